@@ -1,0 +1,40 @@
+package io.starling.cluster.consensus;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.wire.ConsensusMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in the Raft group. It runs on the sequencer's actor, and calls its {@link Machine} there. */
+public interface Consensus {
+    void onMessage(String fromNode, ConsensusMessage message);
+
+    /** Appends an entry if this node leads. The entry may be lost: only {@link Machine#apply} tells that it was not. */
+    void propose(ByteString entry);
+
+    /** The node that seems to lead, which is a hint and no proof. */
+    @Nullable
+    String leader();
+
+    /** The nodes that vote, as far as this node knows. */
+    List<String> voters();
+
+    /**
+     * On the leader, moves the voters towards these nodes, one safe step at a time. It may be called often. A leader
+     * that is not among them hands over first.
+     */
+    void steerTo(List<String> wanted);
+
+    /** The replicated state. */
+    interface Machine {
+        void apply(ByteString entry);
+
+        ByteString image();
+
+        /** Replaces the state. An empty image is the state before the first entry. */
+        void restore(ByteString image);
+
+        /** This node has begun to lead and has applied every earlier entry, or it has stopped leading. */
+        void onLeading(boolean leading);
+    }
+}

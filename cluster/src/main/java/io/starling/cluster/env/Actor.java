@@ -1,0 +1,14 @@
+package io.starling.cluster.env;
+
+import io.starling.cluster.wire.Envelope;
+
+/**
+ * A single-threaded state machine. It is constructed on its own thread with its {@link Env}, and may send and schedule
+ * from its constructor. An exception from any of its callbacks stops the node.
+ */
+public interface Actor {
+    void onMessage(Address from, Envelope message);
+
+    /** Follows each burst of messages and tasks, so that work can be batched without waiting for a timer. */
+    default void onIdle() {}
+}

@@ -1,0 +1,13 @@
+package io.starling.cluster.env;
+
+/** One actor: its node's name, which is the node's host and port, and its slot in that node. */
+public record Address(String node, int slot) {
+    public static final int AGENT = 0;
+    public static final int SEQUENCER = 1;
+    public static final int LEDGER = 2;
+    public static final int WRITES = 3;
+    public static final int QUERIES = 4;
+
+    /** Region host {@code i} of a node has the slot {@code FIRST_HOST + i}. */
+    public static final int FIRST_HOST = 5;
+}

@@ -1,0 +1,39 @@
+package io.starling.cluster.env;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A flat folder of files. Calls block, and fail with {@link java.io.UncheckedIOException}. A power cut may lose or tear
+ * any write since the file's last sync. Creating, renaming and deleting are durable on return.
+ */
+public interface Disk {
+    /** The files' names, sorted. */
+    List<String> list();
+
+    /** Opens a file, and creates it if it is missing. */
+    File open(String name);
+
+    /** Replaces {@code to} in one step, if it exists. */
+    void rename(String from, String to);
+
+    void delete(String name);
+
+    /** An open file, for one thread at a time. */
+    interface File extends AutoCloseable {
+        long size();
+
+        /** Fills what remains of the buffer, or as much as the file holds. */
+        void read(long offset, ByteBuffer into);
+
+        /** Writes all that remains of the buffer. */
+        void write(long offset, ByteBuffer from);
+
+        void truncate(long size);
+
+        void sync();
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,57 @@
+package io.starling.cluster.env;
+
+import io.starling.cluster.wire.Envelope;
+import java.util.random.RandomGenerator;
+
+/** One actor's window on the world. Only {@link #execute} and {@link #nanos} may be called from other threads. */
+public interface Env {
+    Address self();
+
+    /** Differs for each run of the node's process, and is never 0. */
+    long incarnation();
+
+    /** Monotonic, with an arbitrary origin. */
+    long nanos();
+
+    /** Microseconds since 1970 by this machine's clock, which may be wrong and may jump. */
+    long wallMicros();
+
+    RandomGenerator random();
+
+    /**
+     * Sends without blocking. Messages from one actor to another arrive in order and once at most. Between nodes any
+     * run of them may be lost, as when a connection breaks or its bounded queue is full, and they may be very late or
+     * reach a later incarnation. Within a node none is lost, unless the slot has no actor.
+     */
+    void send(Address to, Envelope message);
+
+    /** Runs the task on the actor's thread, soon and in the order of the calls. */
+    void execute(Runnable task);
+
+    void schedule(long delayNanos, Runnable task);
+
+    /** Runs the task again and again, with this delay before each run. */
+    default void repeat(long periodNanos, Runnable task) {
+        schedule(periodNanos, () -> {
+            task.run();
+            repeat(periodNanos, task);
+        });
+    }
+
+    /** The share of the last second or so that the actor's thread worked. */
+    float busy();
+
+    /** The actor's own folder. */
+    Disk disk();
+
+    /** Returns a new lane, for blocking disk work that must not hold up the actor. */
+    Lane newLane(String name);
+
+    Meters meters();
+
+    /** Runs jobs one after another, off the actor's thread. */
+    interface Lane {
+        /** Runs {@code job}, and after it {@code then} on the actor's thread. A job that throws stops the node. */
+        void submit(Runnable job, Runnable then);
+    }
+}

@@ -1,0 +1,41 @@
+package io.starling.cluster.env;
+
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.View;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Whether a gateway may serve. Exactness rests on read barriers; this only decides when to stop waiting for one. */
+public final class Lease {
+    /** Longer than an election, and short enough that a node that is cut off refuses within a second. */
+    private static final long TERM_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
+
+    private volatile long askedNanos;
+    private volatile boolean confirmed;
+    private volatile String outage = "The node has not joined its cluster yet.";
+
+    public void onView(View view) {
+        outage = view.getOutage();
+    }
+
+    public void onCut(Cut cut) {
+        if (cut.getFloor() != 0) {
+            askedNanos = cut.getAskedNanos();
+            confirmed = true;
+        }
+    }
+
+    /** Why the gateway must refuse now, or empty if it may serve. May be called from any thread. */
+    public Optional<String> refusal(long nowNanos) {
+        if (!confirmed) {
+            return Optional.of("The node has not reached a majority of its cluster yet.");
+        }
+        long silentNanos = nowNanos - askedNanos;
+        if (silentNanos > TERM_NANOS) {
+            return Optional.of("The node has not reached a majority of its cluster for "
+                    + TimeUnit.NANOSECONDS.toMillis(silentNanos) + " ms. Try another node.");
+        }
+        String reason = outage;
+        return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
+    }
+}

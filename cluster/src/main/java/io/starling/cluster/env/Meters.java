@@ -1,0 +1,15 @@
+package io.starling.cluster.env;
+
+import java.util.function.DoubleConsumer;
+
+/** Makes a node's metrics. Names follow Prometheus, without the prefix {@code starling_}. Actors may share a name. */
+public interface Meters {
+    /** Returns what adds to a counter. */
+    DoubleConsumer counter(String name, String help);
+
+    /** Returns what sets a gauge, which is labelled with the actor. */
+    DoubleConsumer gauge(String name, String help);
+
+    /** Returns what records a time in seconds. */
+    DoubleConsumer histogram(String name, String help);
+}

@@ -1,0 +1,27 @@
+package io.starling.cluster.env;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What an operator says about one node.
+ *
+ * @param name the host and port at which other nodes reach it
+ * @param seeds names of nodes to ask first. When all of them have empty disks, they found the cluster.
+ * @param api the host and port of its public interface, or empty if it is no gateway
+ * @param machine nodes with the same value fail together
+ * @param hosts how many threads own regions
+ * @param roles the roles that the cluster may give it
+ */
+public record NodeSettings(
+        String name, List<String> seeds, String api, String machine, String zone, int hosts, Set<Role> roles) {
+    public enum Role {
+        VOTER,
+        LEDGER,
+        REGIONS
+    }
+
+    public boolean gateway() {
+        return !api.isEmpty();
+    }
+}

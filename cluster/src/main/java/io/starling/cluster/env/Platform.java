@@ -1,0 +1,18 @@
+package io.starling.cluster.env;
+
+import java.util.function.Function;
+
+/** What a node's actors run on. */
+public interface Platform {
+    /**
+     * Constructs the actor for a slot and returns it. Messages that reach the slot before this call are dropped, and
+     * those that reach it during the call wait.
+     */
+    <A extends Actor> A spawn(int slot, Function<Env, A> constructor);
+
+    /** May be called from any thread. */
+    Usage usage();
+
+    /** What the process has used since it started. */
+    record Usage(long cpuMicros, long residentBytes, long messagesSent) {}
+}

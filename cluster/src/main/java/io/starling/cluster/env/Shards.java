@@ -1,0 +1,8 @@
+package io.starling.cluster.env;
+
+/** The ledger's fixed division by id. It is part of the disk format. */
+public final class Shards {
+    public static final int COUNT = 64;
+
+    private Shards() {}
+}

@@ -1,0 +1,21 @@
+package io.starling.cluster.feed;
+
+import io.starling.model.ObjectState;
+
+/** Where a feed puts one region's objects. */
+public interface RegionSink {
+    void put(ObjectState object);
+
+    void remove(int key);
+
+    /** Brackets a run of puts and removes, so that the host can tell what each region costs. */
+    void begin();
+
+    void end();
+
+    /** The region is exact at the snapshot that is about to be announced, and at each later one. */
+    void ready();
+
+    /** The region's feed has broken for good, and is closed. */
+    void lost();
+}

@@ -1,0 +1,40 @@
+package io.starling.cluster.port;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchRequest;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** A gateway's way to the regions. */
+public interface QueryPort {
+    /** Answers a valid query once. The supplier assembles the whole answer, on whichever thread calls it. */
+    void query(Query query, Reply<Supplier<Answer>> reply);
+
+    Stream open(Subscriber subscriber);
+
+    /** Why this node cannot answer now, or empty when it can. */
+    Optional<String> unready();
+
+    /** One subscriber's standing queries. */
+    interface Stream {
+        /** Checks the operations on the caller's thread. A bad watch gets a receipt with an error. */
+        void submit(WatchRequest request);
+
+        /** Drops all its queries. */
+        void close();
+    }
+
+    /** The far end of a stream. It is called on the gateway's thread, so it must not block or work for long. */
+    interface Subscriber {
+        /** Takes an encoded {@code WatchFrame}. */
+        void frame(ByteString frame);
+
+        /** The bytes of frames that have not left yet. While they are many, changes merge instead of queueing. */
+        long backlogBytes();
+
+        /** The gateway has closed the stream, and the subscriber should go to another. */
+        void ended(String reason);
+    }
+}

@@ -1,0 +1,30 @@
+package io.starling.cluster.port;
+
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import java.util.function.Consumer;
+
+/** A gateway's way to the ledger. */
+public interface WritePort {
+    /**
+     * Checks and encodes the writes on the caller's thread, and replies exactly once, on any thread. Requests from one
+     * thread reach each shard in order.
+     */
+    void write(WriteRequest request, Consumer<WriteReply> reply);
+
+    /** Looks up a valid id, at a snapshot that covers every write acknowledged before the call. */
+    void get(String id, Reply<GetReply> reply);
+
+    /** Starts to read all that the ledger holds at one snapshot, which covers every write acknowledged so far. */
+    Export export();
+
+    /** An export that is read part by part. */
+    interface Export {
+        /** Asks for the next part. One without objects is the last. */
+        void next(Reply<ExportPart> reply);
+
+        void close();
+    }
+}

@@ -1,0 +1,67 @@
+package io.starling.index;
+
+import io.starling.api.v1.Query;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects whose reported place is in one box, and the standing queries over them. One thread uses it.
+ *
+ * <p>The caller applies the changes of one or more snapshots and then calls {@link #settle}.
+ */
+@SuppressWarnings("DoNotCallSuggester")
+public final class RegionIndex {
+    public RegionIndex(Box box) {}
+
+    /** Adds or replaces an object. One that comes with an id may or may not be held already. */
+    public void put(ObjectState object) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Drops an object, if it is held. */
+    public void remove(int key) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Starts a valid query and returns its handle. Its first result comes with the next {@link #settle}.
+     *
+     * @param reachMeters a nearest query's result is the k nearest of this region's objects that are no farther than
+     *     this and than its own {@code maxMeters}; it may be infinite
+     * @param moves whether a circle or area reports its members' new reports and labels, as nearest queries always do
+     */
+    public int watch(Query query, double reachMeters, boolean moves, long tag) {
+        throw new UnsupportedOperationException();
+    }
+
+    public void unwatch(int handle) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Expires what is due at the snapshot, and reports each result that has changed, once. It may be called again
+     * with the same snapshot, to answer new queries at once.
+     */
+    public void settle(long snapshot, PartialSink sink) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Whether a large first result is unfinished, so that another {@link #settle} would gather more of it. */
+    public boolean gathering() {
+        throw new UnsupportedOperationException();
+    }
+
+    public int objects() {
+        throw new UnsupportedOperationException();
+    }
+
+    public int queries() {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Returns the line that best halves the cost, or null when none helps. It takes well under a millisecond. */
+    public @Nullable Split suggestSplit() {
+        throw new UnsupportedOperationException();
+    }
+}

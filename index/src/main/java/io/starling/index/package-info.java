@@ -1,0 +1,5 @@
+/** Owns the cells and standing queries of one region. Uses the model only. No clock, I/O or threads. */
+@NullMarked
+package io.starling.index;
+
+import org.jspecify.annotations.NullMarked;
