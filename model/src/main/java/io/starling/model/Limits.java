@@ -1,0 +1,54 @@
+package io.starling.model;
+
+/** The most that a caller may bring. {@code docs/api.md} states each, and a refusal names the one that was passed. */
+public final class Limits {
+    /** An object's id. */
+    public static final int ID_BYTES = 64;
+
+    /** One tag or mark. */
+    public static final int TAG_BYTES = 128;
+
+    /** An object's tags, its marks, and each list in a mark. */
+    public static final int TAGS = 64;
+
+    /** Each of a filter's three lists. */
+    public static final int FILTER_TAGS = 256;
+
+    /** The key that makes a mark safe to retry. */
+    public static final int KEY_BYTES = 128;
+
+    /** A standing query's name. */
+    public static final int NAME_BYTES = 256;
+
+    public static final int K = 1_000;
+    public static final int EXCLUDES = 10_000;
+
+    /** The corners of all an area's rings together. */
+    public static final int CORNERS = 250_000;
+
+    public static final int AHEAD_SECONDS = 120;
+
+    /** Faster objects count as this fast, in metres a second. */
+    public static final int SPEED = 70;
+
+    /** Ten years. */
+    public static final int TTL_SECONDS = 315_360_000;
+
+    public static final int WATCHES_PER_STREAM = 1_000_000;
+
+    /** One gRPC message, one query's body, and one line of a JSON Lines body. */
+    public static final int MESSAGE_BYTES = 16 << 20;
+
+    public static final int JSON_DEPTH = 32;
+
+    /** An HTTP request's first line, and its headers. */
+    public static final int HEADER_BYTES = 32 << 10;
+
+    /** Open connections to one node's public port. */
+    public static final int CONNECTIONS = 10_000;
+
+    /** Open gRPC calls on one connection. */
+    public static final int CALLS_PER_CONNECTION = 10_000;
+
+    private Limits() {}
+}

@@ -1,0 +1,177 @@
+package io.starling.model;
+
+import com.google.protobuf.Message;
+import io.starling.api.v1.Area;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Nearest;
+import io.starling.api.v1.Polygon;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
+import io.starling.model.geo.Degrees;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** What makes a query valid, whichever interface it came through. Each check throws {@link BadInput}. */
+public final class QueryRules {
+    private QueryRules() {}
+
+    public static void check(Query query) {
+        checkKnown("the query", query);
+        switch (query.getShapeCase()) {
+            case NEAREST -> checkNearest(query.getNearest());
+            case CIRCLE -> checkCircle(query.getCircle());
+            case WITHIN -> checkArea(query.getWithin());
+            case SHAPE_NOT_SET -> throw new BadInput("a query needs one of nearest, circle and within");
+        }
+        checkFilter(query.getFilter());
+        checkTexts("exclude", query.getExcludeList(), Limits.EXCLUDES, Limits.ID_BYTES);
+        double ahead = query.getAheadSeconds();
+        if (!(ahead >= 0 && ahead <= Limits.AHEAD_SECONDS)) {
+            throw BadInput.of("aheadSeconds must be from 0 to %d, but is %s", Limits.AHEAD_SECONDS, ahead);
+        }
+        if (query.hasNearest() && Integer.compareUnsigned(query.getSampleOneIn(), 1) > 0) {
+            throw new BadInput("sampleOneIn is for circle and within, not for nearest");
+        }
+        if (query.getSampleOneIn() < 0) {
+            throw BadInput.of("sampleOneIn must be at most %d", Integer.MAX_VALUE);
+        }
+    }
+
+    public static void checkFilter(Filter filter) {
+        checkKnown("the filter", filter);
+        checkTexts("the filter's all", filter.getAllList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
+        checkTexts("the filter's any", filter.getAnyList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
+        checkTexts("the filter's none", filter.getNoneList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
+    }
+
+    /** Checks a standing query's name. */
+    public static void checkName(String name) {
+        checkText("a query's name", name, Limits.NAME_BYTES);
+    }
+
+    /** Checks that a text has from 1 to {@code mostBytes} bytes in UTF-8. */
+    public static void checkText(String field, String text, int mostBytes) {
+        if (!fits(text, mostBytes)) {
+            throw BadInput.of(
+                    "%s must have 1 to %d bytes, but %s has %d",
+                    field, mostBytes, BadInput.quote(text), text.getBytes(StandardCharsets.UTF_8).length);
+        }
+    }
+
+    public static void checkTexts(String field, List<String> texts, int mostTexts, int mostBytes) {
+        if (texts.size() > mostTexts) {
+            throw BadInput.of("%s has %d entries, over the limit of %d", field, texts.size(), mostTexts);
+        }
+        for (int i = 0; i < texts.size(); i++) {
+            if (!fits(texts.get(i), mostBytes)) {
+                checkText("each entry of " + field, texts.get(i), mostBytes);
+            }
+        }
+    }
+
+    /** Checks a place. The owner, such as {@code "nearest."} or nothing, goes before the field's name in an error. */
+    public static void checkPlace(String owner, double lon, double lat) {
+        if (!(Math.abs(lon) <= 180)) {
+            throw BadInput.of("%slon must be from -180 to 180, but is %s", owner, lon);
+        }
+        if (!(Math.abs(lat) <= 90)) {
+            boolean swapped = Math.abs(lat) <= 180 && Math.abs(lon) <= 90;
+            throw BadInput.of(
+                    "%slat must be from -90 to 90, but is %s%s",
+                    owner, lat, swapped ? "; are lon and lat swapped?" : "");
+        }
+    }
+
+    private static boolean fits(String text, int mostBytes) {
+        // No char takes more than three bytes, so most texts need not be encoded.
+        return !text.isEmpty()
+                && (text.length() <= mostBytes / 3 || text.getBytes(StandardCharsets.UTF_8).length <= mostBytes);
+    }
+
+    /** A newer client's field may narrow the result, so to skip it would give a wrong answer. */
+    private static void checkKnown(String what, Message message) {
+        if (!message.getUnknownFields().isEmpty()) {
+            throw BadInput.of(
+                    "%s has fields that this server does not know, with the numbers %s",
+                    what, message.getUnknownFields().asMap().keySet());
+        }
+    }
+
+    private static void checkNearest(Nearest nearest) {
+        checkKnown("nearest", nearest);
+        require("nearest.lon", nearest.hasLon());
+        require("nearest.lat", nearest.hasLat());
+        checkPlace("nearest.", nearest.getLon(), nearest.getLat());
+        if (nearest.getK() < 1 || nearest.getK() > Limits.K) {
+            throw BadInput.of(
+                    "nearest.k must be from 1 to %d, but is %d", Limits.K, Integer.toUnsignedLong(nearest.getK()));
+        }
+        checkMeters("nearest.maxMeters", nearest.getMaxMeters());
+    }
+
+    private static void checkCircle(Circle circle) {
+        checkKnown("circle", circle);
+        require("circle.lon", circle.hasLon());
+        require("circle.lat", circle.hasLat());
+        require("circle.meters", circle.hasMeters());
+        checkPlace("circle.", circle.getLon(), circle.getLat());
+        checkMeters("circle.meters", circle.getMeters());
+    }
+
+    private static void checkMeters(String field, double meters) {
+        if (!(meters >= 0 && Double.isFinite(meters))) {
+            throw BadInput.of("%s must be a finite number of 0 or more, but is %s", field, meters);
+        }
+    }
+
+    private static void checkArea(Area area) {
+        checkKnown("within", area);
+        if (area.getPolygonsCount() == 0) {
+            throw new BadInput("within has no polygon");
+        }
+        long corners = 0;
+        for (int p = 0; p < area.getPolygonsCount(); p++) {
+            Polygon polygon = area.getPolygons(p);
+            if (polygon.getRingsCount() == 0) {
+                throw BadInput.of("within: polygon %d has no ring", p);
+            }
+            for (int r = 0; r < polygon.getRingsCount(); r++) {
+                corners += polygon.getRings(r).getLonLatCount() / 2;
+                if (corners > Limits.CORNERS) {
+                    throw BadInput.of("within is over the limit of %d corners; simplify it", Limits.CORNERS);
+                }
+                try {
+                    checkRing(polygon.getRings(r));
+                } catch (BadInput bad) {
+                    throw BadInput.of("within: ring %d of polygon %d: %s", r, p, bad.getMessage());
+                }
+            }
+        }
+    }
+
+    private static void checkRing(Ring ring) {
+        int count = ring.getLonLatCount();
+        if (count % 2 != 0) {
+            throw BadInput.of("its %d numbers are not pairs of lon and lat", count);
+        }
+        if (count < 8) {
+            throw BadInput.of("it has %d corners, but needs 4 or more, with the first repeated last", count / 2);
+        }
+        for (int i = 0; i < count; i += 2) {
+            checkPlace("a corner's ", ring.getLonLat(i), ring.getLonLat(i + 1));
+        }
+        if (Degrees.toE7(ring.getLonLat(0)) != Degrees.toE7(ring.getLonLat(count - 2))
+                || Degrees.toE7(ring.getLonLat(1)) != Degrees.toE7(ring.getLonLat(count - 1))) {
+            throw BadInput.of(
+                    "it is not closed; repeat its first corner [%s,%s] at the end",
+                    ring.getLonLat(0), ring.getLonLat(1));
+        }
+    }
+
+    private static void require(String field, boolean present) {
+        if (!present) {
+            throw BadInput.of("%s is missing", field);
+        }
+    }
+}
