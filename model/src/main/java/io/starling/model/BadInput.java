@@ -12,6 +12,11 @@ public final class BadInput extends RuntimeException {
         super(message, null, false, false);
     }
 
+    @Override
+    public String getMessage() {
+        return String.valueOf(super.getMessage());
+    }
+
     @FormatMethod
     public static BadInput of(String format, Object... values) {
         return new BadInput(String.format(Locale.ROOT, format, values));
