@@ -1,0 +1,66 @@
+package io.starling.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.FileHandler;
+import java.util.logging.Formatter;
+import java.util.logging.Handler;
+import java.util.logging.Level;
+import java.util.logging.LogManager;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+
+/** Where log lines go. SLF4J, Netty and gRPC all end in the JDK's logging, which can rotate files by itself. */
+final class Logs {
+    private static final int FILE_BYTES = 8 << 20;
+    private static final int FILES = 2;
+
+    private Logs() {}
+
+    static void toConsole() {
+        sendTo(new ConsoleHandler());
+    }
+
+    /** Writes {@code file.0}, and keeps the lines before those in {@code file.1}. */
+    static void toFile(Path file) throws IOException {
+        sendTo(new FileHandler(file.toString().replace("%", "%%"), FILE_BYTES, FILES, true));
+    }
+
+    private static void sendTo(Handler handler) {
+        LogManager.getLogManager().reset();
+        handler.setFormatter(new OneLine());
+        handler.setLevel(Level.ALL);
+        Logger.getLogger("").addHandler(handler);
+        if (System.getenv("STARLING_DEBUG") != null) {
+            Own.LOGGER.setLevel(Level.FINE);
+        }
+    }
+
+    /** The JDK forgets a logger's level unless something refers to the logger. */
+    private static final class Own {
+        static final Logger LOGGER = Logger.getLogger("io.starling");
+    }
+
+    private static final class OneLine extends Formatter {
+        private static final DateTimeFormatter TIME =
+                DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'").withZone(ZoneOffset.UTC);
+
+        @Override
+        public String format(LogRecord record) {
+            String logger = String.valueOf(record.getLoggerName());
+            var text = new StringWriter();
+            var out = new PrintWriter(text);
+            out.println(TIME.format(record.getInstant()) + " " + record.getLevel() + " "
+                    + logger.substring(logger.lastIndexOf('.') + 1) + ": " + formatMessage(record));
+            if (record.getThrown() != null) {
+                record.getThrown().printStackTrace(out);
+            }
+            return text.toString();
+        }
+    }
+}

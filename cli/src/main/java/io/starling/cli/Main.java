@@ -1,0 +1,53 @@
+package io.starling.cli;
+
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of every command. */
+@Command(
+        name = "starling",
+        description = "A distributed index of moving objects with standing queries.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        Logs.toConsole();
+        CommandLine line = new CommandLine(new Main());
+        commands().forEach(line::addSubcommand);
+        line.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
+        System.exit(line.execute(args));
+    }
+
+    /** In the order of the help text. */
+    private static List<Class<?>> commands() {
+        return List.of(
+                // One to a line.
+                CommandLine.HelpCommand.class);
+    }
+
+    /** A failure's message is for the user. The stack is for a developer, who sets STARLING_DEBUG. */
+    private static int explain(Exception failure, CommandLine command, ParseResult parsed) {
+        command.getErr()
+                .println("starling " + command.getCommandName() + ": "
+                        + Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+        if (System.getenv("STARLING_DEBUG") != null) {
+            failure.printStackTrace(command.getErr());
+        }
+        return 1;
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"starling " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}
