@@ -1,0 +1,131 @@
+package io.starling.cluster.sim;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Machines and a network on one event queue. The same seed and the same calls give the same run.
+ *
+ * <pre>{@code
+ * var world = new World(seed);
+ * Ledger ledger = world.node("a").boot().spawn(Address.LEDGER, Ledger::new);
+ * world.runFor(World.millis(500));
+ * world.node("a").powerLoss();
+ * }</pre>
+ *
+ * An exception from an actor stops its node and, unless the test expects it, fails the run.
+ */
+public final class World {
+    /** An exception that stopped a node. */
+    public record Stop(String node, long atNanos, Throwable cause) {}
+
+    private record Event(long atNanos, long order, Runnable task) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return atNanos != other.atNanos ? Long.compare(atNanos, other.atNanos) : Long.compare(order, other.order);
+        }
+    }
+
+    private final long seed;
+    private final SplittableRandom random;
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Map<String, SimNode> nodes = new LinkedHashMap<>();
+    private final Network network = new Network(this);
+    private final List<Stop> stops = new ArrayList<>();
+    private Predicate<Stop> expected = stop -> false;
+    private long nowNanos;
+    private long scheduled;
+    private long fingerprint;
+
+    public World(long seed) {
+        this.seed = seed;
+        this.random = new SplittableRandom(seed);
+    }
+
+    public static long millis(long millis) {
+        return millis * 1_000_000;
+    }
+
+    /** True time since the world began. No node can read it. */
+    public long nanos() {
+        return nowNanos;
+    }
+
+    public SplittableRandom random() {
+        return random;
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    /** Returns the machine with this name, which is made, switched off and with an empty disk, if it is new. */
+    public SimNode node(String name) {
+        return nodes.computeIfAbsent(name, unused -> new SimNode(this, name));
+    }
+
+    public Collection<SimNode> nodes() {
+        return nodes.values();
+    }
+
+    /** Runs a task of the test's own, outside every node. */
+    public void after(long delayNanos, Runnable task) {
+        events.add(new Event(nowNanos + Math.max(0, delayNanos), scheduled++, task));
+    }
+
+    public void runFor(long nanos) {
+        runUntil(() -> false, nanos);
+    }
+
+    /** Runs until the condition holds, which is tested after each event, and returns false if time ran out first. */
+    public boolean runUntil(BooleanSupplier condition, long limitNanos) {
+        long endNanos = nowNanos + limitNanos;
+        while (!condition.getAsBoolean()) {
+            Event event = events.peek();
+            if (event == null || event.atNanos > endNanos) {
+                nowNanos = endNanos;
+                return false;
+            }
+            events.remove();
+            nowNanos = event.atNanos;
+            mix(event.atNanos + event.order);
+            event.task.run();
+        }
+        return true;
+    }
+
+    /** Names the exceptions that may stop a node without failing the run, such as those of a full disk. */
+    public void expectStops(Predicate<Stop> expected) {
+        this.expected = expected;
+    }
+
+    public List<Stop> stops() {
+        return stops;
+    }
+
+    /** A digest of every event so far, which two runs of one seed must share. */
+    public long fingerprint() {
+        return fingerprint;
+    }
+
+    /** Adds something that the test saw to the fingerprint. */
+    public void mix(long value) {
+        fingerprint = (fingerprint ^ value) * 0x9E3779B97F4A7C15L + 1;
+    }
+
+    void stopped(String node, Throwable cause) {
+        var stop = new Stop(node, nowNanos, cause);
+        stops.add(stop);
+        if (!expected.test(stop)) {
+            throw new AssertionError(
+                    "Seed " + seed + ": node " + node + " stopped at " + nowNanos / 1_000_000 + " ms: " + cause, cause);
+        }
+    }
+}
