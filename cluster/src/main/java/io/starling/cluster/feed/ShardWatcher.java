@@ -33,7 +33,7 @@ public interface ShardWatcher {
         /** Fills in the key, the place and the expiry alone, and returns false if the slot has no place. */
         boolean readPlace(int slot, ObjectState into);
 
-        /** Fills in everything, for a slot that has a place. */
+        /** Fills in everything for a slot that has a place, and at least the id for one that had a place lately. */
         void read(int slot, ObjectState into);
     }
 }

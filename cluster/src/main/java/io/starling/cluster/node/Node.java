@@ -2,15 +2,19 @@ package io.starling.cluster.node;
 
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import java.util.Optional;
 
-/** Starts the actors that a node's settings call for. */
-public final class Node {
-    private Node() {}
-
-    /** Returns the ports of a gateway, and nothing for any other node. */
-    public static Optional<Ports> start(NodeSettings settings, Platform platform) {
-        return Optional.empty();
+/**
+ * A running node's ways in.
+ *
+ * @param ports present on a gateway
+ */
+@SuppressWarnings("DoNotCallSuggester")
+public record Node(AdminPort admin, Optional<Ports> ports) {
+    /** Starts the actors that the settings call for. */
+    public static Node start(NodeSettings settings, Platform platform) {
+        throw new IllegalStateException("The actors of " + settings.name() + " are not wired to " + platform);
     }
 }
