@@ -36,8 +36,17 @@ public final class Limits {
 
     public static final int WATCHES_PER_STREAM = 1_000_000;
 
-    /** One gRPC message, one query's body, and one line of a JSON Lines body. */
+    /** One gRPC message, one query's body, and one watch line. */
     public static final int MESSAGE_BYTES = 16 << 20;
+
+    /** One line of an HTTP write. The body may have any length. */
+    public static final int WRITE_LINE_BYTES = 1 << 20;
+
+    /** The heap is divided by this to give the bytes that a node buffers for all its callers together. */
+    public static final int HEAP_PARTS = 3;
+
+    /** Replies to HTTP writes that wait in temporary files for callers who have not read them yet. */
+    public static final long SPOOLED_BYTES = 2L << 30;
 
     public static final int JSON_DEPTH = 32;
 

@@ -1,0 +1,109 @@
+package io.starling.server.api;
+
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.starling.cluster.port.Ports;
+import io.starling.model.Limits;
+import io.starling.server.api.grpc.GrpcService;
+import io.starling.server.api.guard.Budget;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves HTTP and gRPC on one port. */
+public final class ApiServer implements AutoCloseable {
+    private static final int WINDOW_BYTES = 4 << 20;
+
+    private final Server server;
+    private final SharedPort port;
+    private final ExecutorService workers;
+
+    private ApiServer(Server server, SharedPort port, ExecutorService workers) {
+        this.server = server;
+        this.port = port;
+        this.workers = workers;
+    }
+
+    /**
+     * Returns once the port is bound.
+     *
+     * @param tls offers {@code http/1.1} before {@code h2}, since HTTP/2 is for gRPC alone
+     * @param group NIO event loops, which stay the caller's to shut down
+     */
+    public static ApiServer start(
+            Ports ports,
+            InetSocketAddress address,
+            Access access,
+            @Nullable SslContext tls,
+            EventLoopGroup group,
+            Supplier<String> metricsText)
+            throws IOException {
+        long bufferBytes = Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS;
+        return start(ports, address, access, tls, group, metricsText, bufferBytes, Limits.CONNECTIONS);
+    }
+
+    static ApiServer start(
+            Ports ports,
+            InetSocketAddress address,
+            Access access,
+            @Nullable SslContext tls,
+            EventLoopGroup group,
+            Supplier<String> metricsText,
+            long bufferBytes,
+            int mostConnections)
+            throws IOException {
+        // A request has one task at a time, so the limit on connections bounds the threads. An idle node has none.
+        ExecutorService workers = new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                10,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                new DefaultThreadFactory("api", true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes);
+        SharedPort port = new SharedPort(tls, mostConnections, pipeline -> {});
+        Server server = NettyServerBuilder.forAddress(address)
+                .channelType(NioServerSocketChannel.class)
+                .bossEventLoopGroup(group)
+                .workerEventLoopGroup(group)
+                .withOption(ChannelOption.SO_REUSEADDR, true)
+                .protocolNegotiator(port)
+                // To gRPC, an HTTP connection is one whose handshake never ends. The shared port times out silence.
+                .handshakeTimeout(Long.MAX_VALUE, TimeUnit.MILLISECONDS)
+                .directExecutor()
+                .flowControlWindow(WINDOW_BYTES)
+                .maxInboundMessageSize(Limits.MESSAGE_BYTES)
+                .maxInboundMetadataSize(Limits.HEADER_BYTES)
+                .maxConcurrentCallsPerConnection(Limits.CALLS_PER_CONNECTION)
+                .keepAliveTime(30, TimeUnit.SECONDS)
+                .permitKeepAliveTime(500, TimeUnit.MILLISECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .addService(new GrpcService(ports, access, memory, workers).definition())
+                .build()
+                .start();
+        return new ApiServer(server, port, workers);
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) server.getListenSockets().get(0);
+    }
+
+    /** Frees the port and hangs up on every caller. Must not be called on an event loop. */
+    @Override
+    public void close() {
+        server.shutdownNow();
+        port.hangUp();
+        workers.shutdown();
+    }
+}

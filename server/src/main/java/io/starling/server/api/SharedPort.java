@@ -1,0 +1,150 @@
+package io.starling.server.api;
+
+import io.grpc.netty.GrpcHttp2ConnectionHandler;
+import io.grpc.netty.InternalProtocolNegotiationEvent;
+import io.grpc.netty.InternalProtocolNegotiator;
+import io.grpc.netty.InternalProtocolNegotiators;
+import io.grpc.netty.InternalWriteBufferingAndExceptionHandlerUtils;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.AsciiString;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each new connection to gRPC or to HTTP/1.1, by its first bytes, and then leaves its pipeline. It plugs in where
+ * gRPC negotiates a protocol, so neither side pays for a copy or a change of threads.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed close or last write leaves nothing to do.
+final class SharedPort implements InternalProtocolNegotiator.ProtocolNegotiator {
+    /** How the preface of HTTP/2 starts. No method of HTTP/1.1 has this name. */
+    private static final int PRI = 0x50524920;
+
+    private static final int SILENT_SECONDS = 30;
+
+    private final InternalProtocolNegotiator.ProtocolNegotiator grpc = InternalProtocolNegotiators.serverPlaintext();
+    private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+    private final @Nullable SslContext tls;
+    private final int mostConnections;
+    private final Consumer<ChannelPipeline> http;
+
+    SharedPort(@Nullable SslContext tls, int mostConnections, Consumer<ChannelPipeline> http) {
+        this.tls = tls;
+        this.mostConnections = mostConnections;
+        this.http = http;
+    }
+
+    @Override
+    public AsciiString scheme() {
+        return grpc.scheme();
+    }
+
+    @Override
+    public ChannelHandler newHandler(GrpcHttp2ConnectionHandler grpcHandler) {
+        return new FirstBytes(grpcHandler);
+    }
+
+    @Override
+    public void close() {
+        grpc.close();
+    }
+
+    void hangUp() {
+        connections.close();
+    }
+
+    private final class FirstBytes extends ByteToMessageDecoder {
+        private final GrpcHttp2ConnectionHandler grpcHandler;
+        private @Nullable Future<?> timeout;
+        private boolean surplus;
+        private boolean refused;
+
+        FirstBytes(GrpcHttp2ConnectionHandler grpcHandler) {
+            this.grpcHandler = grpcHandler;
+        }
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            connections.add(context.channel());
+            surplus = connections.size() > mostConnections;
+            if (tls != null) {
+                context.pipeline().addFirst(tls.newHandler(context.alloc()));
+            }
+            timeout =
+                    context.executor().schedule(() -> context.close(), surplus ? 1 : SILENT_SECONDS, TimeUnit.SECONDS);
+        }
+
+        @Override
+        protected void handlerRemoved0(ChannelHandlerContext context) {
+            if (timeout != null) {
+                timeout.cancel(false);
+            }
+        }
+
+        /** A port scan or a failed TLS handshake is not worth the stack trace that gRPC would log. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (in.readableBytes() < Integer.BYTES) {
+                return;
+            }
+            boolean isGrpc = in.getInt(in.readerIndex()) == PRI;
+            if (surplus) {
+                in.skipBytes(in.readableBytes());
+                refuse(context, isGrpc);
+                return;
+            }
+            ChannelPipeline pipeline = context.pipeline();
+            if (isGrpc) {
+                pipeline.addAfter(context.name(), null, grpc.newHandler(grpcHandler));
+                context.fireUserEventTriggered(InternalProtocolNegotiationEvent.getDefault());
+            } else {
+                InternalWriteBufferingAndExceptionHandlerUtils.writeBufferingAndRemove(context.channel());
+                http.accept(pipeline);
+            }
+            pipeline.remove(this);
+        }
+
+        /** Leaves the close to the caller or the timeout, since a close with unread input would lose the answer. */
+        private void refuse(ChannelHandlerContext context, boolean isGrpc) {
+            if (refused) {
+                return;
+            }
+            refused = true;
+            String reason = "this node is at its limit of " + mostConnections + " connections; use another node";
+            context.writeAndFlush(isGrpc ? goAway(reason) : unavailable(reason));
+        }
+    }
+
+    /** An empty SETTINGS frame, which must come first, and a GOAWAY frame with the code REFUSED_STREAM. */
+    private static ByteBuf goAway(String reason) {
+        ByteBuf frames = Unpooled.buffer();
+        frames.writeMedium(0).writeByte(4).writeByte(0).writeInt(0);
+        frames.writeMedium(8 + reason.length()).writeByte(7).writeByte(0).writeInt(0);
+        return frames.writeInt(0).writeInt(7).writeBytes(reason.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private static ByteBuf unavailable(String reason) {
+        String body = "{\"error\":\"" + reason + "\"}\n";
+        return Unpooled.copiedBuffer(
+                "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-type: application/json\r\n"
+                        + "content-length: " + body.length() + "\r\n\r\n" + body,
+                StandardCharsets.US_ASCII);
+    }
+}

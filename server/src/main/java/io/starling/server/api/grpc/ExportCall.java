@@ -1,0 +1,58 @@
+package io.starling.server.api.grpc;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ServerCall;
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.ExportRequest;
+import io.starling.cluster.port.WritePort;
+import io.starling.server.api.guard.Budget;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** An export, which asks the ledger for a part only when the client has room for it. The last part is empty. */
+final class ExportCall extends SingleCall<ExportRequest> {
+    private final WritePort writes;
+    private final Executor workers;
+    private final AtomicBoolean wantsPart = new AtomicBoolean();
+    private volatile WritePort.@Nullable Export export;
+
+    ExportCall(ServerCall<ExportRequest, ByteString> call, Budget budget, WritePort writes, Executor workers) {
+        super(call, budget);
+        this.writes = writes;
+        this.workers = workers;
+    }
+
+    @Override
+    void answer(ExportRequest request) {
+        export = writes.export();
+        wantsPart.set(true);
+        drained();
+    }
+
+    @Override
+    void drained() {
+        WritePort.Export open = export;
+        if (open != null && !isClosed() && waitingBytes() == 0 && wantsPart.getAndSet(false)) {
+            open.next(reply(part -> workers.execute(() -> sendPart(part))));
+        }
+    }
+
+    @Override
+    void release() {
+        WritePort.Export open = export;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    private void sendPart(ExportPart part) {
+        send(part);
+        if (part.getObjectsCount() == 0) {
+            finish();
+        } else {
+            wantsPart.set(true);
+            drained();
+        }
+    }
+}

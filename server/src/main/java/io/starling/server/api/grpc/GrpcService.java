@@ -1,0 +1,117 @@
+package io.starling.server.api.grpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
+import io.starling.cluster.port.Ports;
+import io.starling.model.Limits;
+import io.starling.model.QueryRules;
+import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Drains;
+import io.starling.server.api.guard.Role;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/** The methods of {@code starling.v1.Starling}, each with the role that it needs. */
+public final class GrpcService {
+    private static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+    private final Ports ports;
+    private final Authority authority;
+    private final Budget memory;
+    private final Executor workers;
+
+    /** @param workers for work that would hold up an event loop or an actor */
+    public GrpcService(Ports ports, Authority authority, Budget memory, Executor workers) {
+        this.ports = ports;
+        this.authority = authority;
+        this.memory = memory;
+        this.workers = workers;
+    }
+
+    public ServerServiceDefinition definition() {
+        return ServerServiceDefinition.builder(StarlingGrpc.SERVICE_NAME)
+                .addMethod(method(
+                        StarlingGrpc.getWriteMethod(),
+                        Role.WRITE,
+                        (call, roles) -> new WriteCall(call, memory, ports.writes(), roles)))
+                .addMethod(method(
+                        StarlingGrpc.getQueryMethod(),
+                        Role.READ,
+                        (call, roles) -> new QueryCall(call, memory, ports.queries(), workers)))
+                .addMethod(method(
+                        StarlingGrpc.getWatchMethod(),
+                        Role.READ,
+                        (call, roles) -> new WatchCall(call, memory).open(ports.queries())))
+                .addMethod(method(
+                        StarlingGrpc.getExportMethod(),
+                        Role.ADMIN,
+                        (call, roles) -> new ExportCall(call, memory, ports.writes(), workers)))
+                .addMethod(unary(StarlingGrpc.getGetMethod(), Role.READ, this::get))
+                .addMethod(unary(StarlingGrpc.getStatusMethod(), Role.READ, this::status))
+                .addMethod(unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain))
+                .build();
+    }
+
+    private void get(GetRequest request, Call<?> call) {
+        QueryRules.checkText("id", request.getId(), Limits.ID_BYTES);
+        ports.writes().get(request.getId(), call.reply(reply -> answer(call, reply)));
+    }
+
+    private void status(StatusRequest unused, Call<?> call) {
+        ports.admin().status(call.reply(status -> answer(call, status)));
+    }
+
+    private void drain(DrainRequest request, Call<?> call) {
+        Drains.check(request);
+        ports.admin().drain(request, call.reply(status -> {
+            Drains.checkKnown(request, status);
+            answer(call, status);
+        }));
+    }
+
+    private static void answer(Call<?> call, MessageLite message) {
+        call.send(message);
+        call.finish();
+    }
+
+    private <T> ServerMethodDefinition<T, ByteString> unary(
+            MethodDescriptor<T, ?> method, Role role, BiConsumer<T, Call<?>> answerer) {
+        return method(method, role, (call, roles) -> new SingleCall<>(call, memory) {
+            @Override
+            void answer(T request) {
+                answerer.accept(request, this);
+            }
+        });
+    }
+
+    private <T> ServerMethodDefinition<T, ByteString> method(
+            MethodDescriptor<T, ?> method, Role role, BiFunction<ServerCall<T, ByteString>, Set<Role>, Call<T>> start) {
+        MethodDescriptor<T, ByteString> encoded =
+                method.toBuilder(method.getRequestMarshaller(), new Encoded()).build();
+        return ServerMethodDefinition.create(encoded, (call, headers) -> {
+            Set<Role> roles = authority.rolesOf(headers.get(AUTHORIZATION));
+            if (!roles.contains(role)) {
+                Status status = roles.isEmpty() ? Status.UNAUTHENTICATED : Status.PERMISSION_DENIED;
+                call.close(status.withDescription(Authority.denial(roles, role)), new Metadata());
+                return new ServerCall.Listener<>() {};
+            }
+            Call<T> started = start.apply(call, roles);
+            started.requestNext();
+            return started;
+        });
+    }
+}

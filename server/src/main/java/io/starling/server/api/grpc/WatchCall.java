@@ -1,0 +1,66 @@
+package io.starling.server.api.grpc;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.starling.api.v1.WatchRequest;
+import io.starling.cluster.port.QueryPort;
+import io.starling.server.api.guard.Budget;
+import org.jspecify.annotations.Nullable;
+
+/** A stream of standing queries. It lasts until the client cancels it, also after the client's last message. */
+final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber {
+    /** The gateway holds results back long before this, so only a client that never reads its receipts gets here. */
+    private static final int MOST_WAITING_BYTES = 32 << 20;
+
+    private QueryPort.@Nullable Stream stream;
+    private boolean paused;
+
+    WatchCall(ServerCall<WatchRequest, ByteString> call, Budget budget) {
+        super(call, budget);
+    }
+
+    WatchCall open(QueryPort queries) {
+        queries.unready().ifPresentOrElse(this::ended, () -> stream = queries.open(this));
+        return this;
+    }
+
+    @Override
+    void take(WatchRequest request) {
+        if (stream != null) {
+            stream.submit(request);
+        }
+        paused = true;
+        drained();
+    }
+
+    @Override
+    void drained() {
+        if (paused && waitingBytes() < MOST_WAITING_BYTES) {
+            paused = false;
+            requestNext();
+        }
+    }
+
+    @Override
+    void release() {
+        if (stream != null) {
+            stream.close();
+        }
+    }
+
+    @Override
+    public void frame(ByteString frame) {
+        send(frame);
+    }
+
+    @Override
+    public long backlogBytes() {
+        return waitingBytes();
+    }
+
+    @Override
+    public void ended(String reason) {
+        fail(Status.UNAVAILABLE, reason);
+    }
+}

@@ -1,0 +1,26 @@
+package io.starling.server.api.guard;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.model.BadInput;
+import io.starling.model.Limits;
+import io.starling.model.QueryRules;
+
+/** The rules for a drain. Each check throws {@link BadInput}. */
+public final class Drains {
+    private Drains() {}
+
+    public static void check(DrainRequest request) {
+        QueryRules.checkText("node", request.getNode(), Limits.NAME_BYTES);
+    }
+
+    /** Only the leader knows the members, so a misspelt name shows in the status that it sends back. */
+    public static void checkKnown(DrainRequest request, ClusterStatus status) {
+        String node = request.getNode();
+        if (status.getNodesList().stream()
+                .noneMatch(member ->
+                        member.getName().equals(node) || member.getApi().equals(node))) {
+            throw BadInput.of("the cluster has no node %s; its status lists the names", BadInput.quote(node));
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** What both interfaces ask before they do work: who may, and whether there is memory for it. */
+@NullMarked
+package io.starling.server.api.guard;
+
+import org.jspecify.annotations.NullMarked;
