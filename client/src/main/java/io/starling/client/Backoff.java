@@ -1,0 +1,33 @@
+package io.starling.client;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Spaces the attempts to reach each gateway. */
+final class Backoff {
+    private static final long FIRST_NANOS = 20 * Time.MILLI;
+    private static final long LONGEST_NANOS = 500 * Time.MILLI;
+
+    private record Wait(int failures, long untilNanos) {}
+
+    private final Map<String, Wait> waits = new HashMap<>();
+
+    /** A wait that doubles with each failure, with jitter so that clients do not return together. */
+    static long delayNanos(int failures, long atLeastNanos) {
+        long delay = Math.max(atLeastNanos, Math.min(LONGEST_NANOS, FIRST_NANOS << Math.min(failures - 1, 8)));
+        return delay + ThreadLocalRandom.current().nextLong(delay / 2 + 1);
+    }
+
+    void failed(String gateway, long now, long atLeastNanos) {
+        waits.values().removeIf(wait -> now - wait.untilNanos > 2 * Link.PATIENCE_NANOS);
+        Wait before = waits.get(gateway);
+        int failures = before == null ? 1 : before.failures + 1;
+        waits.put(gateway, new Wait(failures, now + delayNanos(failures, atLeastNanos)));
+    }
+
+    boolean allows(String gateway, long now) {
+        Wait wait = waits.get(gateway);
+        return wait == null || now >= wait.untilNanos;
+    }
+}

@@ -1,0 +1,129 @@
+package io.starling.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.Members;
+import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a result differs from the one before it, also across a replaced query or a reconnect: an object enters and leaves
+ * in turn. Nothing is decoded until it is read, which must be during the listener's call.
+ */
+public final class Changes {
+    private record Difference(List<Member> entered, List<Member> moved, List<Member> left) {}
+
+    private static final byte[] NO_CHANGE = {};
+
+    final StandingQuery query;
+    private final Members after;
+    private final boolean first;
+
+    /** Either the whole earlier result, or the one change since then and those who left with it. */
+    private @Nullable Members before;
+
+    private byte[] frame = NO_CHANGE;
+    private int from;
+    private int to;
+    private final List<Members.Departed> departed = new ArrayList<>();
+
+    private @Nullable Difference difference;
+    private boolean expired;
+
+    private Changes(StandingQuery query, Members after, boolean first) {
+        this.query = query;
+        this.after = after;
+        this.first = first;
+    }
+
+    /** Applies an encoded change to the members in place, and keeps what is needed to describe it. */
+    static Changes applying(StandingQuery query, Members members, boolean first, byte[] frame, int from, int to) {
+        var changes = new Changes(query, members, first);
+        if (Members.isReset(frame, from, to)) {
+            changes.before = members.copy();
+        }
+        changes.frame = frame;
+        changes.from = from;
+        changes.to = to;
+        members.apply(frame, from, to, changes.departed::add);
+        return changes;
+    }
+
+    static Changes between(StandingQuery query, Members before, Members after, boolean first) {
+        var changes = new Changes(query, after, first);
+        changes.before = before;
+        return changes;
+    }
+
+    /** Whether this is the first result of this version of the query. */
+    public boolean first() {
+        return first;
+    }
+
+    public List<Member> entered() {
+        return difference().entered;
+    }
+
+    /** Members with a new report, new labels or a new distance. */
+    public List<Member> moved() {
+        return difference().moved;
+    }
+
+    /** As they last were in the result. */
+    public List<Member> left() {
+        return difference().left;
+    }
+
+    /** Works out the difference now, because the members are about to change again. */
+    void fix() {
+        difference();
+    }
+
+    void expire() {
+        expired = true;
+    }
+
+    private Difference difference() {
+        if (difference == null) {
+            if (expired) {
+                throw new IllegalStateException("Read the changes during the listener's call, and keep the lists");
+            }
+            difference = before != null ? compare(before.ranked(), after.ranked()) : decodeChange();
+        }
+        return difference;
+    }
+
+    private Difference decodeChange() {
+        Change change;
+        try {
+            change = Change.parser().parseFrom(frame, from, to - from);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A change is malformed", e);
+        }
+        // An object that crosses a border may leave under one key and enter under another.
+        var net = compare(departed.stream().map(Members.Departed::member).toList(), change.getEnteredList());
+        change.getMovedList().forEach(moved -> net.moved.add(after.get(moved.getKey())));
+        return net;
+    }
+
+    private static Difference compare(List<Member> before, List<Member> after) {
+        Map<ByteString, Member> gone = new LinkedHashMap<>();
+        before.forEach(member -> gone.put(member.getIdBytes(), member));
+        List<Member> entered = new ArrayList<>();
+        List<Member> moved = new ArrayList<>();
+        for (Member member : after) {
+            Member earlier = gone.remove(member.getIdBytes());
+            if (earlier == null) {
+                entered.add(member);
+            } else if (!earlier.toBuilder().setKey(member.getKey()).build().equals(member)) {
+                moved.add(member);
+            }
+        }
+        return new Difference(entered, moved, List.copyOf(gone.values()));
+    }
+}

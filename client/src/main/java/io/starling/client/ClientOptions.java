@@ -1,0 +1,143 @@
+package io.starling.client;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** How a client connects. Each method changes these options and returns them. Leave them alone once connected. */
+public final class ClientOptions {
+    final List<String> servers;
+    boolean pinned;
+    boolean tls;
+
+    @Nullable
+    Path trustedCertificates;
+
+    @Nullable
+    String token;
+
+    Duration timeout = Duration.ofSeconds(5);
+    Duration retryFor = Duration.ofSeconds(10);
+    Duration linger = Duration.ofMillis(2);
+    int maxPendingBytes = 64 << 20;
+    int watchThreads = 1;
+    Executor executor = ForkJoinPool.commonPool();
+    Consumer<StreamProgress> progressListener = progress -> {};
+    Time time = Time.REAL;
+
+    private ClientOptions(List<String> servers) {
+        require(!servers.isEmpty(), "Give at least one server, as HOST:PORT");
+        servers.forEach(ClientOptions::parseAddress);
+        this.servers = servers.stream().distinct().toList();
+    }
+
+    /** Starts from one or more gateways, each as {@code HOST:PORT}. The client learns the others from them. */
+    public static ClientOptions servers(String... servers) {
+        return new ClientOptions(List.of(servers));
+    }
+
+    public static ClientOptions servers(List<String> servers) {
+        return new ClientOptions(servers);
+    }
+
+    /** Uses only the given servers, as behind a load balancer or to test one node. */
+    public ClientOptions pinned(boolean pinned) {
+        this.pinned = pinned;
+        return this;
+    }
+
+    /** Connects with TLS, and trusts the authorities that the JVM trusts. */
+    public ClientOptions tls() {
+        tls = true;
+        return this;
+    }
+
+    /** Connects with TLS, and trusts only the authorities in this PEM file. */
+    public ClientOptions trustedCertificates(Path pemFile) {
+        trustedCertificates = pemFile;
+        return tls();
+    }
+
+    /** Sends this bearer token with every call. */
+    public ClientOptions token(String token) {
+        require(token.matches("[!-~]+"), "A token is printable ASCII without spaces");
+        this.token = token;
+        return this;
+    }
+
+    /** How long a query, a lookup or an administrative call may take, failovers included. 5 s by default. */
+    public ClientOptions timeout(Duration timeout) {
+        require(timeout.toNanos() > 0, "The timeout must be above zero, not " + timeout);
+        this.timeout = timeout;
+        return this;
+    }
+
+    /**
+     * How long refused and unknown writes are tried again. 10 s by default; zero gives each one attempt. At most five
+     * minutes, since the cluster remembers a mark's key for ten.
+     */
+    public ClientOptions retryFor(Duration retryFor) {
+        require(
+                !retryFor.isNegative() && retryFor.compareTo(Duration.ofMinutes(5)) <= 0,
+                "retryFor must be from zero to five minutes, not " + retryFor);
+        this.retryFor = retryFor;
+        return this;
+    }
+
+    /** How long a write may wait for others to share its request. 2 ms by default. */
+    public ClientOptions linger(Duration linger) {
+        require(!linger.isNegative(), "linger must not be negative, but is " + linger);
+        this.linger = linger;
+        return this;
+    }
+
+    /** The memory for writes without an outcome, past which writing blocks. 64 MiB by default. */
+    public ClientOptions maxPendingBytes(int maxPendingBytes) {
+        require(maxPendingBytes > 0, "maxPendingBytes must be above zero, not " + maxPendingBytes);
+        this.maxPendingBytes = maxPendingBytes;
+        return this;
+    }
+
+    /** The threads that keep standing queries and call their listeners. One by default. */
+    public ClientOptions watchThreads(int watchThreads) {
+        require(watchThreads > 0, "watchThreads must be above zero, not " + watchThreads);
+        this.watchThreads = watchThreads;
+        return this;
+    }
+
+    /** Where futures complete. The common pool by default. {@code Runnable::run} is quickest, if nothing then blocks. */
+    public ClientOptions executor(Executor executor) {
+        this.executor = executor;
+        return this;
+    }
+
+    /** Hears of every stream's progress, on the watch threads. It must not block. */
+    public ClientOptions progressListener(Consumer<StreamProgress> progressListener) {
+        this.progressListener = progressListener;
+        return this;
+    }
+
+    static InetSocketAddress parseAddress(String server) {
+        String advice = "A server is given as HOST:PORT, such as 127.0.0.1:9600 or [::1]:9600, not '" + server + "'";
+        try {
+            var uri = new URI(null, server, null, null, null).parseServerAuthority();
+            require(uri.getHost() != null && uri.getPort() > 0 && uri.getPort() <= 0xFFFF, advice);
+            return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(advice, e);
+        }
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

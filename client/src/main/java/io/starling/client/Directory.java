@@ -1,0 +1,251 @@
+package io.starling.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Knows which gateways there are, and which of them answer. It asks one for the cluster's status now and then. */
+final class Directory {
+    private static final long TICK_NANOS = 100 * Time.MILLI;
+
+    /** Soon enough to leave a draining gateway before it stops. A large cluster's status costs more and is rarer. */
+    private static final long POLL_NANOS = 500 * Time.MILLI;
+
+    private static final long POLL_NANOS_PER_NODE = 2 * Time.MILLI;
+    private static final long PROBE_NANOS = 2_000 * Time.MILLI;
+
+    /** One address, and the connection for one-shot calls to it. */
+    final class Gateway {
+        final String address;
+        private final boolean given;
+
+        /** Makes clients that use only a few gateways differ in which. */
+        private final int rank = ThreadLocalRandom.current().nextInt();
+
+        private @Nullable ManagedChannel channel;
+        private boolean advertised;
+        private boolean draining;
+
+        /** It has shown once that it belongs to this cluster. */
+        private boolean reached;
+
+        private boolean answering;
+        private boolean asked;
+
+        private Gateway(String address, boolean given) {
+            this.address = address;
+            this.given = given;
+        }
+
+        <Q, A> ClientCall<Q, A> call(
+                MethodDescriptor<Q, A> method, CallOptions options, Q request, ClientCall.Listener<A> listener) {
+            if (channel == null) {
+                channel = loop.channelTo(address);
+            }
+            ClientCall<Q, A> call = channel.newCall(method, options);
+            call.start(listener, loop.headers());
+            call.sendMessage(request);
+            call.halfClose();
+            return call;
+        }
+
+        /** Lets the calls under way finish. The next one connects anew, whatever gRPC's own back-off would say. */
+        private void disconnect() {
+            if (channel != null) {
+                channel.shutdown();
+                channel = null;
+            }
+        }
+    }
+
+    private final Loop loop;
+    private final boolean pinned;
+    private final Map<String, Gateway> known = new HashMap<>();
+    private final Backoff backoff = new Backoff();
+    private List<Gateway> inUse = List.of();
+    private volatile List<String> addresses = List.of();
+    private String clusterId = "";
+    private long pollNanos = POLL_NANOS;
+    private long polledNanos;
+    private int turn;
+    private boolean closed;
+
+    Directory(Loop loop, ClientOptions options) {
+        this.loop = loop;
+        this.pinned = options.pinned;
+        options.servers.forEach(address -> known.put(address, new Gateway(address, true)));
+        choose();
+    }
+
+    void start() {
+        loop.execute(this::tick);
+        loop.startTicking(TICK_NANOS, this::tick);
+    }
+
+    /** The gateways that should have work. Any thread may ask. */
+    List<String> addresses() {
+        return addresses;
+    }
+
+    /** The next gateway in turn, other than those to avoid. One that answers is preferred. */
+    @Nullable
+    Gateway next(Set<Gateway> avoid) {
+        Gateway fallback = null;
+        for (int tried = 0; tried < inUse.size(); tried++) {
+            turn = (turn + 1) % inUse.size();
+            Gateway gateway = inUse.get(turn);
+            if (!avoid.contains(gateway)) {
+                if (gateway.answering) {
+                    return gateway;
+                }
+                fallback = gateway;
+            }
+        }
+        turn++;
+        return fallback;
+    }
+
+    /** Passes over a gateway until it has answered a probe. */
+    void suspect(Gateway gateway) {
+        if (gateway.answering) {
+            gateway.answering = false;
+            choose();
+        }
+    }
+
+    void close() {
+        closed = true;
+        known.values().forEach(Gateway::disconnect);
+    }
+
+    private void tick() {
+        if (closed) {
+            return;
+        }
+        long now = loop.now();
+        boolean anyAnswers = inUse.stream().anyMatch(gateway -> gateway.answering);
+        for (Gateway gateway : known.values()) {
+            boolean wanted = gateway.advertised || pinned || !anyAnswers || inUse.contains(gateway);
+            if (wanted && !gateway.answering && backoff.allows(gateway.address, now)) {
+                ask(gateway);
+            }
+        }
+        if (anyAnswers && now - polledNanos >= pollNanos) {
+            polledNanos = now;
+            Gateway gateway = next(Set.of());
+            if (gateway != null) {
+                ask(gateway);
+            }
+        }
+    }
+
+    private void ask(Gateway gateway) {
+        if (gateway.asked) {
+            return;
+        }
+        gateway.asked = true;
+        var listener = new ClientCall.Listener<ClusterStatus>() {
+            private @Nullable ClusterStatus reply;
+
+            @Override
+            public void onMessage(ClusterStatus status) {
+                reply = status;
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+                gateway.asked = false;
+                onReply(gateway, status, reply);
+            }
+        };
+        var options = CallOptions.DEFAULT.withDeadlineAfter(PROBE_NANOS, TimeUnit.NANOSECONDS);
+        gateway.call(StarlingGrpc.getStatusMethod(), options, StatusRequest.getDefaultInstance(), listener)
+                .request(2);
+    }
+
+    private void onReply(Gateway gateway, Status status, @Nullable ClusterStatus cluster) {
+        if (closed) {
+            return;
+        }
+        // An advertised address, such as a loopback one seen through a tunnel, may lead to another cluster from here.
+        if (cluster != null && (gateway.given || cluster.getClusterId().equals(clusterId))) {
+            gateway.reached = true;
+            gateway.answering = true;
+            learn(cluster);
+        } else if (gateway.given && StarlingException.isDenial(status)) {
+            gateway.answering = true;
+        } else {
+            gateway.answering = false;
+            gateway.reached &= cluster == null;
+            gateway.disconnect();
+            backoff.failed(gateway.address, loop.now(), gateway.reached || gateway.given ? 0 : PROBE_NANOS);
+        }
+        choose();
+    }
+
+    private void learn(ClusterStatus cluster) {
+        clusterId = cluster.getClusterId();
+        pollNanos = POLL_NANOS + POLL_NANOS_PER_NODE * cluster.getNodesCount();
+        known.values().forEach(gateway -> gateway.advertised = false);
+        for (NodeStatus node : cluster.getNodesList()) {
+            Gateway gateway = known.get(node.getApi());
+            if (gateway == null && !pinned && isAddress(node.getApi())) {
+                gateway = new Gateway(node.getApi(), false);
+                known.put(gateway.address, gateway);
+                ask(gateway);
+            }
+            if (gateway != null) {
+                gateway.advertised = true;
+                gateway.draining = node.getDraining();
+            }
+        }
+        for (Gateway gone : where(gateway -> !gateway.advertised && !gateway.given)) {
+            gone.disconnect();
+            known.remove(gone.address);
+        }
+    }
+
+    private void choose() {
+        List<Gateway> chosen = where(gateway -> gateway.advertised && gateway.reached && !gateway.draining);
+        if (pinned || chosen.stream().noneMatch(gateway -> gateway.answering)) {
+            List<Gateway> advertised = chosen;
+            chosen = where(gateway -> advertised.contains(gateway) || (gateway.given && !gateway.draining));
+        }
+        if (chosen.stream().noneMatch(gateway -> gateway.answering)) {
+            chosen = where(gateway -> gateway.given || gateway.reached);
+        }
+        inUse = chosen;
+        addresses = chosen.stream().map(gateway -> gateway.address).toList();
+    }
+
+    private List<Gateway> where(Predicate<Gateway> test) {
+        return known.values().stream()
+                .filter(test)
+                .sorted(Comparator.comparingInt(gateway -> gateway.rank))
+                .toList();
+    }
+
+    private static boolean isAddress(String address) {
+        try {
+            return !address.isEmpty() && ClientOptions.parseAddress(address).getPort() > 0;
+        } catch (IllegalArgumentException unusable) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.starling.client;
+
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.starling.api.v1.ExportPart;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the cluster holds, at one snapshot, read part by part on one thread. It fails over until the first
+ * part has come. After that another gateway would have another snapshot, so a failure ends it.
+ */
+public final class Export implements AutoCloseable {
+    private static final int PARTS_AHEAD = 4;
+    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(30);
+
+    private sealed interface Event {}
+
+    private record Part(ExportPart part) implements Event {}
+
+    private record End(String gateway, Status status) implements Event {}
+
+    private final Loop loop;
+    private final Calls calls;
+    private final long retryUntilNanos;
+    private final long patienceNanos;
+    private final Set<Directory.Gateway> tried = new HashSet<>();
+
+    /** Bounded by the parts that were requested. */
+    private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+
+    /** Touched only on the loop. */
+    private @Nullable ClientCall<?, ?> call;
+
+    private boolean begun;
+    private int failures;
+    private @Nullable End end;
+
+    Export(Loop loop, Calls calls, Duration timeout) {
+        this.loop = loop;
+        this.calls = calls;
+        this.retryUntilNanos = loop.now() + timeout.toNanos();
+        this.patienceNanos = Math.max(timeout.toNanos(), LEAST_PATIENCE.toNanos());
+        calls.export(this, tried);
+    }
+
+    /**
+     * Waits for the next part, or returns null after the last.
+     *
+     * @throws StarlingException if the export broke off
+     */
+    public @Nullable ExportPart next() throws InterruptedException {
+        while (end == null) {
+            Event event = events.poll(patienceNanos, TimeUnit.NANOSECONDS);
+            if (event instanceof Part part) {
+                begun = true;
+                loop.execute(() -> request(1));
+                return part.part;
+            }
+            End ended = event == null ? new End("the cluster", Status.DEADLINE_EXCEEDED) : (End) event;
+            if (!begun && Calls.isWorthRetrying(ended.status) && loop.now() < retryUntilNanos) {
+                TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(++failures, 0));
+                calls.export(this, tried);
+            } else {
+                end = ended;
+            }
+        }
+        if (!end.status.isOk()) {
+            throw new StarlingException(end.gateway, end.status);
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        loop.execute(() -> {
+            if (call != null) {
+                call.cancel("The export was closed", null);
+            }
+        });
+    }
+
+    ClientCall.Listener<ExportPart> listenerFor(String gateway) {
+        return new ClientCall.Listener<>() {
+            @Override
+            public void onMessage(ExportPart part) {
+                events.add(new Part(part));
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+                events.add(new End(gateway, status));
+            }
+        };
+    }
+
+    void started(ClientCall<?, ?> call) {
+        this.call = call;
+        request(PARTS_AHEAD);
+    }
+
+    private void request(int parts) {
+        if (call != null) {
+            call.request(parts);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.starling.client;
+
+import io.starling.api.v1.Area;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Nearest;
+import io.starling.api.v1.Polygon;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
+import java.util.Arrays;
+import java.util.List;
+
+/** Short ways to start a query. Places are degrees, longitude first. The builders take the other options. */
+public final class Queries {
+    private Queries() {}
+
+    public static Query.Builder nearest(double lon, double lat, int k) {
+        return Query.newBuilder()
+                .setNearest(Nearest.newBuilder().setLon(lon).setLat(lat).setK(k));
+    }
+
+    public static Query.Builder nearest(double lon, double lat, int k, double maxMeters) {
+        Query.Builder query = nearest(lon, lat, k);
+        query.getNearestBuilder().setMaxMeters(maxMeters);
+        return query;
+    }
+
+    public static Query.Builder circle(double lon, double lat, double meters) {
+        return Query.newBuilder()
+                .setCircle(Circle.newBuilder().setLon(lon).setLat(lat).setMeters(meters));
+    }
+
+    /** A polygon without holes, as longitude and latitude in turn. The last corner repeats the first. */
+    public static Query.Builder within(double... lonLat) {
+        var ring = Ring.newBuilder().addAllLonLat(Arrays.stream(lonLat).boxed().toList());
+        return Query.newBuilder()
+                .setWithin(Area.newBuilder().addPolygons(Polygon.newBuilder().addRings(ring)));
+    }
+
+    /** Starts a filter for objects that have each of these tags or marks. */
+    public static Filter.Builder having(String... labels) {
+        return Filter.newBuilder().addAllAll(List.of(labels));
+    }
+}

@@ -1,0 +1,161 @@
+package io.starling.client;
+
+import io.grpc.ChannelCredentials;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * A connection to a cluster. It finds the gateways, spreads work over them and goes round those that fail. One serves a
+ * whole process, and any thread may use it.
+ *
+ * <pre>{@code
+ * try (var starling = StarlingClient.connect("127.0.0.1:9600")) {
+ *     starling.write(Writes.update("car-1", 1, 13.4049, 52.5200).build()).join();
+ *     starling.watch("rider-7", Queries.nearest(13.4, 52.5, 5).build(), (query, changes) -> show(query.result()));
+ * }
+ * }</pre>
+ *
+ * <p>The futures of queries, lookups and administrative calls fail with a {@link StarlingException}.
+ */
+public final class StarlingClient implements AutoCloseable {
+    private final ClientOptions options;
+    private final Loop callLoop;
+    private final Directory directory;
+    private final Calls calls;
+    private final Writer writer;
+    private final List<Watcher> watchers = new ArrayList<>();
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private StarlingClient(ClientOptions options) {
+        this.options = options;
+        ChannelCredentials credentials = Loop.credentials(options);
+        callLoop = new Loop("calls", options, credentials);
+        directory = new Directory(callLoop, options);
+        calls = new Calls(callLoop, directory, options);
+        writer = new Writer(new Loop("writes", options, credentials), directory, options);
+        var streamIds = new AtomicInteger();
+        for (int i = 0; i < options.watchThreads; i++) {
+            var loop = new Loop("watch-" + i, options, credentials);
+            watchers.add(new Watcher(loop, directory, options, streamIds::getAndIncrement));
+        }
+        directory.start();
+        calls.start();
+    }
+
+    /** Connects with the default options to one or more gateways, each given as {@code HOST:PORT}. */
+    public static StarlingClient connect(String... servers) {
+        return connect(ClientOptions.servers(servers));
+    }
+
+    /** Returns at once, and connects in the background. To learn whether the cluster answers, call {@link #status}. */
+    public static StarlingClient connect(ClientOptions options) {
+        return new StarlingClient(options);
+    }
+
+    /**
+     * Sends a write, in a batch with others, and retries it while it is refused or unknown. Writes to one object apply
+     * in the order of these calls. Blocks while {@link ClientOptions#maxPendingBytes} are taken.
+     *
+     * @return a future that always completes normally, with the outcome
+     */
+    public CompletableFuture<WriteResult> write(Write write) {
+        var result = new CompletableFuture<WriteResult>();
+        write(List.of(write), results -> options.executor.execute(() -> result.complete(results.get(0))));
+        return result;
+    }
+
+    /**
+     * As {@link #write(Write)}, for many writes at little cost. The list is free for reuse on return.
+     *
+     * @param whenSettled called once, when every write has its outcome; it must not block
+     */
+    public void write(List<Write> writes, Consumer<WriteResults> whenSettled) {
+        writer.submit(writes, whenSettled);
+    }
+
+    /** Answers a query once, from a snapshot with every write that was acknowledged before this call. */
+    public CompletableFuture<Answer> query(Query query) {
+        return calls.call(StarlingGrpc.getQueryMethod(), query, parts -> {
+            if (parts.size() == 1) {
+                return parts.get(0);
+            }
+            var whole = Answer.newBuilder();
+            parts.forEach(whole::mergeFrom);
+            return whole.build();
+        });
+    }
+
+    /** Looks up one object. The reply has none if it is absent. */
+    public CompletableFuture<GetReply> get(String id) {
+        var request = GetRequest.newBuilder().setId(id).build();
+        return calls.call(StarlingGrpc.getGetMethod(), request, StarlingClient::only);
+    }
+
+    /** Starts a standing query. A query of this client with the same name is closed. */
+    public StandingQuery watch(String name, Query query, WatchListener listener) {
+        return watch(name, query, false, listener);
+    }
+
+    /**
+     * As {@link #watch(String, Query, WatchListener)}.
+     *
+     * @param moves whether a circle or an area also follows its members' positions, as a nearest query always does
+     */
+    public StandingQuery watch(String name, Query query, boolean moves, WatchListener listener) {
+        return watchers.get(Math.floorMod(name.hashCode(), watchers.size())).watch(name, query, moves, listener);
+    }
+
+    public CompletableFuture<ClusterStatus> status() {
+        return calls.call(StarlingGrpc.getStatusMethod(), StatusRequest.getDefaultInstance(), StarlingClient::only);
+    }
+
+    /** Starts to move all work off a node, given by its name or public address. {@link #status} shows when it is done. */
+    public CompletableFuture<ClusterStatus> drain(String node) {
+        return drain(node, false);
+    }
+
+    /** Lets a draining or drained node take work again. */
+    public CompletableFuture<ClusterStatus> undoDrain(String node) {
+        return drain(node, true);
+    }
+
+    /** Starts to read all that the cluster holds. Writes with the {@code RESTORE} operation put it back. */
+    public Export export() {
+        return new Export(callLoop, calls, options.timeout);
+    }
+
+    /** Drops the standing queries, waits for the outcomes of the writes under way, and disconnects. */
+    @Override
+    public void close() {
+        if (closed.compareAndSet(false, true)) {
+            watchers.forEach(Watcher::close);
+            writer.close();
+            callLoop.shutDown(() -> {
+                calls.close();
+                directory.close();
+            });
+        }
+    }
+
+    private CompletableFuture<ClusterStatus> drain(String node, boolean undo) {
+        var request = DrainRequest.newBuilder().setNode(node).setUndo(undo).build();
+        return calls.call(StarlingGrpc.getDrainMethod(), request, StarlingClient::only);
+    }
+
+    private static <T> T only(List<T> parts) {
+        return parts.get(0);
+    }
+}

@@ -1,0 +1,52 @@
+package io.starling.client;
+
+import io.grpc.Status;
+
+/** A call or a standing query that failed. Writes do not fail: they have outcomes. */
+public final class StarlingException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final Status.Code code;
+
+    StarlingException(Status.Code code, String message) {
+        super(message);
+        this.code = code;
+    }
+
+    StarlingException(String gateway, Status status) {
+        super(describe(gateway, status), status.getCause());
+        this.code = status.getCode();
+    }
+
+    /**
+     * {@code INVALID_ARGUMENT} for bad input, {@code UNAUTHENTICATED} or {@code PERMISSION_DENIED} for a token that does
+     * not do, and {@code UNAVAILABLE} or {@code DEADLINE_EXCEEDED} when no gateway answered in time.
+     */
+    public Status.Code code() {
+        return code;
+    }
+
+    static StarlingException closed() {
+        return new StarlingException(Status.Code.CANCELLED, "The client is closed");
+    }
+
+    /** Whether the token was turned away, which no other gateway or later attempt would change. */
+    static boolean isDenial(Status status) {
+        return status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
+    }
+
+    static String describe(String gateway, Status status) {
+        if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+            return "No answer in time from " + gateway;
+        }
+        Throwable cause = status.getCause();
+        if (cause != null) {
+            String detail =
+                    String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+            return "Cannot reach " + gateway + " (" + detail.substring(0, Math.min(detail.length(), 160))
+                    + "). Check the address, that the node runs, and whether it needs TLS";
+        }
+        String said = status.getDescription() == null ? status.getCode().toString() : status.getDescription();
+        return status.getCode() == Status.Code.INVALID_ARGUMENT ? said : gateway + ": " + said;
+    }
+}

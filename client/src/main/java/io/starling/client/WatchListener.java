@@ -1,0 +1,23 @@
+package io.starling.client;
+
+/**
+ * Hears of one standing query. Calls come one at a time on a watch thread, which other queries share, so they must not
+ * block. They may call the client.
+ */
+@FunctionalInterface
+public interface WatchListener {
+    /**
+     * The query has its first result, or a new one. {@link StandingQuery#result} gives the whole of it.
+     *
+     * @param changes valid only during this call
+     */
+    void onResult(StandingQuery query, Changes changes);
+
+    /** The result has become stale, or fresh again. */
+    default void onStale(StandingQuery query, boolean stale) {}
+
+    /** The cluster rejected the query or the token. The query is closed. */
+    default void onError(StandingQuery query, StarlingException error) {
+        Loop.LOG.log(System.Logger.Level.ERROR, "Standing query " + query.name() + " failed: " + error.getMessage());
+    }
+}

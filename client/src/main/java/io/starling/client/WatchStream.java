@@ -1,0 +1,336 @@
+package io.starling.client;
+
+import io.grpc.Status;
+import io.starling.api.Fields;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Result;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The watch protocol with one gateway: sends watches and pings, and reads frames where they lie. */
+final class WatchStream extends Link {
+    /** Keeps the pings from queueing behind a flood of watches. */
+    private static final int MAX_WITHOUT_RECEIPT = 2048;
+
+    private static final int REQUEST_BYTES = 256 << 10;
+
+    final int id;
+    final Pings pings;
+
+    /** All that are not released, in no order. */
+    final List<Registration> registrations = new ArrayList<>();
+
+    /** How many of them feed their query's result. */
+    int feeding;
+
+    long progressCount;
+    long progressSnapshot;
+
+    /** Since when it has been fresh without a break, if it is. */
+    long freshSinceNanos;
+
+    private final Watcher watcher;
+    private final Results results;
+    private final Queue<Registration> unsent = new ArrayDeque<>();
+    private final Queue<Registration> withoutReceipt = new ArrayDeque<>();
+    private final List<Registration> staged = new ArrayList<>();
+    private final List<Registration> marked = new ArrayList<>();
+    private final List<Runnable> rejections = new ArrayList<>();
+    private List<Registration> excepted = List.of();
+    private @Nullable Registration[] byNumber = new Registration[16];
+    private ByteArrayOutputStream outgoing = new ByteArrayOutputStream();
+    private boolean staleByGateway;
+    private boolean toldStale = true;
+
+    WatchStream(Watcher watcher, Results results, int id, String gateway) {
+        super(watcher.loop, gateway, StarlingGrpc.getWatchMethod());
+        this.watcher = watcher;
+        this.results = results;
+        this.id = id;
+        this.pings = new Pings(openedNanos);
+    }
+
+    long freshUntilNanos() {
+        return staleByGateway ? 0 : pings.freshUntilNanos();
+    }
+
+    Registration register(StandingQuery query) {
+        var registration = new Registration(query, this);
+        registration.position = registrations.size();
+        registrations.add(registration);
+        update(registration);
+        return registration;
+    }
+
+    /** Sends the query's newest definition at the next flush that has room. */
+    void update(Registration registration) {
+        if (!registration.queued) {
+            registration.queued = true;
+            unsent.add(registration);
+        }
+    }
+
+    void release(Registration registration) {
+        if (registration.released) {
+            return;
+        }
+        registration.released = true;
+        registration.staged = null;
+        forgetNumber(registration);
+        Registration last = registrations.remove(registrations.size() - 1);
+        if (last != registration) {
+            last.position = registration.position;
+            registrations.set(last.position, last);
+        }
+        if (registration.sentVersion > 0) {
+            append(WatchOp.newBuilder().setUnwatch(registration.query.name()));
+        }
+    }
+
+    void flush() {
+        long now = loop.now();
+        if (pings.isDue(now) && (hasRoom() || !wasHeard())) {
+            append(WatchOp.newBuilder().setPing(pings.next(now)));
+        }
+        while (!unsent.isEmpty() && withoutReceipt.size() < MAX_WITHOUT_RECEIPT && hasRoom()) {
+            Registration registration = unsent.remove();
+            registration.queued = false;
+            StandingQuery.Definition definition = registration.query.definition;
+            if (!registration.released && definition.version() > registration.sentVersion) {
+                registration.sentVersion = definition.version();
+                withoutReceipt.add(registration);
+                append(definition.request());
+            }
+        }
+        sendOutgoing();
+    }
+
+    void tick() {
+        if (noteStaleness()) {
+            results.tell();
+            report();
+        }
+    }
+
+    @Override
+    void onReady() {
+        flush();
+    }
+
+    @Override
+    void onEnd(Status status) {
+        watcher.onEnd(this, status);
+        excepted = List.of();
+        report();
+    }
+
+    @Override
+    void onMessage(byte[] frame) throws IOException {
+        long snapshot = 0;
+        boolean stale = false;
+        Progress progress = null;
+        List<Receipt> receipts = new ArrayList<>();
+        for (var fields = new Fields(frame, 0, frame.length); fields.next(); ) {
+            int length = fields.end() - fields.start();
+            switch (fields.number()) {
+                case WatchFrame.RECEIPTS_FIELD_NUMBER ->
+                    receipts.add(Receipt.parser().parseFrom(frame, fields.start(), length));
+                case WatchFrame.PROGRESS_FIELD_NUMBER ->
+                    progress = Progress.parser().parseFrom(frame, fields.start(), length);
+                case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = fields.value();
+                case WatchFrame.STALE_FIELD_NUMBER -> stale = fields.value() != 0;
+                default -> {}
+            }
+        }
+        synchronized (watcher.resultLock) {
+            receipts.forEach(this::onReceipt);
+            if (progress != null) {
+                unmark();
+            }
+            for (var fields = new Fields(frame, 0, frame.length); fields.next(); ) {
+                if (fields.number() == WatchFrame.RESULTS_FIELD_NUMBER) {
+                    onResult(frame, fields.inside(), snapshot, stale);
+                }
+            }
+            if (progress != null) {
+                onProgress(progress);
+            }
+            staged.removeIf(registration -> {
+                registration.listedAsStaged = !results.offerStaged(registration);
+                return !registration.listedAsStaged;
+            });
+        }
+        noteStaleness();
+        results.tell();
+        rejections.forEach(Runnable::run);
+        rejections.clear();
+        if (progress != null) {
+            report();
+        }
+        if (!unsent.isEmpty()) {
+            flush();
+        }
+    }
+
+    private void onReceipt(Receipt receipt) {
+        Registration registration = withoutReceipt.remove();
+        StandingQuery query = registration.query;
+        if (registration.released) {
+            return;
+        }
+        if (!receipt.getError().isEmpty()) {
+            if (receipt.getVersion() == query.definition.version()) {
+                var error = new StarlingException(Status.Code.INVALID_ARGUMENT, receipt.getError());
+                rejections.add(() -> watcher.fail(query, error));
+            }
+            return;
+        }
+        if (query.source == registration) {
+            results.freeze(query);
+        }
+        if (!registration.released) {
+            forgetNumber(registration);
+            registration.onAccepted(receipt.getNumber(), receipt.getVersion());
+            if (registration.number >= byNumber.length) {
+                byNumber = Arrays.copyOf(byNumber, 2 * registration.number);
+            }
+            byNumber[registration.number] = registration;
+        }
+    }
+
+    private void onResult(byte[] frame, Fields result, long snapshot, boolean stale) {
+        int number = 0;
+        boolean more = false;
+        byte[] change = frame;
+        int start = 0;
+        int end = 0;
+        while (result.next()) {
+            switch (result.number()) {
+                case Result.NUMBER_FIELD_NUMBER -> number = (int) result.value();
+                case Result.MORE_FIELD_NUMBER -> more = result.value() != 0;
+                case Result.CHANGE_FIELD_NUMBER -> {
+                    if (start == end) {
+                        start = result.start();
+                        end = result.end();
+                    } else {
+                        // Protobuf lets a message field come in several parts, which count as joined.
+                        int had = end - start;
+                        end = had + result.end() - result.start();
+                        change = Arrays.copyOfRange(change, start, start + end);
+                        start = 0;
+                        System.arraycopy(frame, result.start(), change, had, end - had);
+                    }
+                }
+                default -> {}
+            }
+        }
+        Registration registration = numbered(number);
+        if (registration == null) {
+            return; // It was dropped while this was on its way.
+        }
+        if (stale && !registration.marked) {
+            marked.add(registration);
+        }
+        registration.marked = stale;
+        if (!results.apply(registration, snapshot, more, change, start, end) && !registration.listedAsStaged) {
+            registration.listedAsStaged = true;
+            staged.add(registration);
+        }
+    }
+
+    private void unmark() {
+        for (Registration registration : marked) {
+            registration.marked = false;
+            results.recheck(registration.query);
+        }
+        marked.clear();
+    }
+
+    private void onProgress(Progress progress) {
+        List<Registration> listed = new ArrayList<>(progress.getExceptCount());
+        for (int i = 0; i < progress.getExceptCount(); i++) {
+            Registration registration = numbered(progress.getExcept(i));
+            if (registration != null) {
+                registration.holdProgress();
+                listed.add(registration);
+            }
+        }
+        setExcepted(excepted, false);
+        setExcepted(listed, true);
+        excepted = listed;
+        progressCount++;
+        progressSnapshot = Math.max(progressSnapshot, progress.getSnapshot());
+        staleByGateway = progress.getStale();
+        pings.onPong(progress.getPong(), loop.now());
+    }
+
+    private void setExcepted(List<Registration> which, boolean value) {
+        for (Registration registration : which) {
+            registration.excepted = value;
+            results.recheck(registration.query);
+        }
+    }
+
+    /** Returns whether the stream as a whole has turned stale or fresh. */
+    private boolean noteStaleness() {
+        long now = loop.now();
+        boolean stale = now >= freshUntilNanos();
+        if (stale == toldStale) {
+            return false;
+        }
+        toldStale = stale;
+        freshSinceNanos = now;
+        registrations.forEach(registration -> results.recheck(registration.query));
+        return true;
+    }
+
+    private void report() {
+        List<StandingQuery> except = new ArrayList<>(excepted.size());
+        for (Registration registration : excepted) {
+            if (registration.query.source == registration) {
+                except.add(registration.query);
+            }
+        }
+        watcher.report(new StreamProgress(id, gateway, progressSnapshot, toldStale, feeding, except));
+    }
+
+    private @Nullable Registration numbered(int number) {
+        return number >= 0 && number < byNumber.length ? byNumber[number] : null;
+    }
+
+    private void forgetNumber(Registration registration) {
+        if (numbered(registration.number) == registration) {
+            byNumber[registration.number] = null;
+        }
+    }
+
+    private void append(WatchOp.Builder op) {
+        append(WatchRequest.newBuilder().addOps(op).build().toByteArray());
+    }
+
+    /** Encoded requests, one after another, are one request with all their operations. */
+    private void append(byte[] request) {
+        outgoing.writeBytes(request);
+        if (outgoing.size() >= REQUEST_BYTES) {
+            sendOutgoing();
+        }
+    }
+
+    private void sendOutgoing() {
+        if (outgoing.size() > 0) {
+            send(outgoing.toByteArray());
+            outgoing = new ByteArrayOutputStream(1024);
+        }
+    }
+}

@@ -1,0 +1,332 @@
+package io.starling.client;
+
+import io.starling.api.IntTable;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail;
+import io.starling.api.v1.WriteReply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches writes and tries them until each has an outcome.
+ *
+ * <p>One batch at a time holds an object, through all its retries, and later writes to that object wait. That keeps an
+ * object's writes in order even when the first is refused, and lets any batch go whole to any gateway. Every queue here
+ * is bounded by {@link #memory}.
+ */
+final class Writer implements WriteLinks.Listener {
+    private record Waiting(Submission submission, int index) {}
+
+    private final Loop loop;
+    private final WriteLinks links;
+    private final long lingerNanos;
+    private final long retryNanos;
+
+    /** How long a write may wait for its first attempt. */
+    private final long firstAttemptNanos;
+
+    private final int maxBytes;
+    private final Semaphore memory;
+    private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean intakeDue = new AtomicBoolean();
+    private volatile boolean closing;
+
+    private final IntTable holderById = new IntTable();
+    private final Map<Integer, Queue<Waiting>> waitingById = new HashMap<>();
+    private final ArrayDeque<Batch> ready = new ArrayDeque<>();
+    private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
+    private int lastNumber;
+    private Batch filling = newBatch(0);
+    private boolean ticking;
+    private boolean closed;
+
+    Writer(Loop loop, Directory directory, ClientOptions options) {
+        this.loop = loop;
+        this.links = new WriteLinks(loop, directory, this);
+        this.lingerNanos = options.linger.toNanos();
+        this.retryNanos = options.retryFor.toNanos();
+        this.firstAttemptNanos = Math.max(retryNanos, options.timeout.toNanos());
+        this.maxBytes = options.maxPendingBytes;
+        this.memory = new Semaphore(maxBytes, true);
+    }
+
+    /** Any thread may call. */
+    void submit(List<Write> writes, Consumer<WriteResults> callback) {
+        var submission = new Submission(writes, callback, loop.now());
+        if (writes.isEmpty()) {
+            callback.accept(submission.results);
+            return;
+        }
+        String obstacle = reserve(submission);
+        if (obstacle == null) {
+            inbox.add(submission);
+            if (intakeDue.compareAndSet(false, true)) {
+                loop.schedule(lingerNanos, this::takeIn);
+            }
+            return;
+        }
+        WriteDetail detail = error(obstacle);
+        for (int index = 0; index < submission.size(); index++) {
+            submission.results.set(index, Outcome.REFUSED, 0, detail);
+        }
+        callback.accept(submission.results);
+    }
+
+    /** Waits until every write has its outcome, which the retry time bounds. A callback cannot wait, so it does not. */
+    void close() {
+        closing = true;
+        boolean waits = !Loop.isClientThread();
+        if (waits) {
+            memory.acquireUninterruptibly(maxBytes);
+            memory.release(maxBytes);
+        }
+        loop.shutDown(() -> {
+            closed = true;
+            takeIn();
+            links.close();
+            onDenied("The client was closed");
+        });
+    }
+
+    /** Returns why there is no room, or null once there is. */
+    private @Nullable String reserve(Submission submission) {
+        try {
+            if (!Loop.isClientThread()) {
+                memory.acquire(cost(submission));
+            } else if (!memory.tryAcquire(cost(submission))) {
+                return "Writes without an outcome fill maxPendingBytes (" + maxBytes + "), and a callback cannot wait";
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return "The thread was interrupted before the write was sent";
+        }
+        if (closing) {
+            memory.release(cost(submission));
+            return "The client is closed";
+        }
+        return null;
+    }
+
+    private int cost(Submission submission) {
+        return (int) Math.min(maxBytes, submission.memoryBytes());
+    }
+
+    private void takeIn() {
+        intakeDue.set(false);
+        if (!ticking && !closed) {
+            ticking = true;
+            loop.startTicking(Loop.TICK_NANOS, this::tick);
+            links.tick();
+        }
+        // Only what is there now, so that busy callers cannot keep the loop from its replies.
+        for (int count = inbox.size(); count > 0; count--) {
+            Submission submission = inbox.remove();
+            for (int index = 0; index < submission.size(); index++) {
+                admit(submission, index);
+            }
+        }
+        seal();
+        onRoom();
+    }
+
+    private void admit(Submission submission, int index) {
+        if (submission.length(index) > Batch.MAX_BYTES) {
+            String cause = "The write has " + submission.length(index) + " bytes, and the limit is " + Batch.MAX_BYTES;
+            settle(submission, index, Outcome.INVALID, 0, error(cause));
+            return;
+        }
+        int id = submission.idHash(index);
+        int holder = holderById.get(id);
+        if (holder == IntTable.ABSENT || (holder == filling.number && !waitingById.containsKey(id))) {
+            holderById.put(id, filling.number);
+            filling.add(submission, index);
+            sealIfFull();
+        } else {
+            waitingById.computeIfAbsent(id, unused -> new ArrayDeque<>(2)).add(new Waiting(submission, index));
+        }
+    }
+
+    private void sealIfFull() {
+        if (filling.isFull()) {
+            seal();
+        }
+    }
+
+    private void seal() {
+        if (filling.size() > 0) {
+            ready.add(filling);
+            filling = newBatch(0);
+        }
+    }
+
+    private Batch newBatch(int failures) {
+        lastNumber = lastNumber % Integer.MAX_VALUE + 1;
+        return new Batch(lastNumber, failures);
+    }
+
+    private void tick() {
+        if (closed) {
+            return;
+        }
+        links.tick();
+        long now = loop.now();
+        while (!resting.isEmpty() && resting.element().notBeforeNanos <= now) {
+            ready.addFirst(resting.remove());
+        }
+        onRoom();
+        List<Batch> overdue = new ArrayList<>();
+        ready.removeIf(batch -> now - batch.oldestNanos() >= patienceNanos(batch) && overdue.add(batch));
+        overdue.forEach(batch -> giveUp(batch, batch.failures > 0 ? batch.reason : links.trouble(), now));
+        seal();
+    }
+
+    private long patienceNanos(Batch batch) {
+        return batch.failures == 0 ? firstAttemptNanos : retryNanos;
+    }
+
+    @Override
+    public void onRoom() {
+        while (!closed && !ready.isEmpty() && links.send(ready.element())) {
+            ready.remove();
+        }
+    }
+
+    @Override
+    public void onReply(Batch batch, WriteReply reply) {
+        Batch retry = retryOf(batch, reply.getReason(), reply.getRetryAfterMs() * Time.MILLI);
+        WriteDetail failure = error(reply.getReason());
+        int details = 0;
+        for (int position = 0; position < batch.size(); position++) {
+            Outcome outcome = reply.getOutcomes(position);
+            WriteDetail detail = null;
+            if (details < reply.getDetailsCount() && reply.getDetails(details).getIndex() == position) {
+                detail = reply.getDetails(details++);
+            }
+            switch (outcome) {
+                case REFUSED, UNKNOWN, UNRECOGNIZED ->
+                    fail(batch, position, outcome != Outcome.REFUSED, retry, failure);
+                default ->
+                    settle(
+                            batch.submission(position),
+                            batch.index(position),
+                            outcome,
+                            reply.getSnapshots(position),
+                            detail);
+            }
+        }
+        conclude(batch, retry);
+    }
+
+    @Override
+    public void onLost(Batch batch, String reason) {
+        Batch retry = retryOf(batch, reason, 0);
+        WriteDetail failure = error(reason);
+        for (int position = 0; position < batch.size(); position++) {
+            fail(batch, position, true, retry, failure);
+        }
+        conclude(batch, retry);
+    }
+
+    @Override
+    public void onDenied(String reason) {
+        seal();
+        while (!ready.isEmpty() || !resting.isEmpty()) {
+            giveUp(ready.isEmpty() ? resting.remove() : ready.remove(), reason, Long.MAX_VALUE);
+            seal();
+        }
+    }
+
+    private Batch retryOf(Batch batch, String reason, long atLeastNanos) {
+        Batch retry = newBatch(batch.failures + 1);
+        retry.reason = reason;
+        retry.notBeforeNanos = loop.now() + Backoff.delayNanos(retry.failures, atLeastNanos);
+        return retry;
+    }
+
+    private void fail(Batch batch, int position, boolean unknown, Batch retry, WriteDetail cause) {
+        Submission submission = batch.submission(position);
+        if (unknown) {
+            submission.results.markUnknown(batch.index(position));
+        }
+        if (retry.notBeforeNanos - submission.submittedNanos < retryNanos) {
+            retry.add(submission, batch.index(position));
+        } else {
+            settle(submission, batch.index(position), Outcome.REFUSED, 0, cause);
+        }
+    }
+
+    /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
+    private void giveUp(Batch batch, String reason, long now) {
+        Batch rest = newBatch(batch.failures);
+        rest.reason = batch.reason;
+        WriteDetail cause = error(reason);
+        for (int position = 0; position < batch.size(); position++) {
+            Submission submission = batch.submission(position);
+            if (now - submission.submittedNanos >= patienceNanos(batch)) {
+                settle(submission, batch.index(position), Outcome.REFUSED, 0, cause);
+            } else {
+                rest.add(submission, batch.index(position));
+            }
+        }
+        conclude(batch, rest);
+    }
+
+    /** Hands a finished batch's objects to its retry, or else to the writes that wait for them. */
+    private void conclude(Batch batch, Batch retry) {
+        for (int position = 0; position < retry.size(); position++) {
+            holderById.put(retry.idHash(position), retry.number);
+        }
+        if (retry.size() > 0) {
+            resting.add(retry);
+        }
+        for (int position = 0; position < batch.size(); position++) {
+            int id = batch.idHash(position);
+            if (holderById.get(id) == batch.number) {
+                release(id);
+            }
+        }
+        seal();
+    }
+
+    private void release(int id) {
+        Queue<Waiting> queue = waitingById.isEmpty() ? null : waitingById.get(id);
+        if (queue == null) {
+            holderById.remove(id);
+            return;
+        }
+        holderById.put(id, filling.number);
+        while (!queue.isEmpty() && !filling.isFull()) {
+            Waiting next = queue.remove();
+            filling.add(next.submission, next.index);
+        }
+        if (queue.isEmpty()) {
+            waitingById.remove(id);
+        }
+        sealIfFull();
+    }
+
+    private void settle(
+            Submission submission, int index, Outcome outcome, long snapshot, @Nullable WriteDetail detail) {
+        submission.results.set(index, outcome, snapshot, detail);
+        if (--submission.unsettled == 0) {
+            memory.release(cost(submission));
+            Loop.guarded(() -> submission.callback.accept(submission.results));
+        }
+    }
+
+    private static WriteDetail error(String message) {
+        return WriteDetail.newBuilder().setError(message).build();
+    }
+}
