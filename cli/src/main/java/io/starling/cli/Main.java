@@ -30,6 +30,10 @@ public final class Main {
     private static List<Class<?>> commands() {
         return List.of(
                 // One to a line.
+                UpCommand.class,
+                DownCommand.class,
+                NodeCommand.class,
+                CertsCommand.class,
                 CommandLine.HelpCommand.class);
     }
 

@@ -1,5 +1,14 @@
 package io.starling.server.net;
 
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.function.Consumer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -32,5 +41,37 @@ public final class Sockets {
 
     public static Class<? extends SocketChannel> channelType() {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /** Binds a port, and has {@code setUp} fill the pipeline of each connection. */
+    public static Channel listen(InetSocketAddress address, EventLoopGroup loops, Consumer<Channel> setUp)
+            throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(serverChannelType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        setUp.accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw cannotListen(address, bound.cause());
+        }
+        return bound.channel();
+    }
+
+    public static IOException cannotListen(InetSocketAddress address, Throwable cause) {
+        return new IOException(
+                "Cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + reason(cause), cause);
+    }
+
+    /** The innermost message, which has no wrappers' class names in it. */
+    public static String reason(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause != null ? reason(cause) : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     }
 }

@@ -1,0 +1,79 @@
+package io.starling.cli;
+
+import io.starling.server.net.Certificates;
+import io.starling.server.net.Secrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "certs",
+        description = {
+            "Makes a certificate authority, a certificate for each node, and tokens.",
+            "Run again, it keeps the authority and the tokens, and adds or renews the given nodes."
+        })
+final class CertsCommand implements Callable<Integer> {
+    private static final List<String> ROLES = List.of("read", "write", "admin");
+
+    @Option(names = "--dir", paramLabel = "DIR", defaultValue = "certs", description = "Default: ${DEFAULT-VALUE}.")
+    Path folder = Path.of("");
+
+    @Option(names = "--days", description = "How long the nodes' certificates last. Default: ${DEFAULT-VALUE}.")
+    int days = 730;
+
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "HOST[,HOST]",
+            description = "For each node, the names and addresses by which nodes and clients call it.")
+    List<String> nodes = List.of();
+
+    @Override
+    public Integer call() throws IOException, GeneralSecurityException {
+        if (days < 1) {
+            throw new IllegalArgumentException("--days is " + days + ", and must be at least 1.");
+        }
+        List<List<String>> hostsByNode = nodes.stream().map(CertsCommand::hosts).toList();
+        Certificates authority = Certificates.openAuthority(folder);
+        String tokens = tokens();
+        for (List<String> hosts : hostsByNode) {
+            Path own = folder.resolve(hosts.get(0).replace("*", "any"));
+            authority.issue(own, hosts, Duration.ofDays(days));
+            Secrets.write(own.resolve("tokens"), tokens);
+            System.out.printf("For %s: --tls %s --tokens %s%n", hosts.get(0), own, own.resolve("tokens"));
+        }
+        System.out.printf("Clients need %s, and one of read.token, write.token and admin.token beside it.%n", folder.resolve("ca.crt"));
+        System.out.printf("Keep %s off the nodes: whoever has it can join the cluster.%n", folder.resolve("ca.key"));
+        return 0;
+    }
+
+    private static List<String> hosts(String node) {
+        List<String> hosts = List.of(node.split(",", -1));
+        for (String host : hosts) {
+            if (!host.matches("(\\*\\.)?\\w[\\w.-]*|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:]*")) {
+                throw new IllegalArgumentException("'" + host + "' is not a host's name or address. Leave out any port.");
+            }
+        }
+        return hosts;
+    }
+
+    /** Returns the lines of a node's token file. A writer may read too, as a dispatcher must. */
+    private String tokens() throws IOException {
+        var lines = new StringBuilder();
+        for (String role : ROLES) {
+            Path file = folder.resolve(role + ".token");
+            if (!Files.exists(file)) {
+                Secrets.write(file, Secrets.newToken() + "\n");
+            }
+            lines.append(role.equals("write") ? "read,write" : role).append(' ');
+            lines.append(Files.readString(file).strip()).append('\n');
+        }
+        return lines.toString();
+    }
+}

@@ -1,0 +1,151 @@
+package io.starling.cli;
+
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.env.NodeSettings.Role;
+import io.starling.server.net.HostPort;
+import io.starling.server.process.NodeConfig;
+import io.starling.server.process.NodeProcess;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node, until it gets SIGTERM.", sortOptions = false)
+final class NodeCommand implements Callable<Integer> {
+    private static final int MOST_HOSTS = 64;
+    private static final int MOST_DEFAULT_HOSTS = 8;
+
+    @Option(names = "--dir", paramLabel = "DIR", required = true, description = "The folder for its data.")
+    Path folder = Path.of("");
+
+    @Option(
+            names = "--name",
+            paramLabel = "HOST:PORT",
+            description = "Where other nodes reach it. It is the node's name for good. Default: ${DEFAULT-VALUE}.")
+    String name = "127.0.0.1:7100";
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description = "The names of the nodes that found the cluster, the same on every node. Default: itself alone.")
+    @Nullable
+    List<String> seeds;
+
+    @Option(names = "--api", paramLabel = "HOST:PORT", description = "Makes it a gateway, which clients reach here.")
+    @Nullable
+    String api;
+
+    @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serves /metrics here. A gateway needs none.")
+    @Nullable
+    String metrics;
+
+    @Option(names = "--bind", paramLabel = "HOST", description = "Listens on this address, in place of the hosts above.")
+    @Nullable
+    String bind;
+
+    @Option(names = "--cluster", paramLabel = "NAME", description = "Others are turned away. Default: ${DEFAULT-VALUE}.")
+    String cluster = "starling";
+
+    @Option(names = "--machine", description = "Nodes that share it fail together. Default: the host in --name.")
+    @Nullable
+    String machine;
+
+    @Option(names = "--zone", description = "Copies are spread over zones, where there are several.")
+    String zone = "";
+
+    @Option(
+            names = "--roles",
+            paramLabel = "ROLE",
+            split = ",",
+            arity = "0..1",
+            description = "Limits it to some of voter, ledger and regions. With no value, it is only a gateway.")
+    @Nullable
+    List<Role> roles;
+
+    @Option(names = "--hosts", paramLabel = "N", description = "Threads that own regions. Default: half the cores, up to 8.")
+    int hosts = Math.max(1, Math.min(MOST_DEFAULT_HOSTS, Runtime.getRuntime().availableProcessors() / 2));
+
+    @Option(names = "--tls", paramLabel = "DIR", description = "A folder with ca.crt, tls.crt and tls.key.")
+    @Nullable
+    Path tlsFolder;
+
+    @Option(names = "--tokens", paramLabel = "FILE", description = "The tokens that clients must show.")
+    @Nullable
+    Path tokensFile;
+
+    @Option(names = "--open", description = "Listens beyond loopback without TLS or tokens. Anyone there can do anything.")
+    boolean open;
+
+    @Option(names = "--log", paramLabel = "FILE", description = "Logs to FILE.0 and FILE.1, 8 MB each, not to stderr.")
+    @Nullable
+    Path logFile;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeConfig config = config();
+        if (logFile != null) {
+            Logs.toFile(logFile);
+        }
+        var node = new NodeProcess(config);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    /** After a signal the JVM would exit with 128 plus its number, which a supervisor takes for a failure. */
+    private static void stop(NodeProcess node) {
+        try {
+            node.stop();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(NodeCommand.class).warn("The data folder did not close.", e);
+        }
+        Runtime.getRuntime().halt(0);
+    }
+
+    NodeConfig config() throws UnknownHostException {
+        if (hosts < 1 || hosts > MOST_HOSTS) {
+            throw new IllegalArgumentException("--hosts is " + hosts + ", and must be from 1 to " + MOST_HOSTS + ".");
+        }
+        EnumSet<Role> allowed = EnumSet.allOf(Role.class);
+        if (roles != null) {
+            allowed.retainAll(roles);
+        }
+        var settings = new NodeSettings(
+                callable(name),
+                (seeds == null ? List.of(name) : seeds).stream().map(NodeCommand::callable).distinct().toList(),
+                api == null ? "" : callable(api),
+                Objects.requireNonNullElse(machine, HostPort.parse(name).host()),
+                zone,
+                hosts,
+                allowed);
+        var listeners = new NodeConfig.Listeners(listener(name).orElseThrow(), listener(api), listener(metrics));
+        var security = new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), open);
+        return new NodeConfig(cluster, settings, folder, listeners, security, Runtime.getRuntime().availableProcessors());
+    }
+
+    private static String callable(String address) {
+        if (List.of("0.0.0.0", "[::]").contains(HostPort.parse(address).host())) {
+            throw new IllegalArgumentException("Nobody can call " + address
+                    + ". Give an address that others can reach, and add --bind 0.0.0.0 to listen on all.");
+        }
+        return address;
+    }
+
+    private Optional<InetSocketAddress> listener(@Nullable String address) throws UnknownHostException {
+        if (address == null) {
+            return Optional.empty();
+        }
+        HostPort given = HostPort.parse(address);
+        return Optional.of((bind == null ? given : new HostPort(bind, given.port())).resolve());
+    }
+}

@@ -1,0 +1,74 @@
+package io.starling.cli.local;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One node's folder, and the process that runs in it. */
+record LocalNode(Path folder) {
+    private static final int SHOWN_LINES = 25;
+
+    static LocalNode of(Path cluster, int node) {
+        return new LocalNode(cluster.resolve("node-" + node));
+    }
+
+    /** The running process. Its arguments tell it from a zombie, and from a stranger that was given the same id. */
+    Optional<ProcessHandle> process() throws IOException {
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(folder.resolve("pid")).strip()))
+                    .filter(process -> process.info().commandLine().orElse("").contains(" --dir " + data() + " "));
+        } catch (NoSuchFileException | NumberFormatException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Starts a process that outlives this one and its terminal. Each shell replaces itself, so the id is the JVM's. */
+    ProcessHandle start(List<String> options, Map<String, String> environment) throws IOException {
+        String home = System.getProperty("starling.home");
+        if (home == null) {
+            throw new IllegalStateException("Nodes can only be started through the starling script.");
+        }
+        Files.createDirectories(folder);
+        var command = new ArrayList<>(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
+        command.addAll(List.of(Path.of(home, "bin", "starling").toString(), "node", "--dir", data().toString()));
+        command.addAll(List.of("--log", folder.resolve("log").toString()));
+        command.addAll(options);
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(folder.resolve("out").toFile());
+        builder.environment().putAll(environment);
+        Process process = builder.start();
+        Files.writeString(folder.resolve("pid"), process.pid() + "\n");
+        return process.toHandle();
+    }
+
+    void forgetProcess() throws IOException {
+        Files.deleteIfExists(folder.resolve("pid"));
+    }
+
+    /** The end of its log, then what it printed by itself, as when it could not start. */
+    String lastWords() throws IOException {
+        var words = new StringBuilder();
+        for (Path file : List.of(folder.resolve("log.0"), folder.resolve("out"))) {
+            List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
+            if (!lines.isEmpty()) {
+                words.append("\nThe end of ").append(file).append(':');
+                lines.stream().skip(Math.max(0, lines.size() - SHOWN_LINES)).forEach(line -> words.append("\n  ").append(line));
+            }
+        }
+        return words.toString();
+    }
+
+    private Path data() {
+        return folder.resolve("data");
+    }
+}

@@ -1,0 +1,103 @@
+package io.starling.server.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.starling.cluster.env.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A node's folder: locked against a second process, marked with its owner, and divided among the actors. */
+public final class DataFolder implements AutoCloseable {
+    private static final int FORMAT = 1;
+    private static final String IDENTITY_FILE = "identity";
+    private static final Pattern FORMAT_LINE = Pattern.compile("format=(\\d+)\n");
+    private static final Pattern OWNER_LINES = Pattern.compile("cluster=(\\p{Graph}+)\nnode=(\\p{Graph}+)\n");
+
+    /** A process that was just killed keeps its lock until the kernel has freed its memory. */
+    private static final long LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private final Path folder;
+    private final FileChannel lock;
+
+    private DataFolder(Path folder, FileChannel lock) {
+        this.folder = folder;
+        this.lock = lock;
+    }
+
+    /** Opens the folder, and claims it for this node if it is new. */
+    public static DataFolder open(Path folder, String cluster, String node) throws IOException {
+        Disk top = new FileDisk(folder);
+        FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+        try {
+            awaitLock(lock, folder);
+            if (Files.exists(folder.resolve(IDENTITY_FILE))) {
+                checkIdentity(folder, cluster, node);
+            } else {
+                writeIdentity(top, cluster, node);
+            }
+            return new DataFolder(folder, lock);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    public Disk diskOf(String actor) {
+        return new FileDisk(folder.resolve(actor));
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private static void awaitLock(FileChannel lock, Path folder) throws IOException {
+        long startNanos = System.nanoTime();
+        while (lock.tryLock() == null) {
+            if (System.nanoTime() - startNanos > LOCK_WAIT_NANOS) {
+                throw new IOException("Another process is using " + folder + ". Give each node its own folder.");
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        }
+    }
+
+    private static void writeIdentity(Disk top, String cluster, String node) {
+        String draft = IDENTITY_FILE + ".new";
+        String text = "format=" + FORMAT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
+        try (Disk.File file = top.open(draft)) {
+            file.truncate(0);
+            file.write(0, ByteBuffer.wrap(text.getBytes(ISO_8859_1)));
+            file.sync();
+        }
+        top.rename(draft, IDENTITY_FILE);
+    }
+
+    private static void checkIdentity(Path folder, String cluster, String node) throws IOException {
+        Path file = folder.resolve(IDENTITY_FILE);
+        String text = Files.readString(file, ISO_8859_1);
+        Matcher format = FORMAT_LINE.matcher(text);
+        boolean hasFormat = format.lookingAt();
+        if (hasFormat && !format.group(1).equals(Integer.toString(FORMAT))) {
+            throw new IOException(folder + " has format " + format.group(1) + ", and this release reads format " + FORMAT
+                    + ". Run the release that wrote it.");
+        }
+        Matcher owner = OWNER_LINES.matcher(hasFormat ? text.substring(format.end()) : "");
+        if (!owner.matches()) {
+            throw new IOException(file + " is corrupt. If the other nodes are healthy, empty " + folder
+                    + " and start again: the node then gets its data from them.");
+        }
+        if (!owner.group(1).equals(cluster) || !owner.group(2).equals(node)) {
+            throw new IOException(folder + " belongs to node " + owner.group(2) + " of the cluster '" + owner.group(1)
+                    + "', and this is node " + node + " of '" + cluster + "'. Use those names, or another folder.");
+        }
+    }
+}

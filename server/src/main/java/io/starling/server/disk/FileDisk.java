@@ -1,0 +1,156 @@
+package io.starling.server.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.starling.cluster.env.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A folder of real files. */
+public final class FileDisk implements Disk {
+    /** The JDK copies a heap buffer through a direct one of the same size, which the thread then keeps for good. */
+    private static final int PIECE_BYTES = 256 << 10;
+
+    private final Path folder;
+
+    /** Creates the folder and any missing parents, durably. */
+    public FileDisk(Path folder) {
+        this.folder = folder.toAbsolutePath();
+        run("create", this.folder, () -> createDurably(this.folder));
+    }
+
+    private static void createDurably(Path folder) throws IOException {
+        Path parent = folder.getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createDurably(parent);
+            Files.createDirectories(folder);
+            syncFolder(parent);
+        }
+    }
+
+    private static void syncFolder(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public List<String> list() {
+        return get("list", folder, () -> {
+            try (Stream<Path> files = Files.list(folder)) {
+                return files.map(file -> file.getFileName().toString()).sorted().toList();
+            }
+        });
+    }
+
+    @Override
+    public File open(String name) {
+        Path path = folder.resolve(name);
+        return get("open", path, () -> {
+            FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
+            // An empty file is new, or was left by a process that died just before this sync.
+            if (channel.size() == 0) {
+                syncFolder(folder);
+            }
+            return new OpenFile(path, channel);
+        });
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        run("rename", folder.resolve(from), () -> {
+            Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+            syncFolder(folder);
+        });
+    }
+
+    @Override
+    public void delete(String name) {
+        run("delete", folder.resolve(name), () -> {
+            Files.deleteIfExists(folder.resolve(name));
+            syncFolder(folder);
+        });
+    }
+
+    private record OpenFile(Path path, FileChannel channel) implements File {
+        @Override
+        public long size() {
+            return get("measure", path, channel::size);
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer into) {
+            run("read", path, () -> transfer(offset, into, channel::read));
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer from) {
+            run("write", path, () -> transfer(offset, from, channel::write));
+        }
+
+        @Override
+        public void truncate(long size) {
+            run("truncate", path, () -> channel.truncate(size));
+        }
+
+        /** This is fdatasync, which covers the file's length too. */
+        @Override
+        public void sync() {
+            run("sync", path, () -> channel.force(false));
+        }
+
+        @Override
+        public void close() {
+            run("close", path, channel::close);
+        }
+    }
+
+    private static void transfer(long offset, ByteBuffer buffer, Transfer transfer) throws IOException {
+        long position = offset;
+        while (buffer.hasRemaining()) {
+            ByteBuffer piece = buffer.slice(buffer.position(), Math.min(buffer.remaining(), PIECE_BYTES));
+            int count = transfer.move(piece, position);
+            if (count < 0) {
+                return;
+            }
+            buffer.position(buffer.position() + count);
+            position += count;
+        }
+    }
+
+    private static void run(String verb, Path path, Action action) {
+        get(verb, path, () -> {
+            action.run();
+            return path;
+        });
+    }
+
+    private static <T> T get(String verb, Path path, Query<T> query) {
+        try {
+            return query.get();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot " + verb + " " + path + ": " + e, e);
+        }
+    }
+
+    private interface Transfer {
+        int move(ByteBuffer buffer, long position) throws IOException;
+    }
+
+    private interface Action {
+        void run() throws IOException;
+    }
+
+    private interface Query<T> {
+        T get() throws IOException;
+    }
+}

@@ -1,0 +1,88 @@
+package io.starling.server.metrics;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Role;
+import io.starling.server.net.Sockets;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code /metrics} and nothing else, one request to a connection, for a node that is no gateway. */
+@SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
+public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> {
+    private static final int SILENCE_SECONDS = 10;
+
+    private final Authority authority;
+    private final Supplier<String> text;
+    private boolean answered;
+
+    private MetricsPort(Authority authority, Supplier<String> text) {
+        this.authority = authority;
+        this.text = text;
+    }
+
+    /** Returns the bound port's channel, which closes with the loops. */
+    public static Channel listen(
+            InetSocketAddress address,
+            EventLoopGroup loops,
+            @Nullable SslContext tls,
+            Authority authority,
+            Supplier<String> text)
+            throws IOException {
+        return Sockets.listen(address, loops, channel -> {
+            if (tls != null) {
+                channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+            }
+            channel.pipeline()
+                    .addLast(new ReadTimeoutHandler(SILENCE_SECONDS), new HttpServerCodec(), new MetricsPort(authority, text));
+        });
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+        if (answered) {
+            return;
+        }
+        answered = true;
+        if (!request.uri().equals("/metrics")) {
+            reply(context, HttpResponseStatus.NOT_FOUND, "This port serves only /metrics.\n");
+        } else if (!authority.rolesOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)).contains(Role.READ)) {
+            reply(context, HttpResponseStatus.UNAUTHORIZED, "Send a token that may read, as 'Authorization: Bearer TOKEN'.\n");
+        } else {
+            reply(context, HttpResponseStatus.OK, text.get());
+        }
+    }
+
+    private static void reply(ChannelHandlerContext context, HttpResponseStatus status, String body) {
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(body, StandardCharsets.UTF_8));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, PrometheusTextFormatWriter.CONTENT_TYPE)
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
+        context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        context.close();
+    }
+}

@@ -1,0 +1,87 @@
+package io.starling.server.metrics;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.starling.cluster.env.Meters;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleConsumer;
+
+/** The metrics of all of a node's actors, and of its JVM. */
+public final class NodeMetrics {
+    private static final String PREFIX = "starling_";
+
+    /** The targets and promises are at 50, 100, 250 and 500 ms, so those are bounds. */
+    private static final double[] BOUNDS_SECONDS = {
+        0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.25, 0.5, 1, 2.5, 10
+    };
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Map<String, Counter> counters = new ConcurrentHashMap<>();
+    private final Map<String, Gauge> gauges = new ConcurrentHashMap<>();
+    private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
+
+    public NodeMetrics() {
+        ProcessMetrics.builder().register(registry);
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        JvmBufferPoolMetrics.builder().register(registry);
+    }
+
+    public Meters metersOf(String actor) {
+        return new Meters() {
+            @Override
+            public DoubleConsumer counter(String name, String help) {
+                return counters.computeIfAbsent(name, unused -> Counter.builder()
+                        .name(PREFIX + name)
+                        .help(help)
+                        .withoutExemplars()
+                        .register(registry))::inc;
+            }
+
+            @Override
+            public DoubleConsumer gauge(String name, String help) {
+                return gauges.computeIfAbsent(name, unused -> Gauge.builder()
+                                .name(PREFIX + name)
+                                .help(help)
+                                .labelNames("actor")
+                                .withoutExemplars()
+                                .register(registry))
+                        .labelValues(actor)::set;
+            }
+
+            @Override
+            public DoubleConsumer histogram(String name, String help) {
+                return histograms.computeIfAbsent(name, unused -> Histogram.builder()
+                        .name(PREFIX + name)
+                        .help(help)
+                        .classicOnly()
+                        .classicUpperBounds(BOUNDS_SECONDS)
+                        .withoutExemplars()
+                        .register(registry))::observe;
+            }
+        };
+    }
+
+    /** All metrics, in the Prometheus text format. */
+    public String text() {
+        var out = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(out, registry.scrape());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toString(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,79 @@
+package io.starling.server.process;
+
+import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.Node;
+import io.starling.server.disk.DataFolder;
+import io.starling.server.metrics.NoMeters;
+import io.starling.server.net.Tls;
+import io.starling.server.runtime.ThreadPlatform;
+import io.starling.server.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.Security;
+import java.util.Optional;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The node that this process is. Any uncaught failure ends the process, since the other nodes can carry on. */
+public final class NodeProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final int FAILED_EXIT_CODE = 70;
+
+    private final NodeSettings settings;
+    private final DataFolder folder;
+    private final ThreadPlatform platform;
+    private final Node node;
+    private final Optional<PublicPorts> publicPorts;
+
+    /** Starts the node, which joins its cluster in the background. */
+    public NodeProcess(NodeConfig config) throws IOException {
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(thread.getName(), failure));
+        // A node that returns under its old name may have a new address, and the JVM would keep the old one for 30 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+
+        settings = config.settings();
+        Optional<Path> tlsFolder = config.security().tlsFolder();
+        Tls tls = tlsFolder.isPresent() ? Tls.load(tlsFolder.get()) : null;
+        boolean hasPublicPort = config.listeners().api().isPresent()
+                || config.listeners().metrics().isPresent();
+        publicPorts = hasPublicPort ? Optional.of(new PublicPorts(config, tls)) : Optional.empty();
+        Function<String, Meters> metersOf = publicPorts.isPresent() ? publicPorts.get()::metersOf : actor -> new NoMeters();
+
+        folder = DataFolder.open(config.folder(), config.cluster(), settings.name());
+        var transport = new Transport(config.cluster(), settings.name(), tls);
+        platform = new ThreadPlatform(transport, config.cores(), folder::diskOf, metersOf, NodeProcess::halt);
+        // The port comes first, so that a second process with a running node's name fails before it says anything.
+        platform.listen(config.listeners().nodes());
+        node = Node.start(settings, platform);
+        if (publicPorts.isPresent()) {
+            publicPorts.get().listen(node.ports());
+        }
+        LOG.info(
+                "Node {} of the cluster '{}' started {} TLS, with {} region hosts and the seeds {}. {}",
+                settings.name(),
+                config.cluster(),
+                tls == null ? "without" : "with",
+                settings.hosts(),
+                settings.seeds(),
+                settings.gateway() ? "Clients reach it at " + settings.api() + "." : "It is no gateway.");
+    }
+
+    /** Hands the node's work to the others if they can take it, and stops. It takes a few seconds at most. */
+    public void stop() throws IOException {
+        LOG.info("Stopping: {}.", new Handover(node.admin(), settings.name()).run());
+        publicPorts.ifPresent(PublicPorts::close);
+        platform.close();
+        folder.close();
+    }
+
+    private static void halt(String where, Throwable failure) {
+        try {
+            LOG.error("The node stops, because its {} failed: {}", where, failure.getMessage(), failure);
+        } finally {
+            Runtime.getRuntime().halt(FAILED_EXIT_CODE);
+        }
+    }
+}

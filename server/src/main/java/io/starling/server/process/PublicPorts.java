@@ -1,0 +1,64 @@
+package io.starling.server.process;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.starling.cluster.env.Meters;
+import io.starling.cluster.port.Ports;
+import io.starling.server.api.Access;
+import io.starling.server.api.ApiServer;
+import io.starling.server.metrics.MetricsPort;
+import io.starling.server.metrics.NodeMetrics;
+import io.starling.server.net.Sockets;
+import io.starling.server.net.Tls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What a node offers to clients and to Prometheus. A node with neither port never loads this class or its libraries. */
+final class PublicPorts {
+    private static final int CORES_PER_THREAD = 3;
+    private static final int MOST_THREADS = 8;
+
+    private final NodeConfig.Listeners listeners;
+    private final @Nullable SslContext tls;
+    private final Access access;
+    private final NodeMetrics metrics = new NodeMetrics();
+    private final EventLoopGroup loops;
+    private @Nullable ApiServer api;
+
+    PublicPorts(NodeConfig config, @Nullable Tls tls) throws IOException {
+        listeners = config.listeners();
+        this.tls = tls == null ? null : tls.fromClients();
+        Optional<Path> tokens = config.security().tokensFile();
+        access = tokens.isPresent() ? Access.fromFile(tokens.get()) : Access.open();
+        loops = Sockets.newGroup("public", Math.max(1, Math.min(MOST_THREADS, config.cores() / CORES_PER_THREAD)));
+    }
+
+    Meters metersOf(String actor) {
+        return metrics.metersOf(actor);
+    }
+
+    void listen(Optional<Ports> ports) throws IOException {
+        if (ports.isPresent()) {
+            InetSocketAddress address = listeners.api().orElseThrow();
+            try {
+                api = ApiServer.start(ports.get(), address, access, tls, loops, metrics::text);
+            } catch (IOException e) {
+                throw Sockets.cannotListen(address, e);
+            }
+        }
+        if (listeners.metrics().isPresent()) {
+            MetricsPort.listen(listeners.metrics().get(), loops, tls, access, metrics::text);
+        }
+    }
+
+    void close() {
+        if (api != null) {
+            api.close();
+        }
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
+    }
+}

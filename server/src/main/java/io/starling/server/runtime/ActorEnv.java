@@ -1,0 +1,185 @@
+package io.starling.server.runtime;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.starling.cluster.env.Actor;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Meters;
+import io.starling.cluster.wire.Envelope;
+import io.starling.server.transport.Endpoint;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.SplittableRandom;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One actor's place on its loop. Every call into the actor passes through here, so that no failure goes unseen. */
+@SuppressWarnings("FutureReturnValueIgnored") // Their tasks report their own failures.
+final class ActorEnv implements Env {
+    private static final long LANE_IDLE_SECONDS = 30;
+    private static final long GAUGE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ThreadPlatform platform;
+    private final Address self;
+    private final String name;
+    private final ActorLoop loop;
+    private final Meters meters;
+    private final Endpoint endpoint;
+    private final RandomGenerator random;
+    private @Nullable Actor actor;
+    private @Nullable Disk disk;
+    private boolean inBurst;
+
+    /** Must be called on the loop. */
+    ActorEnv(ThreadPlatform platform, Address self, ActorLoop loop) {
+        this.platform = platform;
+        this.self = self;
+        this.loop = loop;
+        name = Slots.name(self.slot());
+        meters = platform.metersOf.apply(name);
+        endpoint = platform.transport.open(self.slot(), loop, meters, this::receive);
+        // Processes that start together must not draw the same election timeouts.
+        random = new SplittableRandom(platform.incarnation + self.slot());
+        loop.add(this);
+    }
+
+    <A extends Actor> A construct(Function<Env, A> constructor) {
+        inBurst = true;
+        A made = constructor.apply(this);
+        actor = made;
+        startGauges();
+        return made;
+    }
+
+    private void startGauges() {
+        DoubleConsumer busy = meters.gauge("actor_busy_ratio", "The share of recent time that the actor's thread worked.");
+        DoubleConsumer tasks = meters.gauge("actor_queued_tasks", "Messages and tasks that wait for the actor's thread.");
+        DoubleConsumer bytes = meters.gauge("transport_queued_bytes", "Bytes that wait to be sent to other nodes.");
+        repeat(GAUGE_PERIOD_NANOS, () -> {
+            busy.accept(busy());
+            tasks.accept(loop.pendingTasks());
+            bytes.accept((double) endpoint.queuedBytes());
+        });
+    }
+
+    private void receive(Address from, Envelope message) {
+        loop.startWork();
+        run(() -> {
+            if (actor != null) {
+                actor.onMessage(from, message);
+            }
+        });
+    }
+
+    private void run(Runnable step) {
+        inBurst = true;
+        guard(step);
+    }
+
+    private void guard(Runnable step) {
+        try {
+            if (!platform.stopped()) {
+                step.run();
+            }
+        } catch (Throwable failure) {
+            platform.fail(name, failure);
+        }
+    }
+
+    void endBurst() {
+        if (inBurst && actor != null) {
+            inBurst = false;
+            guard(actor::onIdle);
+        }
+        endpoint.flush();
+    }
+
+    @Override
+    public Address self() {
+        return self;
+    }
+
+    @Override
+    public long incarnation() {
+        return platform.incarnation;
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void send(Address to, Envelope message) {
+        if (!to.node().equals(self.node())) {
+            endpoint.send(to, message);
+            return;
+        }
+        ActorEnv neighbour = platform.actor(to.slot());
+        if (neighbour != null) {
+            neighbour.post(() -> neighbour.receive(self, message));
+        }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        post(() -> run(task));
+    }
+
+    private void post(Runnable task) {
+        if (!platform.stopped()) {
+            loop.execute(task);
+        }
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        loop.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public float busy() {
+        return loop.busy();
+    }
+
+    @Override
+    public Disk disk() {
+        if (disk == null) {
+            disk = platform.diskOf.apply(name);
+        }
+        return disk;
+    }
+
+    /** The lane has a thread only while it has had work lately. Its queue is bounded by the actor, which awaits its jobs. */
+    @Override
+    public Lane newLane(String laneName) {
+        var thread = new ThreadPoolExecutor(
+                1, 1, LANE_IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory(laneName, true));
+        thread.allowCoreThreadTimeOut(true);
+        return (job, then) -> thread.execute(() -> guard(() -> {
+            job.run();
+            execute(then);
+        }));
+    }
+
+    @Override
+    public Meters meters() {
+        return meters;
+    }
+}

@@ -1,0 +1,28 @@
+package io.starling.server.runtime;
+
+import io.starling.cluster.env.Address;
+
+/** What each slot is called, and which thread it runs on. */
+final class Slots {
+    private Slots() {}
+
+    /** Names the actor's folder, so it is part of the disk format. */
+    static String name(int slot) {
+        return switch (slot) {
+            case Address.AGENT -> "agent";
+            case Address.SEQUENCER -> "sequencer";
+            case Address.LEDGER -> "ledger";
+            case Address.WRITES -> "writes";
+            case Address.QUERIES -> "queries";
+            default -> "host-" + (slot - Address.FIRST_HOST);
+        };
+    }
+
+    /**
+     * With one core, more threads would only add wake-ups. Two actors still need their own: the agent, whose silence
+     * gets the node removed, and the sequencer, which blocks on its disk.
+     */
+    static String thread(int slot, int cores) {
+        return cores > 1 || slot == Address.AGENT || slot == Address.SEQUENCER ? name(slot) : "work";
+    }
+}

@@ -1,0 +1,97 @@
+package io.starling.server.runtime;
+
+import io.starling.cluster.env.Actor;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.Platform;
+import io.starling.server.transport.Transport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a node's actors on event loops. */
+@SuppressWarnings("FutureReturnValueIgnored") // Their tasks report their own failures.
+public final class ThreadPlatform implements Platform, AutoCloseable {
+    final Transport transport;
+    final Function<String, Disk> diskOf;
+    final Function<String, Meters> metersOf;
+    final long incarnation = new SecureRandom().nextLong() | 1;
+
+    private final int cores;
+    private final BiConsumer<String, Throwable> onFailure;
+    private final ProcessUsage process = new ProcessUsage();
+    private final Map<String, ActorLoop> loops = new ConcurrentHashMap<>();
+    private final Map<Integer, ActorEnv> actors = new ConcurrentHashMap<>();
+    private volatile boolean stopped;
+
+    /** The two functions and {@code onFailure} are given the actor's name. After a failure no actor runs again. */
+    public ThreadPlatform(
+            Transport transport,
+            int cores,
+            Function<String, Disk> diskOf,
+            Function<String, Meters> metersOf,
+            BiConsumer<String, Throwable> onFailure) {
+        this.transport = transport;
+        this.cores = cores;
+        this.diskOf = diskOf;
+        this.metersOf = metersOf;
+        this.onFailure = onFailure;
+    }
+
+    /** Lets other nodes reach the actors. */
+    public void listen(InetSocketAddress address) throws IOException {
+        transport.listen(address, loopOf(Address.AGENT));
+    }
+
+    @Override
+    public <A extends Actor> A spawn(int slot, Function<Env, A> constructor) {
+        ActorLoop loop = loopOf(slot);
+        return loop.submit(() -> {
+                    var env = new ActorEnv(this, new Address(transport.node(), slot), loop);
+                    actors.put(slot, env);
+                    return env.construct(constructor);
+                })
+                .syncUninterruptibly()
+                .getNow();
+    }
+
+    @Override
+    public Usage usage() {
+        return new Usage(process.cpuMicros(), process.residentBytes(), transport.messagesSent());
+    }
+
+    /** Stops the actors where they are, as a crash would, and closes their sockets. */
+    @Override
+    public void close() {
+        stopped = true;
+        loops.values().forEach(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+        loops.values().forEach(loop -> loop.terminationFuture().awaitUninterruptibly());
+    }
+
+    private ActorLoop loopOf(int slot) {
+        return loops.computeIfAbsent(Slots.thread(slot, cores), ActorLoop::new);
+    }
+
+    @Nullable ActorEnv actor(int slot) {
+        return actors.get(slot);
+    }
+
+    boolean stopped() {
+        return stopped;
+    }
+
+    void fail(String actor, Throwable failure) {
+        if (!stopped) {
+            stopped = true;
+            onFailure.accept(actor, failure);
+        }
+    }
+}

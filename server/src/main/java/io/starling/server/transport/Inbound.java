@@ -1,0 +1,105 @@
+package io.starling.server.transport;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.starling.cluster.env.Address;
+import io.starling.server.net.Tls;
+import io.starling.server.net.Sockets;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The receiving end of a connection. It has no queue: while the actor is busy, messages wait in the socket. */
+@SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
+final class Inbound extends SimpleChannelInboundHandler<byte[]> {
+    /** Large reads save system calls, and few in a row let the actor's other senders and timers have their turn. */
+    private static final AdaptiveRecvByteBufAllocator READS = new AdaptiveRecvByteBufAllocator(1024, 2048, 256 << 10);
+
+    static {
+        READS.maxMessagesPerRead(4);
+    }
+
+    private final Transport transport;
+    private final Endpoint endpoint;
+    private final Channel channel;
+    private @Nullable Address from;
+    private int heardAtSweep;
+
+    private Inbound(Transport transport, Endpoint endpoint, Channel channel) {
+        this.transport = transport;
+        this.endpoint = endpoint;
+        this.channel = channel;
+    }
+
+    static void install(Channel channel, Transport transport, Endpoint endpoint) {
+        channel.config().setRecvByteBufAllocator(READS);
+        Tls tls = transport.tls;
+        if (tls != null) {
+            channel.pipeline().addLast(tls.fromNodes().newHandler(channel.alloc()));
+        }
+        var inbound = new Inbound(transport, endpoint, channel);
+        channel.pipeline().addLast(new FrameDecoder(), inbound);
+        endpoint.loop.schedule(inbound::closeUnlessGreeted, Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, byte[] frame) {
+        heardAtSweep = endpoint.sweeps();
+        if (from == null) {
+            greet(Hello.parse(frame));
+        } else if (endpoint.isCurrent(from, this)) {
+            endpoint.receiver.receive(from, Frames.parse(frame));
+        }
+    }
+
+    private void greet(Hello hello) {
+        String caller = hello.from().node();
+        if (!hello.cluster().equals(transport.cluster)) {
+            refuse("node " + caller + " belongs to the cluster '" + hello.cluster() + "' and node " + transport.node
+                    + " to '" + transport.cluster + "'. Check --cluster and --seeds");
+        } else if (!hello.toNode().equals(transport.node)) {
+            refuse("node " + caller + " called " + hello.toNode() + " and reached " + transport.node
+                    + ". Spell each seed as that node's --name does");
+        } else {
+            from = hello.from();
+            endpoint.adopt(from, this);
+            channel.writeAndFlush(Frames.encode(""));
+        }
+    }
+
+    private void refuse(String reason) {
+        channel.writeAndFlush(Frames.encode(reason));
+        transport.turnAway(channel, reason);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (from != null) {
+            endpoint.forget(from, this);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        if (failure instanceof DecoderException) {
+            transport.turnAway(channel, Sockets.reason(failure));
+        }
+        close();
+    }
+
+    int heardAtSweep() {
+        return heardAtSweep;
+    }
+
+    void close() {
+        channel.close();
+    }
+
+    private void closeUnlessGreeted() {
+        if (from == null) {
+            close();
+        }
+    }
+}

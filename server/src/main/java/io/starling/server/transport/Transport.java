@@ -1,0 +1,74 @@
+package io.starling.server.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Meters;
+import io.starling.server.net.Sockets;
+import io.starling.server.net.Tls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** One node's port, and what its actors' endpoints share. */
+@SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
+public final class Transport {
+    static final long HANDSHAKE_TIMEOUT_MS = 5000;
+
+    final String cluster;
+    final String node;
+    final @Nullable Tls tls;
+    final Complaints complaints = new Complaints();
+    final LongAdder messagesSent = new LongAdder();
+
+    /** Each link has one look-up under way at most, which bounds the threads. */
+    final Executor resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+    private final Map<Integer, Endpoint> endpoints = new ConcurrentHashMap<>();
+
+    public Transport(String cluster, String node, @Nullable Tls tls) {
+        this.cluster = cluster;
+        this.node = node;
+        this.tls = tls;
+    }
+
+    /** Binds the port, until the loop ends. The loop only reads each preface, so it may be one that must never wait. */
+    public void listen(InetSocketAddress address, EventLoop loop) throws IOException {
+        Sockets.listen(address, loop, channel -> channel.pipeline().addLast(new Doorway(this)));
+    }
+
+    /** Opens a slot, whose connections all run on the given loop. */
+    public Endpoint open(int slot, EventLoop loop, Meters meters, Receiver receiver) {
+        var endpoint = new Endpoint(this, new Address(node, slot), loop, meters, receiver);
+        endpoints.put(slot, endpoint);
+        return endpoint;
+    }
+
+    public String node() {
+        return node;
+    }
+
+    public long messagesSent() {
+        return messagesSent.sum();
+    }
+
+    @Nullable Endpoint endpoint(int slot) {
+        return endpoints.get(slot);
+    }
+
+    void turnAway(Channel channel, String reason) {
+        String host = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "a peer";
+        complaints.log("Turned away " + host + ": " + reason + ".");
+        channel.close();
+    }
+}
