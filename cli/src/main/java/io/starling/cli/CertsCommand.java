@@ -48,7 +48,9 @@ final class CertsCommand implements Callable<Integer> {
             Secrets.write(own.resolve("tokens"), tokens);
             System.out.printf("For %s: --tls %s --tokens %s%n", hosts.get(0), own, own.resolve("tokens"));
         }
-        System.out.printf("Clients need %s, and one of read.token, write.token and admin.token beside it.%n", folder.resolve("ca.crt"));
+        System.out.printf(
+                "Clients need %s, and one of read.token, write.token and admin.token beside it.%n",
+                folder.resolve("ca.crt"));
         System.out.printf("Keep %s off the nodes: whoever has it can join the cluster.%n", folder.resolve("ca.key"));
         return 0;
     }
@@ -57,7 +59,8 @@ final class CertsCommand implements Callable<Integer> {
         List<String> hosts = List.of(node.split(",", -1));
         for (String host : hosts) {
             if (!host.matches("(\\*\\.)?\\w[\\w.-]*|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:]*")) {
-                throw new IllegalArgumentException("'" + host + "' is not a host's name or address. Leave out any port.");
+                throw new IllegalArgumentException(
+                        "'" + host + "' is not a host's name or address. Leave out any port.");
             }
         }
         return hosts;

@@ -18,7 +18,8 @@ final class DownCommand implements Callable<Integer> {
         System.out.println(
                 stopped == 0
                         ? "No node was running in " + folder + "."
-                        : "Stopped " + stopped + (stopped == 1 ? " node" : " nodes") + ". The data stays in " + folder + ".");
+                        : "Stopped " + stopped + (stopped == 1 ? " node" : " nodes") + ". The data stays in " + folder
+                                + ".");
         return 0;
     }
 }

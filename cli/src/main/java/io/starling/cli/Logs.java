@@ -16,13 +16,15 @@ import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 
 /** Where log lines go. SLF4J, Netty and gRPC all end in the JDK's logging, which can rotate files by itself. */
-final class Logs {
+public final class Logs {
     private static final int FILE_BYTES = 8 << 20;
     private static final int FILES = 2;
 
     private Logs() {}
 
+    /** Must come before any other use of logging. */
     static void toConsole() {
+        System.setProperty("java.util.logging.manager", Lasting.class.getName());
         sendTo(new ConsoleHandler());
     }
 
@@ -32,13 +34,22 @@ final class Logs {
     }
 
     private static void sendTo(Handler handler) {
-        LogManager.getLogManager().reset();
+        Logger root = Logger.getLogger("");
+        for (Handler old : root.getHandlers()) {
+            root.removeHandler(old);
+        }
         handler.setFormatter(new OneLine());
         handler.setLevel(Level.ALL);
-        Logger.getLogger("").addHandler(handler);
+        root.addHandler(handler);
         if (System.getenv("STARLING_DEBUG") != null) {
             Own.LOGGER.setLevel(Level.FINE);
         }
+    }
+
+    /** The JDK's own manager drops its handlers at SIGTERM, when a node still has its handover to log. */
+    public static final class Lasting extends LogManager {
+        @Override
+        public void reset() {}
     }
 
     /** The JDK forgets a logger's level unless something refers to the logger. */

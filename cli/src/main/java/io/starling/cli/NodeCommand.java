@@ -37,7 +37,8 @@ final class NodeCommand implements Callable<Integer> {
             names = "--seeds",
             paramLabel = "HOST:PORT",
             split = ",",
-            description = "The names of the nodes that found the cluster, the same on every node. Default: itself alone.")
+            description =
+                    "The names of the nodes that found the cluster, the same on every node. Default: itself alone.")
     @Nullable
     List<String> seeds;
 
@@ -49,11 +50,17 @@ final class NodeCommand implements Callable<Integer> {
     @Nullable
     String metrics;
 
-    @Option(names = "--bind", paramLabel = "HOST", description = "Listens on this address, in place of the hosts above.")
+    @Option(
+            names = "--bind",
+            paramLabel = "HOST",
+            description = "Listens on this address, in place of the hosts above.")
     @Nullable
     String bind;
 
-    @Option(names = "--cluster", paramLabel = "NAME", description = "Others are turned away. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--cluster",
+            paramLabel = "NAME",
+            description = "Others are turned away. Default: ${DEFAULT-VALUE}.")
     String cluster = "starling";
 
     @Option(names = "--machine", description = "Nodes that share it fail together. Default: the host in --name.")
@@ -72,7 +79,10 @@ final class NodeCommand implements Callable<Integer> {
     @Nullable
     List<Role> roles;
 
-    @Option(names = "--hosts", paramLabel = "N", description = "Threads that own regions. Default: half the cores, up to 8.")
+    @Option(
+            names = "--hosts",
+            paramLabel = "N",
+            description = "Threads that own regions. Default: half the cores, up to 8.")
     int hosts = Math.max(1, Math.min(MOST_DEFAULT_HOSTS, Runtime.getRuntime().availableProcessors() / 2));
 
     @Option(names = "--tls", paramLabel = "DIR", description = "A folder with ca.crt, tls.crt and tls.key.")
@@ -83,7 +93,9 @@ final class NodeCommand implements Callable<Integer> {
     @Nullable
     Path tokensFile;
 
-    @Option(names = "--open", description = "Listens beyond loopback without TLS or tokens. Anyone there can do anything.")
+    @Option(
+            names = "--open",
+            description = "Listens beyond loopback without TLS or tokens. Anyone there can do anything.")
     boolean open;
 
     @Option(names = "--log", paramLabel = "FILE", description = "Logs to FILE.0 and FILE.1, 8 MB each, not to stderr.")
@@ -122,7 +134,8 @@ final class NodeCommand implements Callable<Integer> {
         }
         var settings = new NodeSettings(
                 callable(name),
-                (seeds == null ? List.of(name) : seeds).stream().map(NodeCommand::callable).distinct().toList(),
+                (seeds == null ? List.of(name) : seeds)
+                        .stream().map(NodeCommand::callable).distinct().toList(),
                 api == null ? "" : callable(api),
                 Objects.requireNonNullElse(machine, HostPort.parse(name).host()),
                 zone,
@@ -130,7 +143,13 @@ final class NodeCommand implements Callable<Integer> {
                 allowed);
         var listeners = new NodeConfig.Listeners(listener(name).orElseThrow(), listener(api), listener(metrics));
         var security = new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), open);
-        return new NodeConfig(cluster, settings, folder, listeners, security, Runtime.getRuntime().availableProcessors());
+        return new NodeConfig(
+                cluster,
+                settings,
+                folder,
+                listeners,
+                security,
+                Runtime.getRuntime().availableProcessors());
     }
 
     private static String callable(String address) {

@@ -32,12 +32,14 @@ record Layout(String cluster, int port, int founders, int nodes) {
             throw new IllegalArgumentException("--nodes is " + nodes + ", and must be at least 1.");
         }
         if (port < 1 || (long) port + MOST_GATEWAYS + nodes > 65_536) {
-            throw new IllegalArgumentException("--port " + port + " leaves no room for " + nodes + " nodes below 65536.");
+            throw new IllegalArgumentException(
+                    "--port " + port + " leaves no room for " + nodes + " nodes below 65536.");
         }
     }
 
     static Layout create(int nodes, int port) {
-        return new Layout("local-" + UUID.randomUUID().toString().substring(0, 8), port, Math.min(nodes, MOST_FOUNDERS), nodes);
+        return new Layout(
+                "local-" + UUID.randomUUID().toString().substring(0, 8), port, Math.min(nodes, MOST_FOUNDERS), nodes);
     }
 
     static Optional<Layout> read(Path folder) throws IOException {
@@ -60,8 +62,7 @@ record Layout(String cluster, int port, int founders, int nodes) {
 
     void write(Path folder) throws IOException {
         String text = "cluster=" + cluster + "\nport=" + port + "\nfounders=" + founders + "\nnodes=" + nodes + "\n";
-        Path draft = Files.writeString(
-                folder.resolve(FILE + ".new"), text, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
+        Path draft = Files.writeString(folder.resolve(FILE + ".new"), text, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
         Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
     }
 

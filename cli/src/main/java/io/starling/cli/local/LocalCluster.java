@@ -36,7 +36,8 @@ public final class LocalCluster {
     public static LocalCluster open(Path folder, @Nullable Integer nodes, @Nullable Integer port) throws IOException {
         Layout known = Layout.read(folder)
                 .orElseGet(() -> Layout.create(
-                        Objects.requireNonNullElse(nodes, DEFAULT_NODES), Objects.requireNonNullElse(port, DEFAULT_PORT)));
+                        Objects.requireNonNullElse(nodes, DEFAULT_NODES),
+                        Objects.requireNonNullElse(port, DEFAULT_PORT)));
         Layout layout = nodes == null ? known : known.withNodes(nodes);
         if (port != null && port != known.port()) {
             throw new IllegalArgumentException("The cluster in " + folder + " was made with --port " + known.port()
@@ -62,7 +63,8 @@ public final class LocalCluster {
 
     /** Starts the nodes that are down, and returns when the cluster serves. It reports progress if that takes long. */
     public void up(Consumer<String> progress) throws IOException, InterruptedException {
-        try (FileChannel lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel lock =
+                FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
                 throw new IOException("Another `starling up` is at work in " + folder + ". Wait for it to end.");
             }
@@ -100,7 +102,8 @@ public final class LocalCluster {
     }
 
     /** Returns the processes that still run after the wait. */
-    private static List<ProcessHandle> awaitEnd(List<LocalNode> nodes, Duration limit) throws IOException, InterruptedException {
+    private static List<ProcessHandle> awaitEnd(List<LocalNode> nodes, Duration limit)
+            throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         List<ProcessHandle> left = running(nodes);
         while (!left.isEmpty() && System.nanoTime() - startNanos < limit.toNanos()) {

@@ -22,7 +22,8 @@ record LocalNode(Path folder) {
     /** The running process. Its arguments tell it from a zombie, and from a stranger that was given the same id. */
     Optional<ProcessHandle> process() throws IOException {
         try {
-            return ProcessHandle.of(Long.parseLong(Files.readString(folder.resolve("pid")).strip()))
+            return ProcessHandle.of(Long.parseLong(
+                            Files.readString(folder.resolve("pid")).strip()))
                     .filter(process -> process.info().commandLine().orElse("").contains(" --dir " + data() + " "));
         } catch (NoSuchFileException | NumberFormatException e) {
             return Optional.empty();
@@ -62,7 +63,9 @@ record LocalNode(Path folder) {
             List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
             if (!lines.isEmpty()) {
                 words.append("\nThe end of ").append(file).append(':');
-                lines.stream().skip(Math.max(0, lines.size() - SHOWN_LINES)).forEach(line -> words.append("\n  ").append(line));
+                lines.stream()
+                        .skip(Math.max(0, lines.size() - SHOWN_LINES))
+                        .forEach(line -> words.append("\n  ").append(line));
             }
         }
         return words.toString();

@@ -36,7 +36,8 @@ record Machine(int cores, long memoryMb) {
     /** The variables by which the launcher picks a node's JVM flags. The user's own flags come last, and so win. */
     Map<String, String> environmentOf(int node, int nodes) {
         int share = coresOf(node, nodes);
-        long heapMb = Math.max(LEAST_HEAP_MB, memoryMb / 2 / (node < Layout.MOST_GATEWAYS ? Math.min(nodes, 16) : nodes));
+        long heapMb =
+                Math.max(LEAST_HEAP_MB, memoryMb / 2 / (node < Layout.MOST_GATEWAYS ? Math.min(nodes, 16) : nodes));
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
         return Map.of(
                 "STARLING_NODE_SIZE",

@@ -56,10 +56,12 @@ final class Readiness implements AutoCloseable {
             ClusterStatus status = StarlingGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS)
                     .status(StatusRequest.getDefaultInstance());
-            Set<String> members = status.getNodesList().stream().map(NodeStatus::getName).collect(Collectors.toSet());
+            Set<String> members =
+                    status.getNodesList().stream().map(NodeStatus::getName).collect(Collectors.toSet());
             for (int node = 0; node < layout.nodes(); node++) {
                 if (!members.contains(layout.name(node))) {
-                    return Optional.of(members.size() + " of " + layout.nodes() + " nodes are members, but not node-" + node);
+                    return Optional.of(
+                            members.size() + " of " + layout.nodes() + " nodes are members, but not node-" + node);
                 }
             }
             return Optional.empty();
@@ -70,7 +72,8 @@ final class Readiness implements AutoCloseable {
 
     private static Optional<String> refusalOf(String gateway) {
         try {
-            var call = (HttpURLConnection) URI.create("http://" + gateway + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+            var call = (HttpURLConnection)
+                    URI.create("http://" + gateway + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
             call.setConnectTimeout(TIMEOUT_MS);
             call.setReadTimeout(TIMEOUT_MS);
             boolean ready = call.getResponseCode() == HttpURLConnection.HTTP_OK;

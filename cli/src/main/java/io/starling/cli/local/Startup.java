@@ -45,7 +45,9 @@ final class Startup {
         }
         try (var readiness = new Readiness(layout)) {
             awaitListening(0);
-            for (Optional<String> obstacle = readiness.obstacle(); obstacle.isPresent(); obstacle = readiness.obstacle()) {
+            for (Optional<String> obstacle = readiness.obstacle();
+                    obstacle.isPresent();
+                    obstacle = readiness.obstacle()) {
                 pause(obstacle.get());
                 Thread.sleep(layout.nodes()); // A large cluster's status is costly.
             }
@@ -60,7 +62,8 @@ final class Startup {
             for (int tries = 0; LocalNode.of(folder, node).process().isEmpty() && Readiness.listens(address); tries++) {
                 // A node that was just killed keeps its port until the kernel has freed its memory.
                 if (tries == 50) {
-                    throw new IOException("Another program listens on " + address + ". Stop it, or choose another --port.");
+                    throw new IOException(
+                            "Another program listens on " + address + ". Stop it, or choose another --port.");
                 }
                 Thread.sleep(POLL_MS);
             }
@@ -68,7 +71,8 @@ final class Startup {
     }
 
     private void start(int node) throws IOException {
-        var options = new ArrayList<>(List.of("--name", layout.name(node), "--seeds", String.join(",", layout.seeds())));
+        var options =
+                new ArrayList<>(List.of("--name", layout.name(node), "--seeds", String.join(",", layout.seeds())));
         options.addAll(List.of("--cluster", layout.cluster(), "--machine", "node-" + node));
         if (node < Layout.MOST_GATEWAYS) {
             options.addAll(List.of("--api", layout.gateways().get(node)));
@@ -89,8 +93,9 @@ final class Startup {
         requireAlive();
         long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
         if (seconds > LIMIT_SECONDS + layout.nodes() * 10L / machine.cores()) {
-            throw new IOException("After " + seconds + " s, " + obstacle + ". The nodes go on trying; `starling down` stops them."
-                    + LocalNode.of(folder, 0).lastWords());
+            throw new IOException(
+                    "After " + seconds + " s, " + obstacle + ". The nodes go on trying; `starling down` stops them."
+                            + LocalNode.of(folder, 0).lastWords());
         }
         if (System.nanoTime() - progressNanos > PROGRESS_NANOS) {
             progressNanos = System.nanoTime();

@@ -87,8 +87,8 @@ public final class DataFolder implements AutoCloseable {
         Matcher format = FORMAT_LINE.matcher(text);
         boolean hasFormat = format.lookingAt();
         if (hasFormat && !format.group(1).equals(Integer.toString(FORMAT))) {
-            throw new IOException(folder + " has format " + format.group(1) + ", and this release reads format " + FORMAT
-                    + ". Run the release that wrote it.");
+            throw new IOException(folder + " has format " + format.group(1) + ", and this release reads format "
+                    + FORMAT + ". Run the release that wrote it.");
         }
         Matcher owner = OWNER_LINES.matcher(hasFormat ? text.substring(format.end()) : "");
         if (!owner.matches()) {

@@ -52,7 +52,10 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
                 channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }
             channel.pipeline()
-                    .addLast(new ReadTimeoutHandler(SILENCE_SECONDS), new HttpServerCodec(), new MetricsPort(authority, text));
+                    .addLast(
+                            new ReadTimeoutHandler(SILENCE_SECONDS),
+                            new HttpServerCodec(),
+                            new MetricsPort(authority, text));
         });
     }
 
@@ -64,8 +67,13 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
         answered = true;
         if (!request.uri().equals("/metrics")) {
             reply(context, HttpResponseStatus.NOT_FOUND, "This port serves only /metrics.\n");
-        } else if (!authority.rolesOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)).contains(Role.READ)) {
-            reply(context, HttpResponseStatus.UNAUTHORIZED, "Send a token that may read, as 'Authorization: Bearer TOKEN'.\n");
+        } else if (!authority
+                .rolesOf(request.headers().get(HttpHeaderNames.AUTHORIZATION))
+                .contains(Role.READ)) {
+            reply(
+                    context,
+                    HttpResponseStatus.UNAUTHORIZED,
+                    "Send a token that may read, as 'Authorization: Bearer TOKEN'.\n");
         } else {
             reply(context, HttpResponseStatus.OK, text.get());
         }

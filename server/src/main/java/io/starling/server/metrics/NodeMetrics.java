@@ -43,33 +43,39 @@ public final class NodeMetrics {
         return new Meters() {
             @Override
             public DoubleConsumer counter(String name, String help) {
-                return counters.computeIfAbsent(name, unused -> Counter.builder()
-                        .name(PREFIX + name)
-                        .help(help)
-                        .withoutExemplars()
-                        .register(registry))::inc;
+                return counters.computeIfAbsent(
+                        name,
+                        unused -> Counter.builder()
+                                .name(PREFIX + name)
+                                .help(help)
+                                .withoutExemplars()
+                                .register(registry))::inc;
             }
 
             @Override
             public DoubleConsumer gauge(String name, String help) {
-                return gauges.computeIfAbsent(name, unused -> Gauge.builder()
-                                .name(PREFIX + name)
-                                .help(help)
-                                .labelNames("actor")
-                                .withoutExemplars()
-                                .register(registry))
+                return gauges.computeIfAbsent(
+                                name,
+                                unused -> Gauge.builder()
+                                        .name(PREFIX + name)
+                                        .help(help)
+                                        .labelNames("actor")
+                                        .withoutExemplars()
+                                        .register(registry))
                         .labelValues(actor)::set;
             }
 
             @Override
             public DoubleConsumer histogram(String name, String help) {
-                return histograms.computeIfAbsent(name, unused -> Histogram.builder()
-                        .name(PREFIX + name)
-                        .help(help)
-                        .classicOnly()
-                        .classicUpperBounds(BOUNDS_SECONDS)
-                        .withoutExemplars()
-                        .register(registry))::observe;
+                return histograms.computeIfAbsent(
+                        name,
+                        unused -> Histogram.builder()
+                                .name(PREFIX + name)
+                                .help(help)
+                                .classicOnly()
+                                .classicUpperBounds(BOUNDS_SECONDS)
+                                .withoutExemplars()
+                                .register(registry))::observe;
             }
         };
     }

@@ -77,8 +77,10 @@ public final class Certificates {
     /** Fills a folder with what {@link Tls#load} reads, for a node that is called by any of these names or addresses. */
     public void issue(Path folder, List<String> hosts, Duration life) throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
-        var names = new GeneralNames(hosts.stream().map(Certificates::generalName).toArray(GeneralName[]::new));
-        var uses = new ExtendedKeyUsage(new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth});
+        var names =
+                new GeneralNames(hosts.stream().map(Certificates::generalName).toArray(GeneralName[]::new));
+        var uses =
+                new ExtendedKeyUsage(new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth});
         X509CertificateHolder issued = sign(
                 draft(certificate.getSubject(), new X500Name("CN=Starling node"), keys.getPublic(), life)
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
@@ -88,7 +90,8 @@ public final class Certificates {
                         .addExtension(
                                 Extension.authorityKeyIdentifier,
                                 false,
-                                new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo())),
+                                new JcaX509ExtensionUtils()
+                                        .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo())),
                 key);
         Secrets.write(folder.resolve(Tls.KEY_FILE), pem(new JcaPKCS8Generator(keys.getPrivate(), null)));
         Files.writeString(folder.resolve(Tls.CERTIFICATE_FILE), pem(issued));
@@ -113,7 +116,9 @@ public final class Certificates {
         return new JcaX509v3CertificateBuilder(
                         issuer, serial, Date.from(now.minus(BACKDATING)), Date.from(now.plus(life)), subject, key)
                 .addExtension(
-                        Extension.subjectKeyIdentifier, false, new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
     }
 
     private static X509CertificateHolder sign(X509v3CertificateBuilder draft, PrivateKey key)

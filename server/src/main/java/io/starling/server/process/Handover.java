@@ -32,7 +32,8 @@ final class Handover {
     /** Blocks, and returns how it ended, for the log. */
     String run() {
         long startNanos = System.nanoTime();
-        DrainRequest request = DrainRequest.newBuilder().setNode(node).setBrief(true).build();
+        DrainRequest request =
+                DrainRequest.newBuilder().setNode(node).setBrief(true).build();
         Optional<ClusterStatus> status = ask(reply -> admin.drain(request, reply));
         while (status.isPresent()) {
             Optional<NodeStatus> self = status.get().getNodesList().stream()
@@ -68,6 +69,7 @@ final class Handover {
                 answer.complete(Optional.empty());
             }
         });
-        return answer.completeOnTimeout(Optional.empty(), REPLY_LIMIT_MS, TimeUnit.MILLISECONDS).join();
+        return answer.completeOnTimeout(Optional.empty(), REPLY_LIMIT_MS, TimeUnit.MILLISECONDS)
+                .join();
     }
 }

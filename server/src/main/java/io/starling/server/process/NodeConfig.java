@@ -22,8 +22,8 @@ public record NodeConfig(
 
     public NodeConfig {
         if (!cluster.matches("[\\w.-]{1,64}")) {
-            throw new IllegalArgumentException(
-                    "The cluster's name '" + cluster + "' must have 1 to 64 letters, digits, dots, dashes or underscores.");
+            throw new IllegalArgumentException("The cluster's name '" + cluster
+                    + "' must have 1 to 64 letters, digits, dots, dashes or underscores.");
         }
         if (!security.open()) {
             boolean tls = security.tlsFolder().isPresent();

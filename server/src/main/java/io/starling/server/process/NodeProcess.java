@@ -40,7 +40,8 @@ public final class NodeProcess {
         boolean hasPublicPort = config.listeners().api().isPresent()
                 || config.listeners().metrics().isPresent();
         publicPorts = hasPublicPort ? Optional.of(new PublicPorts(config, tls)) : Optional.empty();
-        Function<String, Meters> metersOf = publicPorts.isPresent() ? publicPorts.get()::metersOf : actor -> new NoMeters();
+        Function<String, Meters> metersOf =
+                publicPorts.isPresent() ? publicPorts.get()::metersOf : actor -> new NoMeters();
 
         folder = DataFolder.open(config.folder(), config.cluster(), settings.name());
         var transport = new Transport(config.cluster(), settings.name(), tls);

@@ -58,8 +58,10 @@ final class ActorEnv implements Env {
     }
 
     private void startGauges() {
-        DoubleConsumer busy = meters.gauge("actor_busy_ratio", "The share of recent time that the actor's thread worked.");
-        DoubleConsumer tasks = meters.gauge("actor_queued_tasks", "Messages and tasks that wait for the actor's thread.");
+        DoubleConsumer busy =
+                meters.gauge("actor_busy_ratio", "The share of recent time that the actor's thread worked.");
+        DoubleConsumer tasks =
+                meters.gauge("actor_queued_tasks", "Messages and tasks that wait for the actor's thread.");
         DoubleConsumer bytes = meters.gauge("transport_queued_bytes", "Bytes that wait to be sent to other nodes.");
         repeat(GAUGE_PERIOD_NANOS, () -> {
             busy.accept(busy());
@@ -170,7 +172,12 @@ final class ActorEnv implements Env {
     @Override
     public Lane newLane(String laneName) {
         var thread = new ThreadPoolExecutor(
-                1, 1, LANE_IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory(laneName, true));
+                1,
+                1,
+                LANE_IDLE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory(laneName, true));
         thread.allowCoreThreadTimeOut(true);
         return (job, then) -> thread.execute(() -> guard(() -> {
             job.run();

@@ -34,7 +34,8 @@ final class ProcessUsage {
 
     private static long readResidentBytes() {
         try {
-            Matcher line = RESIDENT.matcher(Files.readString(Path.of("/proc/self/status"), StandardCharsets.ISO_8859_1));
+            Matcher line =
+                    RESIDENT.matcher(Files.readString(Path.of("/proc/self/status"), StandardCharsets.ISO_8859_1));
             return line.find() ? Long.parseLong(line.group(1)) * 1024 : 0;
         } catch (IOException e) {
             return 0;

@@ -80,7 +80,8 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
         return loops.computeIfAbsent(Slots.thread(slot, cores), ActorLoop::new);
     }
 
-    @Nullable ActorEnv actor(int slot) {
+    @Nullable
+    ActorEnv actor(int slot) {
         return actors.get(slot);
     }
 

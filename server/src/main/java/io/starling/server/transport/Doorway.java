@@ -24,7 +24,8 @@ final class Doorway extends ByteToMessageDecoder {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        deadline = context.executor().schedule(() -> context.close(), Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        deadline = context.executor()
+                .schedule(() -> context.close(), Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -55,14 +56,15 @@ final class Doorway extends ByteToMessageDecoder {
 
     private void move(Channel channel, Endpoint endpoint) {
         channel.config().setAutoRead(false);
-        channel.deregister().addListener(left -> endpoint.loop.register(channel).addListener(arrived -> {
-            if (!arrived.isSuccess() || !channel.isOpen()) {
-                return;
-            }
-            Inbound.install(channel, transport, endpoint);
-            channel.pipeline().remove(this); // This passes on any bytes that came after the preface.
-            channel.config().setAutoRead(true);
-        }));
+        channel.deregister()
+                .addListener(left -> endpoint.loop.register(channel).addListener(arrived -> {
+                    if (!arrived.isSuccess() || !channel.isOpen()) {
+                        return;
+                    }
+                    Inbound.install(channel, transport, endpoint);
+                    channel.pipeline().remove(this); // This passes on any bytes that came after the preface.
+                    channel.config().setAutoRead(true);
+                }));
     }
 
     @Override

@@ -23,7 +23,9 @@ final class Frames {
 
     static ByteBuf encode(String text) {
         byte[] bytes = text.getBytes(UTF_8);
-        return Unpooled.buffer(HEADER_BYTES + bytes.length).writeInt(bytes.length).writeBytes(bytes);
+        return Unpooled.buffer(HEADER_BYTES + bytes.length)
+                .writeInt(bytes.length)
+                .writeBytes(bytes);
     }
 
     /** Serializes straight into a pooled buffer that the socket can take. */
@@ -33,7 +35,8 @@ final class Frames {
             throw new IllegalArgumentException("A " + message.getBodyCase() + " message has " + size
                     + " bytes, and the most that can be sent is " + MAX_MESSAGE_BYTES + ".");
         }
-        ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + size).writeInt(size);
+        ByteBuf frame =
+                ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + size).writeInt(size);
         try {
             CodedOutputStream out = CodedOutputStream.newInstance(frame.nioBuffer(HEADER_BYTES, size));
             message.writeTo(out);

@@ -6,8 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.starling.cluster.env.Address;
-import io.starling.server.net.Tls;
 import io.starling.server.net.Sockets;
+import io.starling.server.net.Tls;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

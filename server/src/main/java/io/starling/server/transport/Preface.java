@@ -21,6 +21,10 @@ record Preface(int version, boolean tls, int slot) {
     }
 
     ByteBuf encode() {
-        return Unpooled.buffer(BYTES).writeInt(MAGIC).writeShort(version).writeBoolean(tls).writeShort(slot);
+        return Unpooled.buffer(BYTES)
+                .writeInt(MAGIC)
+                .writeShort(version)
+                .writeBoolean(tls)
+                .writeShort(slot);
     }
 }

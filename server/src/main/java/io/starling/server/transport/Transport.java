@@ -1,10 +1,6 @@
 package io.starling.server.transport;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.env.Address;
@@ -62,7 +58,8 @@ public final class Transport {
         return messagesSent.sum();
     }
 
-    @Nullable Endpoint endpoint(int slot) {
+    @Nullable
+    Endpoint endpoint(int slot) {
         return endpoints.get(slot);
     }
 
