@@ -25,6 +25,9 @@ public interface Consensus {
      */
     void steerTo(List<String> wanted);
 
+    /** On the leader, passes the lead to this voter. Nothing happens unless that voter is up to date. */
+    void handOver(String toNode);
+
     /** The replicated state. */
     interface Machine {
         void apply(ByteString entry);

@@ -1,0 +1,377 @@
+package io.starling.cluster.consensus;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.ConsensusMessage;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.RaftIdentity;
+import io.starling.cluster.wire.RaftPacket;
+import io.starling.cluster.wire.RaftVote;
+import io.starling.cluster.wire.Roster;
+import io.starling.cluster.wire.Seat;
+import io.starling.cluster.wire.Standing;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides this node's place in the Raft group. A node is in one of four states:
+ *
+ * <ul>
+ *   <li><b>Founding:</b> a seed that knows of no group. The first seed founds one when all the others say the same.
+ *   <li><b>Standing by:</b> it has no seat, runs no timers and only answers. A leader may invite it.
+ *   <li><b>Recovering:</b> it found a seat on its disk, and compares logs before it uses that seat.
+ *   <li><b>Seated:</b> it runs Raft, until a leader's committed roster no longer lists it.
+ * </ul>
+ */
+public final class RaftConsensus implements Consensus {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /**
+     * How long a node listens for a group that it may have forgotten, before it founds one or leads alone. If it led
+     * that group, the others speak up only after their election timeout.
+     */
+    private static final long LISTEN_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
+
+    private final Env env;
+    private final String self;
+    private final List<String> seeds;
+    private final boolean mayVote;
+    private final Machine machine;
+    private final RaftFile file;
+    private final long startedNanos;
+    private final Map<String, Long> emptySeeds = new TreeMap<>();
+    private @Nullable Recovery recovery;
+    private @Nullable RaftMember member;
+    private @Nullable String announcedLeader;
+    private boolean ticking;
+    private boolean warned;
+
+    /** An id that this process made up and has not used, so that no forgotten vote can bear it. Else 0. */
+    private long freshId;
+
+    /**
+     * Calls the machine only from later steps of the actor.
+     *
+     * @param mayVote whether the node accepts an invitation. A seed is a founder regardless.
+     */
+    public RaftConsensus(Env env, List<String> seeds, boolean mayVote, Machine machine) {
+        this.env = env;
+        this.self = env.self().node();
+        this.seeds = List.copyOf(new TreeSet<>(seeds));
+        this.mayVote = mayVote;
+        this.machine = machine;
+        this.file = new RaftFile(env.disk());
+        this.startedNanos = env.nanos();
+        if (group() != 0 && seat().getId() != 0) {
+            recover();
+        } else if (founding()) {
+            if (seat().getId() == 0) {
+                // The id is saved so that a restart during the founding does not leave its seat empty.
+                file.become(RaftIdentity.newBuilder().setSeat(freshId()));
+            }
+            keepTicking();
+        }
+    }
+
+    @Override
+    public void onMessage(String fromNode, ConsensusMessage message) {
+        if (message.hasStanding()) {
+            onStanding(fromNode, message.getStanding());
+        } else if (message.hasRaft()) {
+            onPacket(fromNode, message.getRaft());
+        }
+    }
+
+    @Override
+    public void propose(ByteString entry) {
+        if (member != null) {
+            member.propose(entry);
+        }
+    }
+
+    @Override
+    public @Nullable String leader() {
+        return member != null ? member.leader() : announcedLeader;
+    }
+
+    @Override
+    public List<String> voters() {
+        return member != null ? member.voters() : Rosters.voterNames(claim().getRoster());
+    }
+
+    @Override
+    public void steerTo(List<String> wanted) {
+        if (member != null) {
+            member.steerTo(wanted);
+        }
+    }
+
+    @Override
+    public void handOver(String toNode) {
+        if (member != null) {
+            member.handOver(toNode);
+        }
+    }
+
+    private void onPacket(String from, RaftPacket packet) {
+        if (member != null && packet.getGroup() == group() && packet.getToSeat() == seat().getId()) {
+            member.onPacket(from, packet);
+            if (member.leads() && !member.seats(from, packet.getFromSeat())) {
+                send(from, standing()); // It was removed while it was away.
+            }
+        }
+    }
+
+    private void onStanding(String from, Standing heard) {
+        if (heard.getGroup() != 0 && group() != 0 && heard.getGroup() != group()) {
+            if (claim().getIndex() > 0 || !heard.hasSettled()) {
+                warnOnce("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
+                return;
+            }
+            standBy(heard); // Our own founding came to nothing.
+        }
+        boolean answersProbe = heard.getEcho() == env.incarnation();
+        if (heard.getGroup() != 0) {
+            onGroup(from, heard);
+        } else if (founding() && answersProbe) {
+            onEmptySeed(from, heard);
+        }
+        if (recovery != null) {
+            recovery.onStanding(from, heard, answersProbe);
+            tryToResume(recovery);
+        }
+        if (member != null && heard.getOffer() != 0) {
+            member.onOffer(Rosters.seat(from, heard.getOffer()));
+        }
+        if (heard.getInvite() && mayVote && seat().getId() == 0) {
+            send(from, standing().setOffer(freshId()));
+        } else if (heard.getProbe() != 0) {
+            fence(heard.getFence());
+            send(from, standing().setEcho(heard.getProbe()));
+        }
+    }
+
+    /** Takes or leaves a seat, according to what a node that knows the group says. */
+    private void onGroup(String from, Standing heard) {
+        if (heard.getLeads()) {
+            announcedLeader = from;
+        }
+        Roster settled = heard.getSettled().getRoster();
+        if (group() == 0 && Rosters.seats(heard.getFounders(), seat())) {
+            sitDown(heard, seat().getId(), false);
+        } else if (freshId != 0 && Rosters.seats(settled, Rosters.seat(self, freshId))) {
+            sitDown(heard, freshId, false);
+        } else if (group() == 0) {
+            standBy(heard);
+        } else if (seat().getId() != 0
+                && heard.hasSettled()
+                && !Rosters.seats(settled, seat())
+                && !Rosters.behind(heard.getSettled(), claim())) {
+            standBy(heard);
+        }
+    }
+
+    private void onEmptySeed(String from, Standing heard) {
+        if (!heard.getSeedsList().equals(seeds)) {
+            warnOnce("No cluster can be founded: node " + from + " has the seeds " + heard.getSeedsList()
+                    + " and this node has " + seeds + ". Give every seed the same list.");
+            return;
+        }
+        emptySeeds.put(from, heard.getSeat());
+        tryToFound();
+    }
+
+    private void tryToFound() {
+        emptySeeds.put(self, seat().getId());
+        if (!self.equals(seeds.get(0)) || !emptySeeds.keySet().containsAll(seeds) || !hasListened()) {
+            return;
+        }
+        var founders = Roster.newBuilder();
+        emptySeeds.forEach((node, id) -> founders.addVoters(Rosters.seat(node, id)));
+        Standing group = Standing.newBuilder()
+                .setGroup(env.random().nextLong() | 1)
+                .setFounders(founders)
+                .build();
+        sitDown(group, seat().getId(), true);
+    }
+
+    private void sitDown(Standing group, long id, boolean founder) {
+        file.become(identity(group).setSeat(id));
+        boolean fresh = id == freshId;
+        freshId = 0;
+        if (founder) {
+            send(seeds, standing());
+        }
+        if (fresh) {
+            start(Claim.getDefaultInstance(), founder);
+        } else {
+            recover();
+        }
+    }
+
+    /** Remembers the group, so that this node never founds another, and gives up any seat. */
+    private void standBy(Standing group) {
+        recovery = null;
+        freshId = 0;
+        RaftMember former = member;
+        member = null;
+        if (former != null) {
+            former.close();
+            machine.restore(ByteString.EMPTY);
+        }
+        file.become(identity(group));
+    }
+
+    private static RaftIdentity.Builder identity(Standing group) {
+        return RaftIdentity.newBuilder()
+                .setGroup(group.getGroup())
+                .setFounders(group.getFounders())
+                .setTold(group.getSettled());
+    }
+
+    private void recover() {
+        recovery = new Recovery(self, claim(), file.vote().getTerm());
+        keepTicking();
+    }
+
+    private void tryToResume(Recovery comparison) {
+        Claim newest = comparison.newest();
+        boolean alone = file.last().getRoster().getVotersList().equals(List.of(seat()));
+        if (alone && Rosters.behind(file.last(), newest)) {
+            // The library would lead at once, from a log that the group has outgrown.
+            standBy(standing().build());
+        } else if ((!alone || hasListened()) && comparison.conclude()) {
+            int term = Math.max(comparison.term(), file.vote().getTerm());
+            if (term > file.vote().getTerm() || !file.vote().hasVotedFor()) {
+                file.saveVote(
+                        RaftVote.newBuilder().setTerm(term).setVotedFor(seat()).build());
+            }
+            start(newest, false);
+        }
+    }
+
+    private void start(Claim floor, boolean campaign) {
+        recovery = null;
+        announcedLeader = null;
+        member = new RaftMember(env, file, machine, floor, this::announce);
+        member.start(campaign);
+        keepTicking();
+    }
+
+    private void fence(int term) {
+        if (member != null) {
+            member.fence(term);
+        } else if (recovery != null && term > file.vote().getTerm()) {
+            file.saveVote(RaftVote.newBuilder().setTerm(term).build());
+        }
+    }
+
+    private void keepTicking() {
+        if (!ticking) {
+            ticking = true;
+            env.execute(this::tick);
+        }
+    }
+
+    private void tick() {
+        if (member != null) {
+            member.tick();
+            announce();
+        } else if (recovery != null) {
+            Set<String> asked = new TreeSet<>(seeds);
+            asked.addAll(Rosters.voterNames(recovery.newest().getRoster()));
+            send(asked, standing().setProbe(env.incarnation()).setFence(recovery.fence()));
+            tryToResume(recovery);
+        } else if (founding()) {
+            send(seeds, standing().setProbe(env.incarnation()));
+            tryToFound();
+        } else {
+            ticking = false;
+            return;
+        }
+        env.schedule(TICK_NANOS, this::tick);
+    }
+
+    /** Tells of the group to the seeds and members that Raft's own messages do not reach, and to those it wants. */
+    private void announce() {
+        if (member == null || (member.leader() != null && !member.leads())) {
+            return;
+        }
+        for (String node : member.outOfTouch(seeds)) {
+            send(node, standing().setInvite(member.wants(node)));
+        }
+    }
+
+    private Standing.Builder standing() {
+        var standing = Standing.newBuilder().setGroup(group()).setSeat(seat().getId());
+        if (group() == 0) {
+            return standing.addAllSeeds(seeds);
+        }
+        standing.setFounders(file.identity().getFounders())
+                .setTerm(file.vote().getTerm())
+                .setClaim(claim());
+        if (member != null && member.leads()) {
+            standing.setLeads(true);
+            member.settled().ifPresent(standing::setSettled);
+        }
+        return standing;
+    }
+
+    /** A learner's log is no claim: it may end with entries that no voter has, and then nobody could be elected. */
+    private Claim claim() {
+        Claim last = file.last();
+        Claim told = file.identity().getTold();
+        return last.getRoster().getVotersList().contains(seat()) ? Rosters.newer(last, told) : told;
+    }
+
+    private void send(Collection<String> nodes, Standing.Builder standing) {
+        nodes.stream().filter(node -> !node.equals(self)).forEach(node -> send(node, standing));
+    }
+
+    private void send(String node, Standing.Builder standing) {
+        env.send(
+                new Address(node, Address.SEQUENCER),
+                Envelope.newBuilder()
+                        .setConsensus(ConsensusMessage.newBuilder().setStanding(standing))
+                        .build());
+    }
+
+    private long freshId() {
+        if (freshId == 0) {
+            freshId = env.random().nextLong() | 1;
+        }
+        return freshId;
+    }
+
+    private boolean hasListened() {
+        return env.nanos() - startedNanos >= LISTEN_NANOS;
+    }
+
+    private boolean founding() {
+        return group() == 0 && seeds.contains(self);
+    }
+
+    private long group() {
+        return file.identity().getGroup();
+    }
+
+    private Seat seat() {
+        return Rosters.seat(self, file.identity().getSeat());
+    }
+
+    private void warnOnce(String warning) {
+        if (!warned) {
+            warned = true;
+            LoggerFactory.getLogger(RaftConsensus.class).warn(warning);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package io.starling.cluster.consensus;
+
+import static io.starling.model.Invariant.check;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.storage.Records;
+import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.RaftEntry;
+import io.starling.cluster.wire.RaftIdentity;
+import io.starling.cluster.wire.RaftRecord;
+import io.starling.cluster.wire.RaftSnapshot;
+import io.starling.cluster.wire.RaftVote;
+import io.starling.cluster.wire.Roster;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node remembers of the group, in memory and in one file. Each flush appends one record and syncs once. A
+ * snapshot or a new identity replaces the file.
+ */
+final class RaftFile {
+    private static final int FORMAT = 1;
+    private static final String NAME = "raft";
+    private static final String DRAFT_NAME = "raft.new";
+    private static final String REMEDY =
+            "Empty this node's data folder to let it rejoin its cluster, or restore a backup if it is the only node.";
+
+    private final Disk disk;
+    private final List<RaftEntry> entries = new ArrayList<>();
+    private final RaftRecord.Builder unflushed = RaftRecord.newBuilder();
+    private RaftIdentity identity = RaftIdentity.getDefaultInstance();
+    private RaftSnapshot snapshot = RaftSnapshot.getDefaultInstance();
+    private RaftVote vote = RaftVote.getDefaultInstance();
+    private Disk.@Nullable File file;
+    private long end;
+
+    RaftFile(Disk disk) {
+        this.disk = disk;
+        if (disk.list().contains(NAME)) {
+            file = disk.open(NAME);
+            load(file);
+        }
+    }
+
+    private void load(Disk.File existing) {
+        var reader = new Records.Reader(existing, 0);
+        for (ByteBuffer payload = reader.next(); payload != null; payload = reader.next()) {
+            try {
+                apply(RaftRecord.parseFrom(payload));
+            } catch (InvalidProtocolBufferException e) {
+                throw new IllegalStateException("The sequencer's log is corrupt: a record is unreadable. " + REMEDY, e);
+            }
+        }
+        end = reader.offset();
+        check(end > 0, "The sequencer's log is corrupt in its first record. %s", REMEDY);
+        check(
+                identity.getFormat() == FORMAT,
+                "The sequencer's log has format %d, and this version reads format %d. Run the version that wrote it.",
+                identity.getFormat(),
+                FORMAT);
+        // A log that ends early is a rolled-back disk, which other voters outweigh. A sole voter has none to do so.
+        check(
+                !(reader.torn() && last().getRoster().getVotersCount() == 1 && recordFollows(existing, end)),
+                "The sequencer's log is corrupt at byte %d, and no other voter has a copy. %s",
+                end,
+                REMEDY);
+        existing.truncate(end);
+        existing.sync();
+    }
+
+    /** A power cut can tear only the last record, since each is synced before the next is written. */
+    private static boolean recordFollows(Disk.File damaged, long damageOffset) {
+        for (long offset = damageOffset + 1, size = damaged.size(); offset < size; offset++) {
+            if (new Records.Reader(damaged, offset).next() != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void apply(RaftRecord record) {
+        if (record.hasIdentity()) {
+            identity = record.getIdentity();
+            snapshot = record.getSnapshot();
+            vote = RaftVote.getDefaultInstance();
+            entries.clear();
+        }
+        if (record.hasVote()) {
+            vote = record.getVote();
+        }
+        if (record.getTruncateFrom() != 0) {
+            entries.removeIf(entry -> entry.getIndex() >= record.getTruncateFrom());
+        }
+        entries.addAll(record.getEntriesList());
+    }
+
+    RaftIdentity identity() {
+        return identity;
+    }
+
+    RaftVote vote() {
+        return vote;
+    }
+
+    /** Has index 0 if there is none. */
+    RaftSnapshot snapshot() {
+        return snapshot;
+    }
+
+    /** The entries after the snapshot. */
+    List<RaftEntry> entries() {
+        return entries;
+    }
+
+    /** The roster before the first of {@link #entries}. */
+    Roster firstRoster() {
+        return snapshot.getIndex() > 0 ? snapshot.getRoster() : identity.getFounders();
+    }
+
+    /** The last entry, which is on disk when this returns. */
+    Claim last() {
+        flush();
+        var last = Claim.newBuilder()
+                .setTerm(snapshot.getTerm())
+                .setIndex(snapshot.getIndex())
+                .setRoster(firstRoster());
+        for (RaftEntry entry : entries) {
+            last.setTerm(entry.getTerm()).setIndex(entry.getIndex());
+            if (entry.hasChange()) {
+                last.setRoster(entry.getChange().getRoster());
+            }
+        }
+        return last.build();
+    }
+
+    /** Starts afresh with an empty log, durably. */
+    void become(RaftIdentity.Builder next) {
+        replace(RaftRecord.newBuilder().setIdentity(next.setFormat(FORMAT)).build());
+    }
+
+    /** Is durable on return. */
+    void saveVote(RaftVote next) {
+        vote = next;
+        unflushed.setVote(next);
+        flush();
+    }
+
+    void append(RaftEntry entry) {
+        entries.add(entry);
+        unflushed.addEntries(entry);
+    }
+
+    void truncateFrom(long index) {
+        flush();
+        apply(unflushed.setTruncateFrom(index).build());
+    }
+
+    /** Is durable on return. Later entries stay only if they continue the snapshot's own history. */
+    void saveSnapshot(RaftSnapshot next) {
+        var record =
+                RaftRecord.newBuilder().setIdentity(identity).setSnapshot(next).setVote(vote);
+        boolean continues = false;
+        for (RaftEntry entry : entries) {
+            if (continues) {
+                record.addEntries(entry);
+            }
+            continues |= entry.getIndex() == next.getIndex() && entry.getTerm() == next.getTerm();
+        }
+        replace(record.build());
+    }
+
+    void flush() {
+        if (unflushed.hasVote() || unflushed.getTruncateFrom() != 0 || unflushed.getEntriesCount() > 0) {
+            Disk.File open = Objects.requireNonNull(file);
+            end = Records.append(open, end, ByteBuffer.wrap(unflushed.build().toByteArray()));
+            open.sync();
+            unflushed.clear();
+        }
+    }
+
+    private void replace(RaftRecord first) {
+        try (Disk.File draft = disk.open(DRAFT_NAME)) {
+            draft.truncate(0);
+            end = Records.append(draft, 0, ByteBuffer.wrap(first.toByteArray()));
+            draft.sync();
+        }
+        if (file != null) {
+            file.close();
+        }
+        disk.rename(DRAFT_NAME, NAME);
+        file = disk.open(NAME);
+        unflushed.clear();
+        apply(first);
+    }
+}

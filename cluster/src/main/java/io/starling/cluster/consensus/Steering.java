@@ -1,0 +1,120 @@
+package io.starling.cluster.consensus;
+
+import io.starling.cluster.wire.Roster;
+import io.starling.cluster.wire.RosterChange.Mode;
+import io.starling.cluster.wire.Seat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Chooses a leader's next step towards the wanted voters. It lasts for one term. */
+final class Steering {
+    private static final int MAX_LEARNERS = 2;
+
+    /** How a member keeps up with the leader. */
+    enum Health {
+        CURRENT,
+        CATCHING_UP,
+        SILENT
+    }
+
+    record Step(Mode mode, Seat seat) {}
+
+    private final Seat self;
+    private final Function<Seat, Health> health;
+    private final Map<String, Seat> offers = new TreeMap<>();
+    private List<String> wanted = List.of();
+
+    Steering(Seat self, Function<Seat, Health> health) {
+        this.self = self;
+        this.health = health;
+    }
+
+    /** Returns whether that is news. */
+    boolean want(List<String> nodes) {
+        if (wanted.equals(nodes)) {
+            return false;
+        }
+        wanted = List.copyOf(nodes);
+        offers.keySet().retainAll(wanted);
+        return true;
+    }
+
+    List<String> wanted() {
+        return wanted;
+    }
+
+    /** A node that has no seat offers to take this one. */
+    void onOffer(Seat offer) {
+        if (wanted.contains(offer.getNode())) {
+            offers.put(offer.getNode(), offer);
+        }
+    }
+
+    /** The voter to which an unwanted leader can hand over. */
+    Optional<Seat> successor(Roster roster) {
+        if (wanted.contains(self.getNode())) {
+            return Optional.empty();
+        }
+        return roster.getVotersList().stream()
+                .filter(voter -> isWanted(voter) && health.apply(voter) == Health.CURRENT)
+                .findFirst();
+    }
+
+    Optional<Step> next(Roster roster) {
+        if (wanted.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Seat> everyone = Rosters.everyone(roster);
+        offers.values().removeAll(everyone);
+        Seat ready = null;
+        for (Seat learner : roster.getLearnersList()) {
+            if (!isWanted(learner) || health.apply(learner) == Health.SILENT) {
+                return Optional.of(new Step(Mode.REMOVE, learner));
+            } else if (health.apply(learner) == Health.CURRENT) {
+                ready = learner;
+            }
+        }
+        for (Seat voter : roster.getVotersList()) {
+            if (shouldGo(voter, roster, ready != null) && majorityRemains(roster, voter)) {
+                return Optional.of(new Step(Mode.REMOVE, voter));
+            }
+        }
+        if (ready != null) {
+            return Optional.of(new Step(Mode.PROMOTE, ready));
+        }
+        return offers.values().stream()
+                .filter(offer -> roster.getLearnersCount() < MAX_LEARNERS)
+                .filter(offer ->
+                        everyone.stream().noneMatch(seat -> seat.getNode().equals(offer.getNode())))
+                .findFirst()
+                .map(offer -> new Step(Mode.ADD_LEARNER, offer));
+    }
+
+    /**
+     * A live voter goes after its replacement has been promoted, so that the group can lose a node at every step. A
+     * silent one goes just before, since an even group with a silent voter could not recover from a restart.
+     */
+    private boolean shouldGo(Seat voter, Roster roster, boolean replacementReady) {
+        boolean silent = health.apply(voter) == Health.SILENT;
+        if (voter.equals(self)) {
+            return false;
+        } else if (isWanted(voter)) {
+            return silent && offers.containsKey(voter.getNode()); // Its node has lost this seat with its disk.
+        }
+        return roster.getVotersCount() > wanted.size() || (silent && replacementReady);
+    }
+
+    private boolean majorityRemains(Roster roster, Seat leaving) {
+        long current = roster.getVotersList().stream()
+                .filter(voter -> !voter.equals(leaving) && health.apply(voter) == Health.CURRENT)
+                .count();
+        return 2 * current > roster.getVotersCount() - 1;
+    }
+
+    private boolean isWanted(Seat seat) {
+        return wanted.contains(seat.getNode());
+    }
+}

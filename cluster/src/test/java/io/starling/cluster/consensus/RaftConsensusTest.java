@@ -1,0 +1,177 @@
+package io.starling.cluster.consensus;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RaftConsensusTest {
+    private static final List<String> ALL = List.of("a", "b", "c", "d", "e", "f");
+    private static final List<String> THREE = ALL.subList(0, 3);
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("raft.seeds", 20));
+    }
+
+    private static Group running(long seed, int voters) {
+        var group = new Group(seed, ALL.subList(0, voters));
+        ALL.forEach(group::start);
+        assertThat(group.settlesWithin(700)).as("founded").isTrue();
+        return group;
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void replacesASilentLeaderAndOutwaitsShortPauses(long seed) {
+        Group group = running(seed, seed % 2 == 0 ? 3 : 5);
+        for (String name : group.seeds) {
+            group.world.node(name).pause();
+            group.world.runFor(millis(150));
+            group.world.node(name).resume();
+            group.world.runFor(millis(50));
+        }
+        assertThat(group.elections).isEqualTo(1);
+        group.world.node(group.leader().orElseThrow()).crash();
+        assertThat(group.commitsWithin(600)).isTrue();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void handsOverWithoutATimeout(long seed) {
+        Group group = running(seed, 3);
+        String leader = group.leader().orElseThrow();
+        String heir = leader.equals("c") ? "b" : "c";
+        group.replicas.get(leader).consensus.handOver(heir);
+        group.world.runFor(millis(10));
+        assertThat(group.leader()).contains(heir);
+    }
+
+    @Test
+    void syncsOnceForEachEntryAndTrimsItsLog() {
+        Group group = running(1, 3);
+        group.world.runFor(millis(30_000));
+        for (String name : THREE) {
+            var disk = group.world.node(name).disk(Address.SEQUENCER);
+            assertThat(disk.syncs()).isLessThan(group.history.size() + 20L);
+            assertThat(disk.bytes()).isLessThan(20_000);
+        }
+        assertThat(group.world.node("f").disk(Address.SEQUENCER).list()).isEmpty();
+    }
+
+    @Test
+    void foundsNothingUntilEverySeedIsUp() {
+        var group = new Group(1, THREE);
+        group.start("a");
+        group.start("b");
+        assertThat(group.commitsWithin(2_000)).isFalse();
+        group.start("c");
+        assertThat(group.settlesWithin(500)).isTrue();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aWipedSoleSeedRejoinsInsteadOfFounding(long seed) {
+        Group group = running(seed, 1);
+        group.wanted = seed % 2 == 0 ? THREE : List.of("b", "c", "d");
+        assertThat(group.settlesWithin(2_000)).isTrue();
+        group.world.node("a").wipe();
+        group.start("a");
+        group.wanted = THREE;
+        assertThat(group.settlesWithin(3_000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRolledBackVoterDoesNotElectALaggingOne(long seed) {
+        Group group = running(seed, 3);
+        Runnable rollBack = group.world.node("b").backUp();
+        group.world.network().isolate(List.of("c"));
+        group.world.runFor(millis(1_000));
+        group.world.node("a").crash();
+        rollBack.run();
+        group.world.network().heal();
+        group.start("b");
+        assertThat(group.commitsWithin(2_000)).isFalse();
+        group.start("a");
+        assertThat(group.settlesWithin(2_000)).isTrue();
+    }
+
+    @Test
+    void aSoleVoterStopsAtACorruptLog() {
+        Group group = running(1, 1);
+        group.world.runFor(millis(1_000));
+        SimNode node = group.world.node("a");
+        node.crash();
+        node.disk(Address.SEQUENCER).open("raft").write(500, ByteBuffer.wrap(new byte[] {-1, -1, -1}));
+        assertThatThrownBy(() -> group.start("a")).hasMessageContaining("corrupt at byte");
+    }
+
+    /** Each round has one bad disk at most, and ends when the group has repaired itself. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void keepsOneHistoryThroughFaultsAndChangesOfVoters(long seed) {
+        var random = new Random(seed);
+        random.nextInt();
+        Group group = running(seed, random.nextBoolean() ? 3 : 5);
+        World world = group.world;
+        world.network().loss(random.nextBoolean() ? 0.01 : 0);
+        world.network().stalls(random.nextBoolean() ? 0.01 : 0, millis(200));
+        List<Runnable> rollBacks =
+                new ArrayList<>(world.nodes().stream().map(SimNode::backUp).toList());
+        for (int round = 0; round < 6; round++) {
+            boolean badDisk = random.nextBoolean();
+            if (!badDisk) {
+                List<String> names = new ArrayList<>(ALL);
+                Collections.shuffle(names, random);
+                group.wanted = names.subList(0, random.nextBoolean() ? 3 : 5);
+            }
+            for (int fault = 0; fault < 6; fault++) {
+                int victim = random.nextInt(ALL.size());
+                if (badDisk && fault == 3) {
+                    (random.nextBoolean() ? rollBacks.get(victim) : (Runnable) world.node(ALL.get(victim))::wipe).run();
+                } else if (random.nextInt(8) == 0) {
+                    rollBacks.set(victim, world.node(ALL.get(victim)).backUp());
+                } else {
+                    injure(group, world.node(ALL.get(victim)), random);
+                }
+                world.runFor(random.nextLong(millis(random.nextBoolean() ? 30 : 800)));
+            }
+            mend(group);
+            assertThat(group.settlesWithin(10_000))
+                    .as("round %d settles", round)
+                    .isTrue();
+        }
+    }
+
+    private static void injure(Group group, SimNode node, Random random) {
+        World world = group.world;
+        switch (random.nextInt(8)) {
+            case 0 -> node.powerLoss();
+            case 1 -> world.nodes().forEach(SimNode::powerLoss);
+            case 2 -> world.network().isolate(List.of(group.leader().orElse(node.name())));
+            case 3 -> ALL.forEach(other -> world.network().hold(node.name(), other));
+            case 4 -> ALL.forEach(other -> world.network().cut(other, node.name()));
+            case 5 -> group.leader().map(world::node).ifPresent(SimNode::pause);
+            case 6 -> ALL.stream().filter(name -> !world.node(name).up()).forEach(group::start);
+            default -> mend(group);
+        }
+    }
+
+    private static void mend(Group group) {
+        group.world.network().heal();
+        group.world.nodes().forEach(SimNode::resume);
+        ALL.stream().filter(name -> !group.world.node(name).up()).forEach(group::start);
+    }
+}
