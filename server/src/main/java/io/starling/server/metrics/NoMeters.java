@@ -5,20 +5,18 @@ import java.util.function.DoubleConsumer;
 
 /** For a node with no port at which metrics could be read. It then loads none of the Prometheus library. */
 public final class NoMeters implements Meters {
-    private static final DoubleConsumer IGNORE = value -> {};
-
     @Override
     public DoubleConsumer counter(String name, String help) {
-        return IGNORE;
+        return value -> {};
     }
 
     @Override
     public DoubleConsumer gauge(String name, String help) {
-        return IGNORE;
+        return value -> {};
     }
 
     @Override
     public DoubleConsumer histogram(String name, String help) {
-        return IGNORE;
+        return value -> {};
     }
 }
