@@ -15,6 +15,7 @@ import io.starling.cluster.wire.Standing;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li><b>Founding:</b> a seed that knows of no group. The first seed founds one when all the others say the same.
  *   <li><b>Standing by:</b> it has no seat, runs no timers and only answers. A leader may invite it.
- *   <li><b>Recovering:</b> it found a seat on its disk, and compares logs before it uses that seat.
+ *   <li><b>Recovering:</b> it found a seat on its disk, and compares logs before it uses that seat. The comparison
+ *       goes on beside Raft until its own log has reached the newest one.
  *   <li><b>Seated:</b> it runs Raft, until a leader's committed roster no longer lists it.
  * </ul>
  */
@@ -150,7 +152,7 @@ public final class RaftConsensus implements Consensus {
             tryToResume(recovery);
         }
         if (member != null && heard.getOffer() != 0) {
-            member.onOffer(Rosters.seat(from, heard.getOffer()));
+            member.onOffer(Rosters.seatFor(from, heard.getOffer(), env.random().nextLong()));
         }
         if (heard.getInvite() && mayVote && seat().getId() == 0) {
             send(from, standing().setOffer(freshId()));
@@ -166,10 +168,11 @@ public final class RaftConsensus implements Consensus {
             announcedLeader = from;
         }
         Roster settled = heard.getSettled().getRoster();
+        Optional<Seat> granted = Rosters.madeFrom(settled, Rosters.seat(self, freshId));
         if (group() == 0 && Rosters.seats(heard.getFounders(), seat())) {
             sitDown(heard, seat().getId(), false);
-        } else if (freshId != 0 && Rosters.seats(settled, Rosters.seat(self, freshId))) {
-            sitDown(heard, freshId, false);
+        } else if (freshId != 0 && granted.isPresent()) {
+            sitDown(heard, granted.get().getId(), false);
         } else if (group() == 0) {
             standBy(heard);
         } else if (seat().getId() != 0
@@ -205,8 +208,9 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void sitDown(Standing group, long id, boolean founder) {
+        recovery = null;
         file.become(identity(group).setSeat(id));
-        boolean fresh = id == freshId;
+        boolean fresh = freshId != 0;
         freshId = 0;
         if (founder) {
             send(seeds, standing());
@@ -245,6 +249,10 @@ public final class RaftConsensus implements Consensus {
 
     private void tryToResume(Recovery comparison) {
         Claim newest = comparison.newest();
+        if (member != null) {
+            recovery = member.reachedFloor(newest) ? null : comparison;
+            return;
+        }
         boolean alone = file.last().getRoster().getVotersList().equals(List.of(seat()));
         if (alone && Rosters.behind(file.last(), newest)) {
             // The library would lead at once, from a log that the group has outgrown.
@@ -260,7 +268,6 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void start(Claim floor, boolean campaign) {
-        recovery = null;
         announcedLeader = null;
         member = new RaftMember(env, file, machine, floor, this::announce);
         member.start(campaign);
@@ -283,10 +290,15 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void tick() {
+        if (member == null && recovery == null && !founding()) {
+            ticking = false;
+            return;
+        }
         if (member != null) {
             member.tick();
             announce();
-        } else if (recovery != null) {
+        }
+        if (recovery != null) {
             Set<String> asked = new TreeSet<>(seeds);
             asked.addAll(Rosters.voterNames(recovery.newest().getRoster()));
             send(asked, standing().setProbe(env.incarnation()).setFence(recovery.fence()));
@@ -294,9 +306,6 @@ public final class RaftConsensus implements Consensus {
         } else if (founding()) {
             send(seeds, standing().setProbe(env.incarnation()));
             tryToFound();
-        } else {
-            ticking = false;
-            return;
         }
         env.schedule(TICK_NANOS, this::tick);
     }

@@ -25,7 +25,7 @@ final class RaftLink {
 
     private final Env env;
     private final RaftIdentity identity;
-    private final Claim floor;
+    private Claim floor;
     private final Map<String, Long> appendedNanos = new HashMap<>();
 
     /** No log that is older than {@code floor} gets this node's help in an election, its own included. */
@@ -33,6 +33,16 @@ final class RaftLink {
         this.env = env;
         this.identity = identity;
         this.floor = floor;
+    }
+
+    Claim floor() {
+        return floor;
+    }
+
+    void lowerFloor(Claim lower) {
+        if (Rosters.behind(lower, floor)) {
+            floor = lower;
+        }
     }
 
     void send(RaftNodeImpl node, RaftEndpoint target, RaftMessage message) {

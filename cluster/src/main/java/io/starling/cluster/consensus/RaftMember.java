@@ -98,6 +98,12 @@ final class RaftMember implements RaftThread.Owner {
         muted = false;
     }
 
+    /** Takes the newest log of a repeated comparison, and returns whether this node's own has reached its floor. */
+    boolean reachedFloor(Claim newest) {
+        link.lowerFloor(newest);
+        return !Rosters.behind(state.log().lastLogOrSnapshotTerm(), state.log().lastLogOrSnapshotIndex(), link.floor());
+    }
+
     void close() {
         thread.close();
         stopLeading();

@@ -17,28 +17,31 @@ final class Recovery {
 
     private final String self;
     private final Map<String, Standing> answers = new TreeMap<>();
-    private Claim newest;
+    private final Map<String, Claim> claims = new TreeMap<>();
     private int term;
     private int fence;
 
     Recovery(String self, Claim own, int term) {
         this.self = self;
-        this.newest = own;
+        claims.put(self, own);
         this.term = term;
     }
 
     /** Takes a standing from the same group, or from a node that knows of none. */
     void onStanding(String from, Standing standing, boolean answersProbe) {
-        newest = Rosters.newer(newest, standing.getClaim());
         term = Math.max(term, standing.getTerm());
         if (answersProbe) {
             answers.put(from, standing);
+            // A claim that shrinks shows the one bad disk. To keep waiting for what it lost would stall for ever.
+            claims.put(from, standing.getClaim());
+        } else {
+            claims.merge(from, standing.getClaim(), Rosters::newer);
         }
     }
 
     /** The member must not help to elect a log that is older than this. */
     Claim newest() {
-        return newest;
+        return claims.values().stream().reduce(Claim.getDefaultInstance(), Rosters::newer);
     }
 
     /** The member may have voted in any term up to this. */
@@ -53,7 +56,7 @@ final class Recovery {
 
     /** Returns whether the comparison is complete. It may raise a fence. */
     boolean conclude() {
-        List<String> voters = Rosters.voterNames(newest.getRoster());
+        List<String> voters = Rosters.voterNames(newest().getRoster());
         int count = voters.size();
         int heard = answered(voters, 0);
         int majority = count / 2 + 1;

@@ -68,7 +68,7 @@ final class Steering {
             return Optional.empty();
         }
         List<Seat> everyone = Rosters.everyone(roster);
-        offers.values().removeAll(everyone);
+        offers.values().removeIf(offer -> Rosters.madeFrom(roster, offer).isPresent());
         Seat ready = null;
         for (Seat learner : roster.getLearnersList()) {
             if (!isWanted(learner) || health.apply(learner) == Health.SILENT) {

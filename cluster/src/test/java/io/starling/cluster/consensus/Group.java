@@ -56,6 +56,14 @@ final class Group {
                 World.millis(millis));
     }
 
+    @Override
+    public String toString() {
+        var text = new StringBuilder("wanted " + wanted);
+        replicas.forEach((name, r) -> text.append("\n%s: applied %d, leader %s, voters %s"
+                .formatted(name, r.applied, r.consensus.leader(), r.consensus.voters())));
+        return text.toString();
+    }
+
     final class Replica implements Actor, Consensus.Machine {
         final Consensus consensus;
         int applied;

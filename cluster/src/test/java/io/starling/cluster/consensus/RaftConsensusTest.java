@@ -150,7 +150,7 @@ class RaftConsensusTest {
             }
             mend(group);
             assertThat(group.settlesWithin(10_000))
-                    .as("round %d settles", round)
+                    .as("round %d settles: %s", round, group)
                     .isTrue();
         }
     }
