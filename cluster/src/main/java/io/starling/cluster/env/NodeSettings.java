@@ -24,4 +24,9 @@ public record NodeSettings(
     public boolean gateway() {
         return !api.isEmpty();
     }
+
+    /** The region hosts that it really runs. */
+    public int regionHosts() {
+        return roles.contains(Role.REGIONS) ? hosts : 0;
+    }
 }

@@ -1,32 +1,176 @@
 package io.starling.cluster.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.feed.Subscription.Target;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.model.ObjectState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the subscriptions of region hosts from this node's copies. */
 public final class FeedPublisher implements ShardWatcher {
-    public FeedPublisher(Env env) {}
+    private static final long SESSION_NANOS = SECONDS.toNanos(4);
 
-    public void onMessage(Address from, FeedMessage message) {}
+    /** One step reads this many slots, or one whole shard: about a millisecond of work. */
+    private static final int SLOTS_PER_STEP = 50_000;
+
+    private static final long STEP_GAP_NANOS = MILLISECONDS.toNanos(1);
+
+    /** 40 MB a second to each host from each ledger node. */
+    private static final long NANOS_PER_CONTENTS_BYTE = 25;
+
+    private final Env env;
+    private final @Nullable ShardFeed[] feeds = new ShardFeed[Shards.COUNT];
+    private final Map<Address, Subscription> subscriptions = new LinkedHashMap<>();
+    private final TreeSet<Long> newSnapshots = new TreeSet<>();
+    private final List<Target> loading = new ArrayList<>();
+    private @Nullable BoxTree<Target> tree;
+    private boolean stepScheduled;
+
+    public FeedPublisher(Env env) {
+        this.env = env;
+    }
+
+    public void onMessage(Address from, FeedMessage message) {
+        Subscription present = subscriptions.get(from);
+        if (present != null
+                && present.incarnation == message.getIncarnation()
+                && present.session >= message.getSession()) {
+            present.heardNanos = env.nanos();
+        } else if (message.hasSubscribe()) {
+            Subscription subscription = new Subscription(from, message, env.nanos());
+            subscriptions.put(from, subscription);
+            tree = null;
+            scheduleStep();
+        }
+    }
 
     @Override
-    public void opened(int shard, Contents contents, long snapshot) {}
+    public void opened(int shard, Contents contents, long snapshot) {
+        feeds[shard] = new ShardFeed(shard, contents, snapshot);
+    }
 
     @Override
-    public void closed(int shard) {}
+    public void closed(int shard) {
+        feeds[shard] = null;
+    }
 
     @Override
     public void placed(
-            long snapshot, ObjectState now, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {}
+            long snapshot, ObjectState now, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
+        historyOf(now.key % Shards.COUNT)
+                .placed(
+                        snapshot,
+                        now,
+                        Objects.requireNonNull(now.labels),
+                        labelsChanged,
+                        wasPresent,
+                        oldLonE7,
+                        oldLatE7);
+    }
 
     @Override
-    public void removed(long snapshot, int key, int oldLonE7, int oldLatE7) {}
+    public void removed(long snapshot, int key, int oldLonE7, int oldLatE7) {
+        historyOf(key % Shards.COUNT).removed(snapshot, key, oldLonE7, oldLatE7);
+    }
 
     @Override
-    public void reached(int shard, long snapshot) {}
+    public void reached(int shard, long snapshot) {
+        historyOf(shard).reach(snapshot);
+        newSnapshots.add(snapshot);
+    }
 
     @Override
-    public void flush() {}
+    public void flush() {
+        long now = env.nanos();
+        if (subscriptions.values().removeIf(s -> s.shards == 0 || now - s.heardNanos > SESSION_NANOS)) {
+            tree = null;
+        }
+        BoxTree<Target> targets = tree == null ? indexTargets() : tree;
+        for (ShardFeed feed : feeds) {
+            if (feed != null) {
+                feed.routeChanges(subscriptions.values(), targets);
+            }
+        }
+        subscriptions.values().forEach(this::send);
+        newSnapshots.clear();
+        loading.removeIf(target -> (target.subscription().shards & ~target.loaded) == 0);
+        if (!loading.isEmpty()) {
+            scheduleStep();
+        }
+    }
+
+    private BoxTree<Target> indexTargets() {
+        loading.clear();
+        subscriptions.values().forEach(subscription -> loading.addAll(subscription.targets));
+        tree = new BoxTree<>(loading, target -> target.box);
+        return tree;
+    }
+
+    private void scheduleStep() {
+        if (!stepScheduled) {
+            stepScheduled = true;
+            env.schedule(STEP_GAP_NANOS, this::step);
+        }
+    }
+
+    /** Resumes new sessions, and sends a bounded amount of contents. */
+    private void step() {
+        flush();
+        stepScheduled = false;
+        long now = env.nanos();
+        List<Target> due = loading.stream()
+                .filter(target -> target.subscription().nextContentsNanos - now <= 0)
+                .toList();
+        int slots = 0;
+        for (int shard = 0; shard < Shards.COUNT && slots < SLOTS_PER_STEP; shard++) {
+            slots += load(shard, due, now);
+        }
+        due.forEach(target -> send(target.subscription()));
+        // Targets that wait for a shard rather than for their turn are looked at again after the next cut.
+        if (slots > 0 || due.size() < loading.size()) {
+            scheduleStep();
+        }
+    }
+
+    private int load(int shard, List<Target> due, long nowNanos) {
+        ShardFeed feed = feeds[shard];
+        if (feed == null) {
+            return 0;
+        }
+        List<Target> takers = due.stream().filter(feed::canLoad).toList();
+        if (takers.isEmpty()) {
+            return 0;
+        }
+        int slots = feed.scan(new BoxTree<>(takers, target -> target.box));
+        for (Target target : takers) {
+            Subscription subscription = target.subscription();
+            long pauseNanos = NANOS_PER_CONTENTS_BYTE * target.sealContents(shard, feed.history.reached());
+            subscription.nextContentsNanos =
+                    nowNanos + Math.max(subscription.nextContentsNanos - nowNanos, 0) + pauseNanos;
+        }
+        return slots + 100 * takers.size();
+    }
+
+    private void send(Subscription subscription) {
+        Envelope message = subscription.take(newSnapshots);
+        if (message != null) {
+            env.send(subscription.host, message);
+        }
+    }
+
+    private History historyOf(int shard) {
+        return Objects.requireNonNull(feeds[shard], "The ledger changed a copy that it has not opened").history;
+    }
 }

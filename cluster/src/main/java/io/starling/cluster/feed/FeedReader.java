@@ -1,25 +1,263 @@
 package io.starling.cluster.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.env.Snapshots;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
+import io.starling.cluster.wire.FeedProgress;
+import io.starling.cluster.wire.FeedRegion;
+import io.starling.cluster.wire.FeedRows;
+import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Subscribes one host's regions at every shard, and moves them from snapshot to snapshot together. */
+/**
+ * Subscribes one host's regions at every shard, and moves them from snapshot to snapshot together.
+ *
+ * <p>There is one remedy for a new region, a new primary, a lost message and silence alike: a new session, which says
+ * what the host has. The ledger node goes on from there.
+ */
 public final class FeedReader {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
+    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(125);
+    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(700);
+    private static final long KEEP_NANOS = SECONDS.toNanos(1);
+    private static final long LAGGING_MICROS = 250_000;
+    private static final long MAX_QUEUED_BYTES = 128L << 20;
+    private static final int MAX_KNOWN_SNAPSHOTS = 10_000;
+
+    /** About two milliseconds of loading, between which the ready regions go on. */
+    private static final int CONTENTS_BYTES_PER_STEP = 200_000;
+
+    /** Merging any sooner would often leave two hosts with no snapshot in common until the next anchor. */
+    private static final int BACKLOG_TO_MERGE = 4;
+
+    private final Env env;
+    private final LongConsumer onSnapshot;
+    private final Sources sources = new Sources();
+    private final Map<Long, RegionQueue> regions = new TreeMap<>();
+    private final Map<String, Session> sessions = new TreeMap<>();
+    private final long[] through = new long[Shards.COUNT];
+    private final NavigableSet<Long> known = new TreeSet<>();
+    private long position;
+    private long lastSession;
+    private boolean regionsChanged;
+    private boolean reviewing;
+
     /** Calls {@code onSnapshot}, with rising values, whenever every ready region holds exactly that snapshot. */
-    public FeedReader(Env env, LongConsumer onSnapshot) {}
+    public FeedReader(Env env, LongConsumer onSnapshot) {
+        this.env = env;
+        this.onSnapshot = onSnapshot;
+    }
 
-    public void onView(View view) {}
+    public void onView(View view) {
+        sources.onShards(view.getShardsList(), env.nanos());
+        reconcile();
+    }
 
-    public void onMessage(Address from, FeedMessage message) {}
+    public void onMessage(Address from, FeedMessage message) {
+        if (!message.hasData() || regions.isEmpty()) {
+            return;
+        }
+        FeedData data = message.getData();
+        // Even a message of an old session names true snapshots, and no other may name them again.
+        data.getSnapshotsList().forEach(this::learn);
+        Session session = sessions.get(from.node());
+        if (session == null
+                || message.getIncarnation() != env.incarnation()
+                || message.getSession() != session.number) {
+            return;
+        }
+        if (data.getNumber() != ++session.received) {
+            subscribe(from.node(), session.shards);
+            return;
+        }
+        session.heardNanos = env.nanos();
+        for (FeedRows rows : data.getRowsList()) {
+            RegionQueue region = regions.get(rows.getRegion());
+            if (region != null) {
+                region.add(rows);
+            }
+        }
+        for (FeedProgress progress : data.getThroughList()) {
+            Masks.forEach(progress.getShards(), shard -> through[shard] = progress.getSnapshot());
+            learn(progress.getSnapshot());
+        }
+        Masks.forEach(data.getGone(), this::onGone);
+    }
 
-    public void open(long region, Box box, RegionSink sink) {}
+    public void open(long region, Box box, RegionSink sink) {
+        regions.put(region, new RegionQueue(box, sink));
+        regionsChanged = true;
+        if (!reviewing) {
+            reviewing = true;
+            env.schedule(REVIEW_NANOS, this::review);
+        }
+    }
 
-    public void close(long region) {}
+    public void close(long region) {
+        regionsChanged |= regions.remove(region) != null;
+    }
 
     /** Applies what has arrived. Between calls, every ready region holds exactly the last announced snapshot. */
-    public void advance() {}
+    public void advance() {
+        if (regionsChanged) {
+            reconcile();
+        }
+        long complete = Long.MAX_VALUE;
+        for (long snapshot : through) {
+            complete = Math.min(complete, snapshot);
+        }
+        NavigableSet<Long> due = known.headSet(complete, true);
+        boolean merge = due.size() >= BACKLOG_TO_MERGE;
+        while (!due.isEmpty()) {
+            long snapshot = due.first();
+            due.remove(snapshot);
+            if (!merge || due.isEmpty() || Snapshots.isAnchor(snapshot)) {
+                moveTo(snapshot);
+            }
+        }
+        for (RegionQueue region : regions.values()) {
+            if (!region.ready && !region.applyThrough(position, CONTENTS_BYTES_PER_STEP)) {
+                env.execute(() -> {}); // The host calls again when it is next idle.
+                return;
+            }
+        }
+    }
+
+    private void moveTo(long snapshot) {
+        position = snapshot;
+        for (RegionQueue region : regions.values()) {
+            if (region.filled()) {
+                region.applyThrough(snapshot, 0);
+                if (!region.ready) {
+                    region.ready = true;
+                    region.sink.ready();
+                }
+            }
+        }
+        onSnapshot.accept(snapshot);
+    }
+
+    private void learn(long snapshot) {
+        if (snapshot > position && known.add(snapshot) && known.size() > MAX_KNOWN_SNAPSHOTS) {
+            known.pollFirst();
+        }
+    }
+
+    private void onGone(int shard) {
+        if (sources.readsPrimary(shard)) {
+            loseAll("shard " + shard + " no longer has the changes that they need");
+        } else {
+            sources.reset(shard, env.nanos());
+            reconcile();
+        }
+    }
+
+    private void loseAll(String cause) {
+        List<RegionQueue> lost = List.copyOf(regions.values());
+        if (!lost.isEmpty()) {
+            LOG.warn("The {} regions of host {} will be rebuilt: {}", lost.size(), env.self(), cause);
+            regions.clear();
+            reconcile();
+            lost.forEach(region -> region.sink.lost());
+        }
+    }
+
+    private void review() {
+        reviewing = !regions.isEmpty();
+        if (!reviewing) {
+            return;
+        }
+        env.schedule(REVIEW_NANOS, this::review);
+        long now = env.nanos();
+        long newest = Arrays.stream(through).max().orElse(0);
+        long lagging = 0;
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            lagging |= newest - through[shard] > LAGGING_MICROS ? Masks.of(shard) : 0;
+        }
+        if (sources.review(lagging, now)) {
+            reconcile();
+        }
+        new TreeMap<>(sessions).forEach((node, session) -> keepUp(node, session, now));
+        if (regions.values().stream().mapToLong(RegionQueue::bytes).sum() > MAX_QUEUED_BYTES) {
+            loseAll("over " + (MAX_QUEUED_BYTES >> 20) + " MB of changes were waiting");
+        }
+    }
+
+    private void keepUp(String node, Session session, long nowNanos) {
+        if (nowNanos - session.heardNanos > SILENCE_NANOS) {
+            subscribe(node, session.shards);
+        } else if (nowNanos - session.keptNanos > KEEP_NANOS) {
+            session.keptNanos = nowNanos;
+            send(node, FeedMessage.newBuilder().setSession(session.number).setKeep(true));
+        }
+    }
+
+    /** Makes the sessions match the regions and the sources. */
+    private void reconcile() {
+        Map<String, Long> wanted = regions.isEmpty() ? Map.of() : sources.shardsByNode();
+        for (String node : List.copyOf(sessions.keySet())) {
+            if (!wanted.containsKey(node)) {
+                subscribe(node, 0);
+                sessions.remove(node);
+            }
+        }
+        wanted.forEach((node, shards) -> {
+            Session session = sessions.get(node);
+            if (session == null || session.shards != shards || regionsChanged) {
+                subscribe(node, shards);
+            }
+        });
+        regionsChanged = false;
+    }
+
+    private void subscribe(String node, long shards) {
+        Session session = new Session(++lastSession, shards, env.nanos());
+        sessions.put(node, session);
+        FeedSubscribe.Builder subscribe = FeedSubscribe.newBuilder().addAllSince(Masks.group(shards, through));
+        regions.forEach((id, region) -> subscribe.addRegions(FeedRegion.newBuilder()
+                .setId(id)
+                .setBounds(Boxes.toWire(region.box))
+                .setLoaded(region.loaded)));
+        send(node, FeedMessage.newBuilder().setSession(session.number).setSubscribe(subscribe));
+    }
+
+    private void send(String node, FeedMessage.Builder message) {
+        message.setIncarnation(env.incarnation());
+        env.send(
+                new Address(node, Address.LEDGER),
+                Envelope.newBuilder().setFeed(message).build());
+    }
+
+    private static final class Session {
+        final long number;
+        final long shards;
+        long received;
+        long heardNanos;
+        long keptNanos;
+
+        Session(long number, long shards, long nowNanos) {
+            this.number = number;
+            this.shards = shards;
+            heardNanos = nowNanos;
+            keptNanos = nowNanos;
+        }
+    }
 }

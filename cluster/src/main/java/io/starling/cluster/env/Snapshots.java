@@ -1,0 +1,25 @@
+package io.starling.cluster.env;
+
+/**
+ * Which snapshots are anchors. A late region host merges snapshots but reports every anchor, so any two hosts have
+ * one in common about every 100 ms. The time itself says so, which spares every message a flag.
+ */
+public final class Snapshots {
+    private static final long ANCHOR_GAP_MICROS = 100_000;
+    private static final int ANCHOR_MULTIPLE = 8;
+
+    private Snapshots() {}
+
+    public static boolean isAnchor(long snapshot) {
+        return snapshot % ANCHOR_MULTIPLE == 0;
+    }
+
+    /** Returns the snapshot to follow {@code previous}, at {@code micros} or a few microseconds later. */
+    public static long next(long previous, long micros) {
+        long time = Math.max(micros, previous + 1);
+        if (time / ANCHOR_GAP_MICROS != previous / ANCHOR_GAP_MICROS) {
+            return time + Math.floorMod(-time, ANCHOR_MULTIPLE);
+        }
+        return isAnchor(time) ? time + 1 : time;
+    }
+}

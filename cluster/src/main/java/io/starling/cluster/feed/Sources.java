@@ -1,0 +1,75 @@
+package io.starling.cluster.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Chooses the node that a host reads each shard from: the primary, or a backup while the primary keeps it waiting. */
+final class Sources {
+    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(250);
+    private static final long DETOUR_NANOS = SECONDS.toNanos(5);
+
+    private final int[] turns = new int[Shards.COUNT];
+    private final long[] turnedNanos = new long[Shards.COUNT];
+    private final long[] keptUpNanos = new long[Shards.COUNT];
+    private List<Shard> shards = List.of();
+
+    void onShards(List<Shard> next, long nowNanos) {
+        for (int shard = 0; shard < next.size(); shard++) {
+            if (shards.isEmpty()
+                    || shards.get(shard).getEpoch() != next.get(shard).getEpoch()) {
+                reset(shard, nowNanos);
+            }
+        }
+        shards = next;
+    }
+
+    /** Notes which shards lag behind the others, and returns whether any source has changed. */
+    boolean review(long lagging, long nowNanos) {
+        boolean changed = false;
+        for (int shard = 0; shard < shards.size(); shard++) {
+            if (!Masks.has(lagging, shard)) {
+                keptUpNanos[shard] = nowNanos;
+                if (turns[shard] != 0 && nowNanos - turnedNanos[shard] > DETOUR_NANOS) {
+                    reset(shard, nowNanos);
+                    changed = true;
+                }
+            } else if (nowNanos - keptUpNanos[shard] > PATIENCE_NANOS) {
+                turns[shard]++;
+                turnedNanos[shard] = nowNanos;
+                keptUpNanos[shard] = nowNanos;
+                changed = true;
+            }
+        }
+        return changed;
+    }
+
+    boolean readsPrimary(int shard) {
+        return nodeOf(shard).equals(shards.get(shard).getPrimary().getNode());
+    }
+
+    void reset(int shard, long nowNanos) {
+        turns[shard] = 0;
+        keptUpNanos[shard] = nowNanos;
+    }
+
+    Map<String, Long> shardsByNode() {
+        Map<String, Long> masks = new TreeMap<>();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            masks.merge(nodeOf(shard), Masks.of(shard), (a, b) -> a | b);
+        }
+        masks.remove("");
+        return masks;
+    }
+
+    private String nodeOf(int shard) {
+        List<String> replicas = shards.get(shard).getReplicasList();
+        int primary = replicas.indexOf(shards.get(shard).getPrimary().getNode());
+        return primary < 0 ? "" : replicas.get((primary + turns[shard]) % replicas.size());
+    }
+}

@@ -1,0 +1,164 @@
+package io.starling.cluster.feed;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Boxes;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedData;
+import io.starling.cluster.wire.FeedMessage;
+import io.starling.cluster.wire.FeedProgress;
+import io.starling.cluster.wire.FeedRegion;
+import io.starling.cluster.wire.FeedRows;
+import io.starling.model.geo.Box;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One host's session at a ledger node: what it has been sent, and the message that is being gathered for it. */
+final class Subscription {
+    final Address host;
+    final long incarnation;
+    final long session;
+    final List<Target> targets = new ArrayList<>();
+
+    /** By shard, the snapshot up to which the host has the changes, counting the message being gathered. */
+    final long[] through = new long[Shards.COUNT];
+
+    long shards;
+    long heardNanos;
+
+    /** Contents are paced, so that they do not bury the changes that the host's other regions wait for. */
+    long nextContentsNanos;
+
+    private final List<FeedRows> rows = new ArrayList<>();
+    private long advanced;
+    private long gone;
+    private long sent;
+
+    Subscription(Address host, FeedMessage message, long nowNanos) {
+        this.host = host;
+        incarnation = message.getIncarnation();
+        session = message.getSession();
+        heardNanos = nowNanos;
+        nextContentsNanos = nowNanos;
+        for (FeedProgress since : message.getSubscribe().getSinceList()) {
+            shards |= since.getShards();
+            Masks.forEach(since.getShards(), shard -> through[shard] = since.getSnapshot());
+        }
+        for (FeedRegion region : message.getSubscribe().getRegionsList()) {
+            targets.add(new Target(region));
+        }
+    }
+
+    boolean wants(int shard) {
+        return Masks.has(shards, shard);
+    }
+
+    /** Whether any region has the shard's contents, and so needs every later change. */
+    boolean follows(int shard) {
+        return targets.stream().anyMatch(target -> Masks.has(target.loaded, shard));
+    }
+
+    void advance(int shard, long snapshot) {
+        through[shard] = snapshot;
+        advanced |= Masks.of(shard);
+    }
+
+    void giveUp(int shard) {
+        shards &= ~Masks.of(shard);
+        gone |= Masks.of(shard);
+    }
+
+    /** Returns the gathered message, or null if there is nothing to say. */
+    @Nullable
+    Envelope take(Collection<Long> snapshots) {
+        targets.forEach(target -> target.seal(0));
+        if (rows.isEmpty() && advanced == 0 && gone == 0) {
+            return null;
+        }
+        // The sort is stable, and contents are gathered after the changes of their snapshot.
+        rows.sort(Comparator.comparingLong(FeedRows::getSnapshot));
+        FeedData.Builder data = FeedData.newBuilder()
+                .setNumber(++sent)
+                .addAllRows(rows)
+                .addAllThrough(Masks.group(advanced, through))
+                .addAllSnapshots(snapshots)
+                .setGone(gone);
+        rows.clear();
+        advanced = 0;
+        gone = 0;
+        return Envelope.newBuilder()
+                .setFeed(FeedMessage.newBuilder()
+                        .setIncarnation(incarnation)
+                        .setSession(session)
+                        .setData(data))
+                .build();
+    }
+
+    /** One of the host's regions. */
+    final class Target {
+        private static final int KEPT_BUFFER_BYTES = 256 * 1024;
+
+        final Box box;
+
+        /** The shards whose contents it has been sent. */
+        long loaded;
+
+        private final long region;
+        private ByteBuffer buffer = Rows.allocate(0);
+        private long snapshot;
+
+        private Target(FeedRegion wanted) {
+            region = wanted.getId();
+            box = Boxes.of(wanted.getBounds());
+            loaded = wanted.getLoaded();
+        }
+
+        Subscription subscription() {
+            return Subscription.this;
+        }
+
+        boolean needs(int shard, long changeSnapshot) {
+            return Masks.has(loaded & shards, shard) && changeSnapshot > through[shard];
+        }
+
+        /** Starts a row, and returns where to put its rest. */
+        ByteBuffer row(long rowSnapshot, int flags, int key, int labelBytes) {
+            if (rowSnapshot != snapshot) {
+                seal(0);
+                snapshot = rowSnapshot;
+            }
+            int room = Rows.MAX_BYTES + labelBytes;
+            if (buffer.remaining() < room) {
+                buffer = Rows.allocate(2 * buffer.capacity() + room).put(buffer.flip());
+            }
+            return buffer.put((byte) flags).putInt(key);
+        }
+
+        /** Marks the rows since the last {@link #seal} as the shard's contents, and returns their size. */
+        int sealContents(int shard, long contentsSnapshot) {
+            int bytes = buffer.position();
+            snapshot = contentsSnapshot;
+            loaded |= Masks.of(shard);
+            seal(Masks.of(shard));
+            return bytes;
+        }
+
+        private void seal(long contentsOf) {
+            if (buffer.position() == 0 && contentsOf == 0) {
+                return;
+            }
+            rows.add(FeedRows.newBuilder()
+                    .setRegion(region)
+                    .setSnapshot(snapshot)
+                    .setRows(ByteString.copyFrom(buffer.flip()))
+                    .setContentsOf(contentsOf)
+                    .build());
+            buffer = buffer.capacity() > KEPT_BUFFER_BYTES ? Rows.allocate(KEPT_BUFFER_BYTES) : buffer.clear();
+        }
+    }
+}
