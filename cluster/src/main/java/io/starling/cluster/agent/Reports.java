@@ -1,0 +1,58 @@
+package io.starling.cluster.agent;
+
+import io.starling.api.v1.GatewayStatus;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.wire.Heartbeat;
+import io.starling.cluster.wire.HostReport;
+import io.starling.cluster.wire.LedgerReport;
+import io.starling.cluster.wire.NumberedHostReport;
+import io.starling.cluster.wire.Report;
+import io.starling.cluster.wire.WritesReport;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the local actors' newest reports, and puts those that the leader has not been sent into a heartbeat. */
+final class Reports {
+    private final Map<Integer, HostReport> newHosts = new TreeMap<>();
+    private @Nullable LedgerReport ledger;
+    private @Nullable WritesReport writes;
+    private @Nullable GatewayStatus queries;
+    private long ledgerNanos;
+    private boolean ledgerIsNew;
+    private boolean barrier;
+
+    void onReport(int slot, Report report, long nowNanos) {
+        switch (report.getOfCase()) {
+            case LEDGER -> {
+                ledger = report.getLedger();
+                ledgerNanos = nowNanos;
+                ledgerIsNew = true;
+            }
+            case HOST -> newHosts.put(slot - Address.FIRST_HOST, report.getHost());
+            case WRITES -> writes = report.getWrites();
+            case QUERIES -> queries = report.getQueries();
+            case BARRIER -> barrier = true;
+            case OF_NOT_SET -> {}
+        }
+    }
+
+    /** Hosts repeat themselves often enough, and the leader times each of their reports, so none is sent twice. */
+    void addTo(Heartbeat.Builder beat, boolean all, long nowNanos) {
+        if (ledger != null && (all || ledgerIsNew)) {
+            beat.setLedger(ledger).setLedgerAgeNanos(nowNanos - ledgerNanos);
+        }
+        if (writes != null) {
+            beat.setWrites(writes);
+        }
+        if (queries != null && all) {
+            beat.getVitalsBuilder().setGateway(queries);
+        }
+        newHosts.forEach((host, report) ->
+                beat.addHosts(NumberedHostReport.newBuilder().setHost(host).setReport(report)));
+        beat.setBarrier(barrier);
+        newHosts.clear();
+        ledgerIsNew = false;
+        barrier = false;
+    }
+}

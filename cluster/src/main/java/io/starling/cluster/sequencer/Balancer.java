@@ -1,0 +1,196 @@
+package io.starling.cluster.sequencer;
+
+import io.starling.cluster.env.Boxes;
+import io.starling.cluster.sequencer.RegionDraft.Host;
+import io.starling.cluster.sequencer.RegionDraft.Part;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.RegionReport;
+import io.starling.model.geo.Box;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One round of splitting, mirroring, merging and moving regions.
+ *
+ * <p>Every threshold is a share of the cluster's whole cost, so the number of regions follows the number of hosts,
+ * whatever the load. A region splits above the limit and merges below half of it, which leaves room for drift.
+ */
+final class Balancer {
+    private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
+
+    /** Small regions even out the hosts and move quickly, but more queries cross their borders. */
+    private static final double REGIONS_PER_HOST = 2.5;
+
+    private static final double REGIONS_PER_HOST_WHEN_MANY = 1.1;
+    private static final int MANY_HOSTS = 64;
+
+    /** Below this weight a region splits only so that every host has one. */
+    private static final double SMALL_WEIGHT = 3_000;
+
+    private static final double LEAST_WEIGHT_TO_SPLIT = 16;
+    private static final int LEAST_QUERIES_TO_MIRROR = 200;
+    private static final int SAMPLES_TO_SPLIT = 1;
+    private static final int SAMPLES_TO_MOVE = 10;
+    private static final int SAMPLES_TO_MERGE = 20;
+    private static final int CHANGES_PER_HOST = 3;
+
+    private final RegionDraft draft;
+    private final RegionLoads loads;
+    private final double hostShare;
+    private final double limit;
+
+    /** By path, a region with its mirrors. Those that this round has changed are taken out. */
+    private final Map<String, List<RegionRecord>> cells = new TreeMap<>();
+
+    Balancer(RegionDraft draft, RegionLoads loads) {
+        this.draft = draft;
+        this.loads = loads;
+        int hosts = Math.max(1, draft.hosts.size());
+        hostShare = 1.0 / hosts;
+        limit = Math.max(
+                hostShare / (hosts > MANY_HOSTS ? REGIONS_PER_HOST_WHEN_MANY : REGIONS_PER_HOST),
+                Math.min(0.9 * hostShare, SMALL_WEIGHT / Math.max(1, loads.totalWeight())));
+        draft.standing.forEach(record -> cells.computeIfAbsent(record.getPath(), path -> new ArrayList<>())
+                .add(record));
+    }
+
+    void plan() {
+        if (draft.hosts.isEmpty()) {
+            return;
+        }
+        List<List<RegionRecord>> dearestFirst = new ArrayList<>(cells.values());
+        dearestFirst.sort(Comparator.comparingDouble(cell -> -share(cell)));
+        dearestFirst.forEach(this::evacuate);
+        dearestFirst.forEach(this::divide);
+        dearestFirst.forEach(this::merge);
+        level();
+    }
+
+    private void evacuate(List<RegionRecord> cell) {
+        if (cell.stream().map(draft::hostOf).anyMatch(host -> !host.fit && host.changing < CHANGES_PER_HOST)) {
+            replace(cell, Collections.nCopies(cell.size(), Part.like(cell.get(0), null)), "Moving away");
+        }
+    }
+
+    private void divide(List<RegionRecord> cell) {
+        RegionRecord first = cell.get(0);
+        RegionLoads.Load load = loads.of(first);
+        int mirrors = cell.size();
+        double each = share(cell) / mirrors;
+        // A region near the limit must stay there for a while, or noise would split it.
+        if (!mayChange(cell, each > 1.5 * limit ? SAMPLES_TO_SPLIT : SAMPLES_TO_MOVE)) {
+            return;
+        }
+        List<Part> halves = halves(first, load.report);
+        if (each > limit && load.weight >= LEAST_WEIGHT_TO_SPLIT && mirrors == 1 && !halves.isEmpty()) {
+            replace(cell, halves, "Splitting");
+        } else if (each > 0.9 * hostShare
+                && load.report.getQueries() >= LEAST_QUERIES_TO_MIRROR
+                && mirrors < draft.hosts.size()) {
+            replace(cell, Collections.nCopies(mirrors + 1, Part.like(first, null)), "Mirroring");
+        } else if (mirrors > 1 && share(cell) / (mirrors - 1) < 0.5 * hostShare && mayChange(cell, SAMPLES_TO_MERGE)) {
+            replace(cell, Collections.nCopies(mirrors - 1, Part.like(first, null)), "Dropping a mirror of");
+        }
+    }
+
+    private static List<Part> halves(RegionRecord record, RegionReport report) {
+        Box box = Boxes.of(record.getRegion().getBounds());
+        boolean byLongitude = report.hasSplitLon();
+        int line = byLongitude ? report.getSplitLon() : report.getSplitLat();
+        boolean inside = byLongitude
+                ? line > box.west() && line <= box.east()
+                : report.hasSplitLat() && line > box.south() && line <= box.north();
+        return inside
+                ? List.of(
+                        new Part(record.getPath() + "0", Boxes.below(box, byLongitude, line), null),
+                        new Part(record.getPath() + "1", Boxes.from(box, byLongitude, line), null))
+                : List.of();
+    }
+
+    private void merge(List<RegionRecord> low) {
+        String path = low.get(0).getPath();
+        if (!path.endsWith("0")) {
+            return;
+        }
+        String parent = path.substring(0, path.length() - 1);
+        List<RegionRecord> high = cells.get(parent + "1");
+        if (high == null || !mayChange(low, SAMPLES_TO_MERGE) || !mayChange(high, SAMPLES_TO_MERGE)) {
+            return;
+        }
+        List<RegionRecord> both = Stream.concat(low.stream(), high.stream()).toList();
+        double weight =
+                both.stream().mapToDouble(record -> loads.of(record).weight).sum();
+        if (share(both) < limit / 2 || weight < LEAST_WEIGHT_TO_SPLIT / 2) {
+            Box box = Boxes.join(
+                    Boxes.of(low.get(0).getRegion().getBounds()),
+                    Boxes.of(high.get(0).getRegion().getBounds()));
+            replace(both, List.of(new Part(parent, box, null)), "Merging");
+        }
+    }
+
+    /** Moves a region from each of the heaviest hosts to one of the lightest, where that narrows a real gap. */
+    private void level() {
+        Map<Host, List<RegionRecord>> movable = new LinkedHashMap<>();
+        for (List<RegionRecord> cell : cells.values()) {
+            if (cell.size() == 1 && mayChange(cell, SAMPLES_TO_MOVE)) {
+                movable.computeIfAbsent(draft.hostOf(cell.get(0)), host -> new ArrayList<>())
+                        .add(cell.get(0));
+            }
+        }
+        List<Host> byShare = draft.hosts.stream()
+                .filter(host -> host.changing == 0)
+                .sorted(Comparator.comparingDouble(host -> host.share))
+                .toList();
+        double tolerance = draft.hosts.size() > MANY_HOSTS ? 1.6 : 1.2;
+        int light = 0;
+        for (int heavy = byShare.size() - 1; heavy > light && hasRoom(); heavy--) {
+            Host from = byShare.get(heavy);
+            Host to = byShare.get(light);
+            double gap = from.share - to.share;
+            if (from.share < tolerance * hostShare && to.share > hostShare / (tolerance * tolerance)) {
+                return;
+            }
+            ToDoubleFunction<RegionRecord> gain = record -> Math.min(loads.share(record), gap - loads.share(record));
+            Optional<RegionRecord> best =
+                    movable.getOrDefault(from, List.of()).stream().max(Comparator.comparingDouble(gain));
+            if (best.isPresent() && gain.applyAsDouble(best.get()) > 0.08 * hostShare) {
+                replace(List.of(best.get()), List.of(Part.like(best.get(), to)), "Moving");
+                light++;
+            }
+        }
+    }
+
+    private boolean mayChange(List<RegionRecord> cell, int samples) {
+        return hasRoom()
+                && cells.containsKey(cell.get(0).getPath())
+                && cell.stream()
+                        .allMatch(record -> loads.of(record).samples >= samples
+                                && draft.hostOf(record).changing < CHANGES_PER_HOST);
+    }
+
+    private boolean hasRoom() {
+        return draft.changing() < Math.max(4, draft.hosts.size());
+    }
+
+    private void replace(List<RegionRecord> old, List<Part> parts, String verb) {
+        old.forEach(record -> cells.remove(record.getPath()));
+        LOG.debug(
+                "{} region {}, with {}% of a host's share",
+                verb, old.get(0).getRegion().getId(), Math.round(100 * share(old) / hostShare));
+        draft.start(parts, old, true);
+    }
+
+    private double share(List<RegionRecord> regions) {
+        return regions.stream().mapToDouble(loads::share).sum();
+    }
+}

@@ -1,0 +1,161 @@
+package io.starling.cluster.sequencer;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.ShardCut;
+import io.starling.cluster.wire.ShardRecord;
+import io.starling.cluster.wire.StateEntry;
+import io.starling.cluster.wire.StateImage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What the Raft log has decided so far: the members, the shards with their committed lengths, and the regions. */
+final class ClusterState {
+    private final NavigableMap<String, NodeRecord> members = new TreeMap<>();
+    private final NavigableMap<Long, RegionRecord> regions = new TreeMap<>();
+    private final List<ShardRecord> shards = new ArrayList<>();
+    private long cluster;
+    private long number;
+    private long snapshot;
+    private long version;
+    private long lastRegion;
+    private boolean solo;
+    private String outage = "The cluster is starting.";
+
+    ClusterState() {
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            shards.add(ShardRecord.newBuilder().setNumber(shard).build());
+        }
+    }
+
+    static ClusterState of(StateImage image) {
+        ClusterState state = new ClusterState();
+        state.number = image.getEntry().getNumber() - 1;
+        state.apply(image.getEntry());
+        state.version = image.getVersion();
+        return state;
+    }
+
+    StateImage image() {
+        Reconfiguration.Builder all = Reconfiguration.newBuilder()
+                .setCluster(cluster)
+                .setSolo(solo)
+                .setOutage(outage)
+                .setLastRegion(lastRegion)
+                .addAllJoined(members.values())
+                .addAllShards(shards)
+                .addAllRegions(regions.values());
+        return StateImage.newBuilder()
+                .setVersion(version)
+                .setEntry(StateEntry.newBuilder()
+                        .setNumber(number)
+                        .setSnapshot(snapshot)
+                        .setReconfiguration(all))
+                .build();
+    }
+
+    /** Returns false if the entry is void. */
+    boolean apply(StateEntry entry) {
+        if (entry.getNumber() != number + 1) {
+            return false;
+        }
+        number = entry.getNumber();
+        snapshot = entry.getSnapshot();
+        if (entry.hasReconfiguration()) {
+            reconfigure(entry.getReconfiguration());
+        }
+        for (int i = 0; i < entry.getAdvancesCount(); i += 3) {
+            advance((int) entry.getAdvances(i), entry.getAdvances(i + 1), entry.getAdvances(i + 2));
+        }
+        return true;
+    }
+
+    private void reconfigure(Reconfiguration change) {
+        version++;
+        cluster = change.hasCluster() ? change.getCluster() : cluster;
+        solo = change.hasSolo() ? change.getSolo() : solo;
+        outage = change.hasOutage() ? change.getOutage() : outage;
+        lastRegion = change.hasLastRegion() ? change.getLastRegion() : lastRegion;
+        change.getRemovedList().forEach(members::remove);
+        change.getJoinedList().forEach(node -> members.put(node.getPeer().getNode(), node));
+        change.getShardsList().forEach(shard -> shards.set(shard.getNumber(), shard));
+        change.getDroppedRegionsList().forEach(regions::remove);
+        change.getRegionsList().forEach(region -> regions.put(region.getRegion().getId(), region));
+    }
+
+    private void advance(int shard, long lengthGrowth, long floorGrowth) {
+        ShardRecord before = shards.get(shard);
+        ShardCut old = before.getCut();
+        ShardCut.Builder cut =
+                ShardCut.newBuilder().setLength(old.getLength() + lengthGrowth).setFloor(old.getFloor() + floorGrowth);
+        for (int step = 0; step < old.getStepLengthsCount(); step++) {
+            if (old.getStepLengths(step) > cut.getFloor()) {
+                cut.addStepSnapshots(old.getStepSnapshots(step)).addStepLengths(old.getStepLengths(step));
+            }
+        }
+        ShardRecord.Builder after = before.toBuilder();
+        if (lengthGrowth > 0) {
+            cut.addStepSnapshots(snapshot).addStepLengths(cut.getLength());
+            after.setLengthEpoch(before.getShard().getEpoch());
+        }
+        shards.set(shard, after.setCut(cut).build());
+    }
+
+    /** Whether this very process is a member. */
+    boolean isMember(Peer peer) {
+        NodeRecord member = members.get(peer.getNode());
+        return member != null && member.getPeer().getIncarnation() == peer.getIncarnation();
+    }
+
+    /** Whether the member should hand over what it leads or owns. */
+    boolean isResting(NodeRecord member) {
+        return member.getDrain() != NodeRecord.Drain.NONE || member.getSlowUntil() > snapshot;
+    }
+
+    NavigableMap<String, NodeRecord> members() {
+        return Collections.unmodifiableNavigableMap(members);
+    }
+
+    NavigableMap<Long, RegionRecord> regions() {
+        return Collections.unmodifiableNavigableMap(regions);
+    }
+
+    List<ShardRecord> shards() {
+        return Collections.unmodifiableList(shards);
+    }
+
+    long cluster() {
+        return cluster;
+    }
+
+    long number() {
+        return number;
+    }
+
+    long snapshot() {
+        return snapshot;
+    }
+
+    /** Rises with every change but a cut. */
+    long version() {
+        return version;
+    }
+
+    long lastRegion() {
+        return lastRegion;
+    }
+
+    boolean solo() {
+        return solo;
+    }
+
+    String outage() {
+        return outage;
+    }
+}

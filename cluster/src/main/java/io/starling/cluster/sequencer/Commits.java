@@ -1,0 +1,85 @@
+package io.starling.cluster.sequencer;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.CopyReport;
+import io.starling.cluster.wire.LedgerReport;
+import io.starling.cluster.wire.ShardCut;
+import io.starling.cluster.wire.ShardRecord;
+import io.starling.cluster.wire.StateEntry;
+import java.util.List;
+
+/** Decides, from the copies' reports, how much of each shard's log the next cut commits. */
+final class Commits {
+    private final ClusterState state;
+    private final Roster roster;
+
+    Commits(ClusterState state, Roster roster) {
+        this.state = state;
+        this.roster = roster;
+    }
+
+    /** Whether the node has on disk every committed entry of the shard, and every step that cuts no longer carry. */
+    boolean holdsCut(String node, ShardRecord shard) {
+        Presence presence = roster.of(node);
+        if (presence == null || presence.ledger == null) {
+            return false;
+        }
+        CopyReport copy = presence.copy(shard.getNumber());
+        return copy.getEpoch() >= shard.getLengthEpoch()
+                && copy.getSynced() >= shard.getCut().getLength()
+                && copy.getStepped() >= shard.getCut().getFloor();
+    }
+
+    List<String> holders(ShardRecord shard) {
+        return shard.getShard().getReplicasList().stream()
+                .filter(node -> holdsCut(node, shard))
+                .toList();
+    }
+
+    /** Whether the report may let some shard's length grow. */
+    boolean promises(LedgerReport report) {
+        for (CopyReport copy : report.getCopiesList()) {
+            if (copy.getSynced() > state.shards().get(copy.getShard()).getCut().getLength()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Adds the advances. A shard that the entry reconfigures stands still, since its change rests on the last cut. */
+    void plan(StateEntry.Builder entry) {
+        boolean[] reconfigured = new boolean[Shards.COUNT];
+        entry.getReconfiguration().getShardsList().forEach(shard -> reconfigured[shard.getNumber()] = true);
+        for (ShardRecord shard : state.shards()) {
+            if (!reconfigured[shard.getNumber()] && shard.getShard().getEpoch() != 0) {
+                plan(shard, entry);
+            }
+        }
+    }
+
+    private void plan(ShardRecord shard, StateEntry.Builder entry) {
+        long longest = -1;
+        long secondLongest = -1;
+        long floor = shard.getCut().getLength();
+        for (String node : shard.getShard().getReplicasList()) {
+            Presence presence = roster.of(node);
+            if (presence == null || !holdsCut(node, shard)) {
+                continue;
+            }
+            CopyReport copy = presence.copy(shard.getNumber());
+            if (copy.getEpoch() == shard.getShard().getEpoch()) {
+                secondLongest = Math.max(secondLongest, Math.min(longest, copy.getSynced()));
+                longest = Math.max(longest, copy.getSynced());
+                floor = Math.min(floor, copy.getStepped());
+            }
+        }
+        // The second-longest copy is the most that survives the loss of any one disk.
+        long length = secondLongest == -1 && state.solo() ? longest : secondLongest;
+        ShardCut cut = shard.getCut();
+        if (length > cut.getLength() || (length == cut.getLength() && floor > cut.getFloor())) {
+            entry.addAdvances(shard.getNumber())
+                    .addAdvances(length - cut.getLength())
+                    .addAdvances(floor - cut.getFloor());
+        }
+    }
+}

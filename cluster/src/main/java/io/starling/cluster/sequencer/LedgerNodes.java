@@ -1,0 +1,84 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.NodeRecord;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Chooses the nodes that keep copies. Every region host hears from each of them at each cut, so their number follows
+ * the load and not the size of the cluster.
+ */
+final class LedgerNodes {
+    private static final int ALL_UP_TO = 8;
+    private static final int LEAST = 6;
+    private static final double GROW_ABOVE_BUSY = 0.35;
+    private static final double SHRINK_BELOW_BUSY = 0.08;
+    private static final long RESIZE_NANOS = SECONDS.toNanos(10);
+
+    private final ClusterState state;
+    private final Roster roster;
+    private Set<String> chosen = new TreeSet<>();
+    private int count;
+    private double busy;
+    private long resizedNanos;
+
+    LedgerNodes(ClusterState state, Roster roster, long nowNanos) {
+        this.state = state;
+        this.roster = roster;
+        state.shards().forEach(shard -> chosen.addAll(shard.getShard().getReplicasList()));
+        count = Math.max(LEAST, chosen.size());
+        resizedNanos = nowNanos;
+    }
+
+    /**
+     * Returns the nodes that should keep copies now.
+     *
+     * @param moving whether copies are on the move, which makes the ledger look busier than its load does */
+    List<NodeRecord> choose(boolean moving, long nowNanos) {
+        List<NodeRecord> able = state.members().values().stream()
+                .filter(node -> node.getMayKeepCopies() && node.getDrain() != NodeRecord.Drain.FULL)
+                .toList();
+        List<NodeRecord> dedicated = able.stream()
+                .filter(node -> node.getHosts() == 0 && node.getApi().isEmpty())
+                .toList();
+        List<NodeRecord> nodes = able;
+        if (Spread.machines(dedicated) >= 3) {
+            nodes = dedicated;
+        } else if (able.size() > ALL_UP_TO) {
+            resize(moving, nowNanos);
+            nodes = Spread.pick(
+                    able,
+                    count,
+                    Comparator.<NodeRecord, Boolean>comparing(node -> node.getSlowUntil() > state.snapshot())
+                            .thenComparing(node -> !node.getApi().isEmpty())
+                            .thenComparingInt(node -> -node.getHosts())
+                            .thenComparing(node -> !chosen.contains(Spread.name(node))));
+        }
+        chosen = new TreeSet<>(Spread.names(nodes));
+        return nodes;
+    }
+
+    private void resize(boolean moving, long nowNanos) {
+        double now = chosen.stream()
+                .map(roster::of)
+                .mapToDouble(presence -> presence == null || presence.ledger == null ? 0 : presence.ledger.getBusy())
+                .average()
+                .orElse(0);
+        busy += (now - busy) / 8;
+        if (moving) {
+            resizedNanos = nowNanos;
+        } else if (nowNanos - resizedNanos > RESIZE_NANOS) {
+            resizedNanos = nowNanos;
+            if (busy > GROW_ABOVE_BUSY && count <= chosen.size()) {
+                count = Math.min(Shards.COUNT / 2, count + (count + 1) / 2);
+            } else if (busy < SHRINK_BELOW_BUSY) {
+                count = Math.max(LEAST, count - 1);
+            }
+        }
+    }
+}

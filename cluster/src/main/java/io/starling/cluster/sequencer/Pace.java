@@ -1,0 +1,44 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+
+/** How often to cut: slower in a cluster with many hosts, and slower again while they do not keep up. */
+final class Pace {
+    static final long IDLE_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final long QUICKEST_NANOS = MILLISECONDS.toNanos(10);
+    private static final long NANOS_PER_HOST = MICROSECONDS.toNanos(60);
+    private static final long BEHIND_NANOS = MILLISECONDS.toNanos(250);
+    private static final double SATURATED_BUSY = 0.7;
+    private static final double MOST_SLOWDOWN = 4;
+
+    private double slowdown = 1;
+    private long nanos = QUICKEST_NANOS;
+    private boolean behind;
+
+    long nanos() {
+        return nanos;
+    }
+
+    /** Whether so many hosts are saturated and late that only fewer writes can help. */
+    boolean behind() {
+        return behind;
+    }
+
+    void review(List<Presence> members) {
+        List<Presence.Host> hosts = members.stream()
+                .flatMap(member -> member.hosts.values().stream())
+                .filter(host -> host.report().getSnapshot() != 0)
+                .toList();
+        long late = hosts.stream().filter(host -> host.lagNanos() > 2 * nanos).count();
+        long swamped = hosts.stream()
+                .filter(host -> host.lagNanos() > BEHIND_NANOS && host.report().getBusy() > SATURATED_BUSY)
+                .count();
+        behind = swamped > 0 && 16 * swamped >= hosts.size();
+        slowdown = 2 * late > hosts.size() ? Math.min(MOST_SLOWDOWN, slowdown * 1.2) : Math.max(1, slowdown * 0.9);
+        nanos = (long) (slowdown * Math.max(QUICKEST_NANOS, QUICKEST_NANOS / 2 + NANOS_PER_HOST * hosts.size()));
+    }
+}

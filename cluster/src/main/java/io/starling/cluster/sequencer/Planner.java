@@ -1,0 +1,127 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.ShardRecord;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides each entry's change of configuration. It makes one kind of change at a time, the most urgent first. */
+final class Planner {
+    private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
+    private static final long REPAIR_NANOS = MILLISECONDS.toNanos(25);
+    private static final long BALANCE_NANOS = MILLISECONDS.toNanos(250);
+
+    final Pace pace = new Pace();
+    final RegionLoads loads;
+    final Replicas replicas;
+    final Voters voters;
+
+    private final ClusterState state;
+    private final Roster roster;
+    private final Consensus consensus;
+    private final NodeSettings settings;
+    private final Primaries primaries;
+    private final RegionLifecycle regions;
+    private final Stragglers stragglers;
+    private long repairedNanos;
+    private long balancedNanos;
+    private long repairedVersion;
+
+    Planner(
+            ClusterState state,
+            Roster roster,
+            Commits commits,
+            Consensus consensus,
+            NodeSettings settings,
+            long nowNanos) {
+        this.state = state;
+        this.roster = roster;
+        this.consensus = consensus;
+        this.settings = settings;
+        loads = new RegionLoads(state, roster);
+        replicas = new Replicas(state, roster, commits, nowNanos);
+        primaries = new Primaries(state, roster, commits, nowNanos);
+        regions = new RegionLifecycle(state, loads);
+        stragglers = new Stragglers(state);
+        voters = new Voters(state, roster, consensus);
+        repairedNanos = nowNanos;
+        balancedNanos = nowNanos - BALANCE_NANOS;
+    }
+
+    /** Returns an empty change when all can stay as it is. */
+    Reconfiguration plan(long nowNanos) {
+        Reconfiguration.Builder change = Reconfiguration.newBuilder();
+        roster.plan(change, nowNanos);
+        boolean due = state.version() != repairedVersion || nowNanos - repairedNanos > REPAIR_NANOS;
+        // While nodes keep joining, repairs go on between their entries.
+        boolean joinsOnly = change.getRemovedCount() == 0
+                && change.getJoinedList().stream()
+                        .noneMatch(node -> state.members().containsKey(Spread.name(node)));
+        if (!joinsOnly || !due || roster.gathering(nowNanos) || isFounding()) {
+            return change.build();
+        }
+        repairedNanos = nowNanos;
+        repairedVersion = state.version();
+        loads.refresh(nowNanos);
+        primaries.repair(change, nowNanos);
+        regions.plan(change, consensus.voters(), nowNanos);
+        reviewOutage(change, nowNanos);
+        if (nowNanos - balancedNanos > BALANCE_NANOS) {
+            balancedNanos = nowNanos;
+            balance(change, nowNanos);
+        }
+        return change.build();
+    }
+
+    private boolean isFounding() {
+        return state.lastRegion() == 0 && !state.members().keySet().containsAll(consensus.voters());
+    }
+
+    private void balance(Reconfiguration.Builder change, long nowNanos) {
+        List<Presence> present = roster.present();
+        pace.review(present);
+        stragglers.plan(present, change);
+        voters.steer(settings.name(), nowNanos);
+        if (change.getShardsCount() == 0) {
+            primaries.balance(change, replicas.plan(change, nowNanos), nowNanos);
+        }
+        // Regions that this entry swaps or drops are not standing in the draft, so only a rebuild is in the way.
+        if (!change.hasLastRegion() && !regions.hasHoles()) {
+            new Balancer(new RegionDraft(state, loads, consensus.voters(), change), loads).plan();
+        }
+    }
+
+    private void reviewOutage(Reconfiguration.Builder change, long nowNanos) {
+        List<ShardRecord> unserved = primaries.unserved(nowNanos);
+        String outage = "";
+        if (unserved.stream().anyMatch(shard -> shard.getShard().getEpoch() == 0)) {
+            outage = "The cluster is starting.";
+        } else if (!unserved.isEmpty()) {
+            outage =
+                    "No member has the committed data of %d of the %d shards. Shard %d is kept by %s; one of them must return with its disk, or finish reading it."
+                            .formatted(
+                                    unserved.size(),
+                                    Shards.COUNT,
+                                    unserved.get(0).getNumber(),
+                                    String.join(", ", unserved.get(0).getShard().getReplicasList()));
+        } else if (regions.hasHoles() && (!state.outage().isEmpty() || servesNothing())) {
+            outage = "The regions are loading.";
+        }
+        if (!outage.equals(state.outage())) {
+            LOG.info(outage.isEmpty() ? "The cluster serves" : "The cluster does not serve: {}", outage);
+            change.setOutage(outage);
+        }
+    }
+
+    private boolean servesNothing() {
+        return state.members().values().stream().allMatch(node -> node.getHosts() == 0)
+                || state.regions().values().stream()
+                        .noneMatch(record -> state.isMember(record.getRegion().getOwner()));
+    }
+}

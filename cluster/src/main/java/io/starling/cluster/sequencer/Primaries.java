@@ -1,0 +1,210 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.wire.CopyReport;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.ShardRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each shard a primary that holds the cut, and a new one when it fails, stalls, rests or has too many. */
+final class Primaries {
+    private static final Logger LOG = LoggerFactory.getLogger(Primaries.class);
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(900);
+
+    /** A copy this old has the recent changes that region hosts need in order to resume at it. */
+    private static final long SEASONED_NANOS = SECONDS.toNanos(2);
+
+    /** A node that stalled as a primary is the last choice for this long. */
+    private static final long SUSPECT_NANOS = SECONDS.toNanos(30);
+
+    private static final int MOVES_PER_ROUND = 4;
+
+    private final ClusterState state;
+    private final Roster roster;
+    private final Commits commits;
+    private final List<Watch> watches = new ArrayList<>();
+    private final Map<String, Integer> ledByNode = new HashMap<>();
+    private final Map<String, Long> stalledNanos = new HashMap<>();
+
+    Primaries(ClusterState state, Roster roster, Commits commits, long nowNanos) {
+        this.state = state;
+        this.roster = roster;
+        this.commits = commits;
+        state.shards().forEach(shard -> watches.add(new Watch(nowNanos)));
+    }
+
+    /** Replaces the primaries that are gone or make no progress. */
+    void repair(Reconfiguration.Builder change, long nowNanos) {
+        ledByNode.clear();
+        state.shards()
+                .forEach(shard -> ledByNode.merge(shard.getShard().getPrimary().getNode(), 1, Integer::sum));
+        for (ShardRecord shard : state.shards()) {
+            Peer primary = shard.getShard().getPrimary();
+            boolean gone = !state.isMember(primary);
+            if (!watches.get(shard.getNumber()).stalled(shard, nowNanos) && !gone) {
+                continue;
+            }
+            Optional<NodeRecord> next = holders(shard)
+                    .filter(node -> !node.getPeer().equals(primary))
+                    .min(preference(shard, nowNanos));
+            if (next.isPresent()) {
+                if (!gone) {
+                    stalledNanos.put(primary.getNode(), nowNanos);
+                }
+                promote(shard, next.get(), gone ? "it had none" : primary.getNode() + " made no progress", change);
+            }
+        }
+    }
+
+    /**
+     * Moves primaries off nodes that should not have them.
+     *
+     * @param leaving by shard, the nodes that wait to drop their copy */
+    void balance(Reconfiguration.Builder change, Map<Integer, List<String>> leaving, long nowNanos) {
+        Set<Integer> changed =
+                change.getShardsList().stream().map(ShardRecord::getNumber).collect(Collectors.toSet());
+        int moves = 0;
+        for (ShardRecord shard : state.shards()) {
+            NodeRecord primary =
+                    state.members().get(shard.getShard().getPrimary().getNode());
+            if (primary == null || changed.contains(shard.getNumber())) {
+                continue;
+            }
+            List<String> unwanted = leaving.getOrDefault(shard.getNumber(), List.of());
+            Optional<NodeRecord> next = holders(shard)
+                    .filter(node -> !node.equals(primary) && !unwanted.contains(Spread.name(node)))
+                    .filter(node -> !unfit(node, nowNanos) && seasoned(node, shard, nowNanos))
+                    .min(preference(shard, nowNanos));
+            if (next.isEmpty()) {
+                continue;
+            }
+            if (state.isResting(primary) || unwanted.contains(Spread.name(primary))) {
+                promote(shard, next.get(), Spread.name(primary) + " hands it over", change);
+            } else if (led(primary) > led(next.get()) + 1 && moves++ < MOVES_PER_ROUND) {
+                promote(shard, next.get(), Spread.name(primary) + " had more than its share", change);
+            }
+        }
+    }
+
+    /** The shards that have lacked a primary for a while, because no member holds their cut. */
+    List<ShardRecord> unserved(long nowNanos) {
+        return state.shards().stream()
+                .filter(shard -> !state.isMember(shard.getShard().getPrimary()))
+                .filter(shard ->
+                        !state.outage().isEmpty() || nowNanos - watches.get(shard.getNumber()).ledNanos > STALL_NANOS)
+                .toList();
+    }
+
+    private Stream<NodeRecord> holders(ShardRecord shard) {
+        return commits.holders(shard).stream().map(state.members()::get);
+    }
+
+    private Comparator<NodeRecord> preference(ShardRecord shard, long nowNanos) {
+        return Comparator.<NodeRecord, Boolean>comparing(node -> unfit(node, nowNanos))
+                .thenComparing(node -> !seasoned(node, shard, nowNanos))
+                .thenComparingInt(this::led);
+    }
+
+    private boolean unfit(NodeRecord node, long nowNanos) {
+        Long stalled = stalledNanos.get(Spread.name(node));
+        return state.isResting(node)
+                || roster.silentNanos(Spread.name(node), nowNanos) > roster.timeoutNanos() / 2
+                || (stalled != null && nowNanos - stalled < SUSPECT_NANOS);
+    }
+
+    private boolean seasoned(NodeRecord node, ShardRecord shard, long nowNanos) {
+        Long since = watches.get(shard.getNumber()).followingNanos.get(node.getPeer());
+        return shard.getCut().getLength() == 0 || (since != null && nowNanos - since > SEASONED_NANOS);
+    }
+
+    private int led(NodeRecord node) {
+        return ledByNode.getOrDefault(Spread.name(node), 0);
+    }
+
+    private void promote(ShardRecord shard, NodeRecord node, String reason, Reconfiguration.Builder change) {
+        Shard before = shard.getShard();
+        if (before.getEpoch() != 0) {
+            LOG.info("Shard {} gets {} as its primary, since {}", shard.getNumber(), Spread.name(node), reason);
+        }
+        ledByNode.merge(before.getPrimary().getNode(), -1, Integer::sum);
+        ledByNode.merge(Spread.name(node), 1, Integer::sum);
+        change.addShards(shard.toBuilder()
+                .setShard(before.toBuilder()
+                        .setEpoch(before.getEpoch() + 1)
+                        .setStart(shard.getCut().getLength())
+                        .setStartEpoch(shard.getLengthEpoch())
+                        .setPrimary(node.getPeer())));
+    }
+
+    /** Follows one shard's progress. */
+    private final class Watch {
+        /** Since when each copy has kept up. */
+        final Map<Peer, Long> followingNanos = new HashMap<>();
+
+        long ledNanos;
+        private long progressNanos;
+        private long reviewedNanos;
+        private long epoch;
+        private long length;
+
+        Watch(long nowNanos) {
+            ledNanos = nowNanos;
+            progressNanos = nowNanos;
+            reviewedNanos = nowNanos;
+        }
+
+        boolean stalled(ShardRecord shard, long nowNanos) {
+            List<Peer> following = new ArrayList<>();
+            for (String node : shard.getShard().getReplicasList()) {
+                Presence presence = roster.of(node);
+                if (presence != null && (presence.follows(shard) || commits.holdsCut(node, shard))) {
+                    following.add(presence.record.getPeer());
+                    followingNanos.putIfAbsent(presence.record.getPeer(), nowNanos);
+                }
+            }
+            followingNanos.keySet().retainAll(following);
+
+            Peer primary = shard.getShard().getPrimary();
+            ledNanos = state.isMember(primary) ? nowNanos : ledNanos;
+            boolean moved =
+                    shard.getShard().getEpoch() != epoch || shard.getCut().getLength() != length;
+            epoch = shard.getShard().getEpoch();
+            length = shard.getCut().getLength();
+            // A primary is not to blame while it has no backup, or while the leader itself was not cutting.
+            if (moved
+                    || following.size() < 2
+                    || nowNanos - reviewedNanos > STALL_NANOS / 2
+                    || isIdle(shard, nowNanos)) {
+                progressNanos = nowNanos;
+            }
+            reviewedNanos = nowNanos;
+            return nowNanos - progressNanos > STALL_NANOS;
+        }
+
+        private boolean isIdle(ShardRecord shard, long nowNanos) {
+            Presence presence = roster.of(shard.getShard().getPrimary().getNode());
+            if (presence == null) {
+                return false;
+            }
+            CopyReport copy = presence.copy(shard.getNumber());
+            return copy.getEpoch() == epoch
+                    && copy.getAppended() <= length
+                    && nowNanos - presence.ledgerNanos < roster.timeoutNanos();
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.starling.cluster.sequencer;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Boxes;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.model.geo.Box;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The region map as it will be once the changes under way are done, and the means to start more of them. */
+final class RegionDraft {
+    /** In a cluster this large, gateways, voters and ledger nodes own no regions if the others are many more. */
+    private static final int MEMBERS_TO_SPECIALIZE = 24;
+
+    /** The hosts that may take regions. */
+    final List<Host> hosts = new ArrayList<>();
+
+    /** The serving regions that nothing is replacing. */
+    final List<RegionRecord> standing = new ArrayList<>();
+
+    private final ClusterState state;
+    private final RegionLoads loads;
+    private final Reconfiguration.Builder change;
+    private final Map<Address, Host> byAddress = new HashMap<>();
+    private long lastRegion;
+    private int changing;
+
+    RegionDraft(ClusterState state, RegionLoads loads, List<String> voters, Reconfiguration.Builder change) {
+        this.state = state;
+        this.loads = loads;
+        this.change = change;
+        lastRegion = state.lastRegion();
+        for (NodeRecord node : owners(voters)) {
+            for (int number = 0; number < node.getHosts(); number++) {
+                Host host = new Host(node.getPeer(), number, true);
+                byAddress.put(new Address(Spread.name(node), number), host);
+                hosts.add(host);
+            }
+        }
+        Set<Long> replaced = new HashSet<>();
+        state.regions().values().stream()
+                .filter(record -> record.getRegion().getPhase() == Region.Phase.BUILDING)
+                .forEach(record -> replaced.addAll(record.getReplacesList()));
+        List<RegionRecord> future = new ArrayList<>();
+        for (RegionRecord record : state.regions().values()) {
+            Region region = record.getRegion();
+            boolean stands = region.getPhase() == Region.Phase.SERVING && !replaced.contains(region.getId());
+            if (stands) {
+                standing.add(record);
+            } else {
+                hostOf(record).changing++;
+                changing += region.getPhase() == Region.Phase.BUILDING ? 1 : 0;
+            }
+            if (stands || region.getPhase() == Region.Phase.BUILDING) {
+                future.add(record);
+            }
+        }
+        loads.total(future, hosts.size());
+        future.forEach(record -> hostOf(record).add(loads.share(record), 1));
+    }
+
+    /** The regions that are being built. */
+    int changing() {
+        return changing;
+    }
+
+    Host hostOf(RegionRecord record) {
+        Region region = record.getRegion();
+        return byAddress.computeIfAbsent(
+                new Address(region.getOwner().getNode(), region.getHost()),
+                address -> new Host(region.getOwner(), region.getHost(), false));
+    }
+
+    /**
+     * Starts one region for each part, on the lightest hosts. They take over together.
+     *
+     * @param costOf the regions whose cost the parts share, which they replace if {@code replacing}
+     */
+    void start(List<Part> parts, List<RegionRecord> costOf, boolean replacing) {
+        List<Host> taken = new ArrayList<>();
+        for (RegionRecord old : costOf) {
+            hostOf(old).add(-loads.share(old), -1);
+            hostOf(old).changing++;
+        }
+        long group = lastRegion + 1;
+        for (Part part : parts) {
+            Host host = part.host != null ? part.host : lightest(taken);
+            taken.add(host);
+            RegionRecord.Builder record = RegionRecord.newBuilder()
+                    .setPath(part.path)
+                    .setGroup(group)
+                    .setRegion(Region.newBuilder()
+                            .setId(++lastRegion)
+                            .setBounds(Boxes.toWire(part.box))
+                            .setOwner(host.owner)
+                            .setHost(host.number));
+            if (replacing) {
+                costOf.forEach(old -> record.addReplaces(old.getRegion().getId()));
+            }
+            loads.estimate(lastRegion, costOf, 1.0 / parts.size());
+            host.add(loads.share(record.build()), 1);
+            host.changing++;
+            changing++;
+            change.addRegions(record).setLastRegion(lastRegion);
+        }
+    }
+
+    private Host lightest(List<Host> taken) {
+        // A host that is loading other regions counts as heavier, so that a lost node's work is rebuilt in parallel.
+        double loadingShare = 0.2 / hosts.size();
+        return Collections.min(
+                hosts,
+                Comparator.<Host, Boolean>comparing(taken::contains)
+                        .thenComparingDouble(
+                                host -> host.regions == 0 ? -1 : host.share + loadingShare * host.changing));
+    }
+
+    private List<NodeRecord> owners(List<String> voters) {
+        List<NodeRecord> able = state.members().values().stream()
+                .filter(node -> node.getHosts() > 0)
+                .toList();
+        List<NodeRecord> fit =
+                able.stream().filter(node -> !state.isResting(node)).toList();
+        if (fit.size() < MEMBERS_TO_SPECIALIZE) {
+            return fit.isEmpty() ? able : fit;
+        }
+        Set<String> occupied = new HashSet<>(voters);
+        state.shards().forEach(shard -> occupied.addAll(shard.getShard().getReplicasList()));
+        List<NodeRecord> free = fit.stream()
+                .filter(node -> node.getApi().isEmpty() && !occupied.contains(Spread.name(node)))
+                .toList();
+        return 3 * free.size() >= 2 * fit.size() ? free : fit;
+    }
+
+    /** A region to be, on the given host or else on the lightest. */
+    record Part(String path, Box box, @Nullable Host host) {
+        static Part like(RegionRecord record, @Nullable Host host) {
+            return new Part(record.getPath(), Boxes.of(record.getRegion().getBounds()), host);
+        }
+    }
+
+    /** One thread that owns regions. */
+    static final class Host {
+        final Peer owner;
+        final int number;
+
+        /** Whether it should own any. */
+        final boolean fit;
+
+        double share;
+        int regions;
+
+        /** Its regions that are building, being replaced or retiring. */
+        int changing;
+
+        private Host(Peer owner, int number, boolean fit) {
+            this.owner = owner;
+            this.number = number;
+            this.fit = fit;
+        }
+
+        private void add(double moreShare, int moreRegions) {
+            share += moreShare;
+            regions += moreRegions;
+        }
+    }
+}

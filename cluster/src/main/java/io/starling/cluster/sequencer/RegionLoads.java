@@ -1,0 +1,124 @@
+package io.starling.cluster.sequencer;
+
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.RegionReport;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What each region costs, as a share of the whole cluster's work.
+ *
+ * <p>Measured time counts queries, results and overlap as they really are, but in a lightly loaded cluster it is mostly
+ * noise. So the share leans on counts of objects and queries until the hosts are busy enough to measure.
+ */
+final class RegionLoads {
+    private static final double OBJECTS_PER_QUERY = 10;
+    private static final double NOISY_BUSY = 0.02;
+    private static final double CLEAR_BUSY = 0.08;
+    private static final double MOST_TRUST = 0.9;
+    private static final double SMOOTHING = 0.2;
+
+    private final ClusterState state;
+    private final Roster roster;
+    private final Map<Long, Load> loads = new HashMap<>();
+    private double totalBusy;
+    private double totalWeight;
+    private double trust;
+
+    RegionLoads(ClusterState state, Roster roster) {
+        this.state = state;
+        this.roster = roster;
+    }
+
+    /** Takes in the hosts' newest reports. */
+    void refresh(long nowNanos) {
+        loads.keySet().retainAll(state.regions().keySet());
+        for (RegionRecord record : state.regions().values()) {
+            Region region = record.getRegion();
+            Load load = of(region.getId());
+            if (load.phase != region.getPhase()) {
+                load.phase = region.getPhase();
+                load.phaseNanos = nowNanos;
+            }
+            // Until its forerunners have given up their queries, a region does not show what it will cost.
+            load.mature = region.getPhase() == Region.Phase.SERVING
+                    && record.getReplacesList().stream().noneMatch(state.regions()::containsKey);
+            Presence owner = roster.of(region.getOwner().getNode());
+            Presence.Host host = owner == null ? null : owner.hosts.get(region.getHost());
+            if (host != null && host.heardNanos() != load.reportNanos) {
+                host.report().getRegionsList().stream()
+                        .filter(report -> report.getId() == region.getId())
+                        .forEach(report -> load.take(report, host.heardNanos()));
+            }
+        }
+    }
+
+    /** Fixes the whole that shares are taken of. */
+    void total(Collection<RegionRecord> regions, int hosts) {
+        totalBusy = 0;
+        totalWeight = 0;
+        for (RegionRecord record : regions) {
+            Load load = of(record);
+            totalBusy += load.busy;
+            totalWeight += load.weight;
+        }
+        double clarity = (totalBusy / Math.max(1, hosts) - NOISY_BUSY) / (CLEAR_BUSY - NOISY_BUSY);
+        trust = Math.max(0, Math.min(MOST_TRUST, clarity));
+    }
+
+    double share(RegionRecord record) {
+        Load load = of(record);
+        return (trust == 0 ? 0 : trust * load.busy / totalBusy) + (1 - trust) * load.weight / Math.max(1, totalWeight);
+    }
+
+    double totalWeight() {
+        return totalWeight;
+    }
+
+    /** Gives a new region a part of its forerunners' cost, until it has shown its own. */
+    void estimate(long region, Collection<RegionRecord> forerunners, double part) {
+        Load load = new Load();
+        for (RegionRecord forerunner : forerunners) {
+            load.busy += part * of(forerunner).busy;
+            load.weight += part * of(forerunner).weight;
+        }
+        loads.put(region, load);
+    }
+
+    Load of(RegionRecord record) {
+        return of(record.getRegion().getId());
+    }
+
+    private Load of(long region) {
+        return loads.computeIfAbsent(region, unknown -> new Load());
+    }
+
+    static final class Load {
+        RegionReport report = RegionReport.getDefaultInstance();
+        long reportNanos;
+        long phaseNanos;
+        double busy;
+
+        /** Objects, with each query counted as several. */
+        double weight;
+
+        /** The reports taken since the region became mature. */
+        int samples;
+
+        private Region.Phase phase = Region.Phase.UNRECOGNIZED;
+        private boolean mature;
+
+        private void take(RegionReport next, long heardNanos) {
+            report = next;
+            reportNanos = heardNanos;
+            if (mature) {
+                samples++;
+                // The first reports still count the time that loading took.
+                busy += (next.getBusy() - busy) * (busy == 0 ? 1 : samples > 2 ? SMOOTHING : 0);
+                weight = next.getObjects() + OBJECTS_PER_QUERY * next.getQueries();
+            }
+        }
+    }
+}

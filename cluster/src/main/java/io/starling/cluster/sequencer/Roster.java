@@ -1,0 +1,203 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.api.v1.DrainRequest;
+import io.starling.cluster.wire.Heartbeat;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.ShardRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Who the leader hears from, and so who should be a member and whether the leader may act at all. */
+final class Roster {
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+    private static final long LEAST_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+    private static final long TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(600);
+
+    /** After a restart of the whole cluster, the time for the slower nodes to come back before work is given out. */
+    private static final long COLD_START_NANOS = SECONDS.toNanos(3);
+
+    /** How long a removed node keeps its copies and its vote, since most are only restarting. */
+    private static final long ABSENCE_NANOS = SECONDS.toNanos(8);
+
+    /** A process that was silent and came back may well do so again. */
+    private static final long PROBATION_MICROS = SECONDS.toMicros(10);
+
+    private final ClusterState state;
+    private final CutTimes cuts;
+    private final Map<String, Presence> heard = new TreeMap<>();
+    private final Map<String, Departure> departed = new HashMap<>();
+    private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
+    private final long startNanos;
+    private final String formerLeader;
+
+    /** Silence counts from here at the earliest. */
+    private long listeningNanos;
+
+    private long reviewedNanos;
+
+    /**
+     * Starts to listen.
+     *
+     * @param formerLeader the leader whose silence caused this one's election, or empty */
+    Roster(ClusterState state, CutTimes cuts, String formerLeader, boolean cold, long nowNanos) {
+        this.state = state;
+        this.cuts = cuts;
+        this.formerLeader = formerLeader;
+        startNanos = nowNanos;
+        reviewedNanos = nowNanos;
+        listeningNanos = nowNanos + (cold ? COLD_START_NANOS : 0);
+    }
+
+    /** Returns the sender's presence, or null if the heartbeat is too short to introduce it. */
+    @Nullable
+    Presence onHeartbeat(String node, Heartbeat beat, long nowNanos) {
+        Presence presence = heard.get(node);
+        if (presence == null || presence.record.getPeer().getIncarnation() != beat.getIncarnation()) {
+            if (!beat.hasNode()) {
+                return null;
+            }
+            presence = new Presence(beat.getNode(), beat.getSentNanos());
+            heard.put(node, presence);
+        }
+        presence.onHeartbeat(beat, nowNanos, cuts);
+        return presence;
+    }
+
+    void drain(DrainRequest request) {
+        state.members().forEach((name, member) -> {
+            boolean named = request.getNode().equals(name)
+                    || (!member.getApi().isEmpty() && request.getNode().equals(member.getApi()));
+            boolean weaker = request.getBrief() && member.getDrain() == NodeRecord.Drain.FULL;
+            if (named && !weaker) {
+                NodeRecord.Drain drain = request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL;
+                drains.put(name, request.getUndo() ? NodeRecord.Drain.NONE : drain);
+            }
+        });
+    }
+
+    /** What has been heard from the process that is the member of this name. */
+    @Nullable
+    Presence of(String node) {
+        Presence presence = heard.get(node);
+        return presence != null && state.isMember(presence.record.getPeer()) ? presence : null;
+    }
+
+    /** What has been heard from the newest process of this name, member or not. */
+    Optional<Presence> heardFrom(String node) {
+        return Optional.ofNullable(heard.get(node));
+    }
+
+    /** The members that have been heard from. */
+    List<Presence> present() {
+        return heard.values().stream()
+                .filter(presence -> state.isMember(presence.record.getPeer()))
+                .toList();
+    }
+
+    /** The members whose copies of the shard are up to date. */
+    List<Presence> followers(ShardRecord shard) {
+        return shard.getShard().getReplicasList().stream()
+                .map(this::of)
+                .filter(presence -> presence != null && presence.follows(shard))
+                .toList();
+    }
+
+    /** Whether the leader is still waiting for members that it has never heard from. */
+    boolean gathering(long nowNanos) {
+        return nowNanos - listeningNanos < 0
+                && state.members().keySet().stream().anyMatch(node -> of(node) == null);
+    }
+
+    /** The last record of a node that was removed so lately that it should keep its place. */
+    Optional<NodeRecord> expectedBack(String node, long nowNanos) {
+        Departure departure = departed.get(node);
+        if (departure == null) {
+            NodeRecord.Builder unknown = NodeRecord.newBuilder().setMachine(node);
+            unknown.getPeerBuilder().setNode(node);
+            departure = new Departure(unknown.build(), startNanos);
+        }
+        return nowNanos - departure.atNanos < ABSENCE_NANOS ? Optional.of(departure.record) : Optional.empty();
+    }
+
+    long timeoutNanos() {
+        return LEAST_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_MEMBER * state.members().size();
+    }
+
+    /** Whether the leader may cut. A call also tells that the leader's own thread is running. */
+    boolean hearsMajority(long nowNanos) {
+        boolean majority = hearsMajority(nowNanos, timeoutNanos());
+        boolean stalled = nowNanos - reviewedNanos > timeoutNanos() / 2;
+        if ((!majority || stalled) && nowNanos - listeningNanos > 0) {
+            listeningNanos = nowNanos;
+        }
+        reviewedNanos = nowNanos;
+        return majority;
+    }
+
+    private boolean hearsMajority(long nowNanos, long windowNanos) {
+        int count = 0;
+        for (String member : state.members().keySet()) {
+            Presence presence = heard.get(member);
+            count += presence != null && nowNanos - presence.heardNanos <= windowNanos ? 1 : 0;
+        }
+        return state.members().isEmpty() || 2 * count > state.members().size();
+    }
+
+    /** Admits new processes, removes silent ones, and records drains. */
+    void plan(Reconfiguration.Builder change, long nowNanos) {
+        // The shorter window keeps a leader that was cut off from removing the others one by one as they fall silent.
+        boolean mayRemove = hearsMajority(nowNanos, timeoutNanos() / 2);
+        state.members().forEach((name, member) -> {
+            NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
+            if (mayRemove && silentNanos(name, nowNanos) > timeoutNanos()) {
+                LOG.warn("Removing {}, which has been silent for over {} ms", name, timeoutNanos() / 1_000_000);
+                change.addRemoved(name);
+                departed.put(name, new Departure(member, nowNanos));
+                heard.remove(name);
+            } else if (drain != member.getDrain()) {
+                LOG.info("Setting the drain of {} to {}", name, drain);
+                change.addJoined(member.toBuilder().setDrain(drain));
+            }
+        });
+        drains.clear();
+        for (Presence presence : heard.values()) {
+            if (!state.isMember(presence.record.getPeer()) && nowNanos - presence.heardNanos < timeoutNanos()) {
+                change.addJoined(admit(presence.record));
+            }
+        }
+    }
+
+    private NodeRecord admit(NodeRecord node) {
+        Departure before = departed.get(node.getPeer().getNode());
+        boolean same = before != null && before.record.getPeer().equals(node.getPeer());
+        LOG.info("Admitting {}{}", node.getPeer().getNode(), same ? ", which had been silent" : "");
+        return same
+                ? before.record.toBuilder()
+                        .setSlowUntil(state.snapshot() + PROBATION_MICROS)
+                        .build()
+                : node;
+    }
+
+    long silentNanos(String node, long nowNanos) {
+        Presence presence = heard.get(node);
+        long listened = nowNanos - listeningNanos;
+        if (presence != null) {
+            return Math.min(listened, nowNanos - presence.heardNanos);
+        }
+        // The election has already waited for the former leader.
+        return node.equals(formerLeader) ? listened + timeoutNanos() * 3 / 4 : listened;
+    }
+
+    private record Departure(NodeRecord record, long atNanos) {}
+}

@@ -1,0 +1,65 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.env.Snapshots;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that one
+ * clock's jump expires nothing.
+ */
+final class SnapshotClock {
+    private static final double MOST_SLEW = 0.05;
+    private static final long JUMP_MICROS = SECONDS.toMicros(2);
+
+    private final ClusterState state;
+    private final Roster roster;
+    private long appliedNanos;
+
+    /** The cluster has been down for an unknown time. */
+    private boolean resuming;
+
+    SnapshotClock(ClusterState state, Roster roster, boolean resuming, long appliedNanos) {
+        this.state = state;
+        this.roster = roster;
+        this.resuming = resuming;
+        this.appliedNanos = appliedNanos;
+    }
+
+    /** The state's snapshot stands for this moment. */
+    void onApplied(long proposedNanos) {
+        appliedNanos = proposedNanos;
+        resuming = false;
+    }
+
+    /** After a restart, the first snapshot needs the clocks of most voters. */
+    boolean canTell(List<String> voters) {
+        return !resuming || 2 * offsets(voters).length > voters.size();
+    }
+
+    long next(List<String> voters, long nowNanos) {
+        long elapsedMicros = NANOSECONDS.toMicros(nowNanos - appliedNanos);
+        long time = state.snapshot() + elapsedMicros;
+        long[] offsets = offsets(voters);
+        if (2 * offsets.length > voters.size()) {
+            // Of two middle clocks the earlier is taken, since only a clock that is ahead can expire anything.
+            long error = offsets[(offsets.length - 1) / 2] + NANOSECONDS.toMicros(nowNanos) - time;
+            long slew = (long) (elapsedMicros * MOST_SLEW);
+            boolean jump = error > (resuming ? 0 : JUMP_MICROS) && (resuming || offsets.length > 1);
+            time += jump ? error : Math.max(-slew, Math.min(slew, error));
+        }
+        return Snapshots.next(state.snapshot(), time);
+    }
+
+    private long[] offsets(List<String> voters) {
+        return voters.stream()
+                .map(roster::heardFrom)
+                .flatMap(Optional::stream)
+                .mapToLong(presence -> presence.clockOffsetMicros)
+                .sorted()
+                .toArray();
+    }
+}

@@ -1,0 +1,75 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the nodes that are steadily later than the rest, so that they lose their work before they hold up the city. */
+final class Stragglers {
+    private static final Logger LOG = LoggerFactory.getLogger(Stragglers.class);
+
+    /** In a smaller cluster the others could not be expected to take on a node's whole work. */
+    private static final int LEAST_MEMBERS = 8;
+
+    private static final long MARGIN_NANOS = MILLISECONDS.toNanos(15);
+    private static final int STRIKES = 6;
+    private static final long REST_MICROS = MINUTES.toMicros(5);
+
+    private final ClusterState state;
+    private final Map<String, Integer> strikes = new HashMap<>();
+
+    Stragglers(ClusterState state) {
+        this.state = state;
+    }
+
+    void plan(List<Presence> present, Reconfiguration.Builder change) {
+        if (present.size() < LEAST_MEMBERS) {
+            return;
+        }
+        long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos()));
+        long lagLimit = limit(present.stream().map(Stragglers::lagNanos));
+        long resting = state.members().values().stream()
+                .filter(node -> node.getSlowUntil() > state.snapshot())
+                .count();
+        for (Presence presence : present) {
+            String name = Spread.name(presence.record);
+            boolean late = presence.vitals.getLateNanos() > timerLimit || lagNanos(presence) > lagLimit;
+            int count = Math.max(0, strikes.getOrDefault(name, 0) + (late ? 2 : -1));
+            strikes.put(name, Math.min(count, 2 * STRIKES));
+            NodeRecord member = Objects.requireNonNull(state.members().get(name));
+            boolean known = member.getSlowUntil() > state.snapshot();
+            boolean due = member.getSlowUntil() < state.snapshot() + REST_MICROS / 2;
+            if (count >= 2 * STRIKES && due && (known || resting++ < present.size() / LEAST_MEMBERS)) {
+                LOG.warn(
+                        "Taking work from {}: its timers run {} ms late, and its regions {} ms",
+                        name,
+                        NANOSECONDS.toMillis(presence.vitals.getLateNanos()),
+                        NANOSECONDS.toMillis(lagNanos(presence)));
+                change.addJoined(member.toBuilder().setSlowUntil(state.snapshot() + REST_MICROS));
+            }
+        }
+    }
+
+    /** The lag of its quickest host. One late host among several has a hot region, which is the balancer's to cure. */
+    private static long lagNanos(Presence presence) {
+        return presence.hosts.values().stream()
+                .mapToLong(Presence.Host::lagNanos)
+                .min()
+                .orElse(0);
+    }
+
+    private static long limit(Stream<Long> values) {
+        List<Long> sorted = values.sorted().toList();
+        return 2 * sorted.get(sorted.size() * 3 / 4) + MARGIN_NANOS;
+    }
+}

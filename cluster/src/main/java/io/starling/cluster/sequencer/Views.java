@@ -1,0 +1,175 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Lead;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.SequencerMessage;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.ShardRecord;
+import io.starling.cluster.wire.View;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Sends each member the cuts that it needs, and its view whenever the part of the state that it needs has changed. */
+final class Views {
+    private static final long RESEND_NANOS = MILLISECONDS.toNanos(150);
+
+    /** A member that gets no cuts hears this often that the leader is there. */
+    private static final long GREET_NANOS = MILLISECONDS.toNanos(500);
+
+    private final Env env;
+    private final ClusterState state;
+    private final Roster roster;
+    private final Consensus consensus;
+    private final Map<String, Addressee> addressees = new TreeMap<>();
+
+    Views(Env env, ClusterState state, Roster roster, Consensus consensus) {
+        this.env = env;
+        this.state = state;
+        this.roster = roster;
+        this.consensus = consensus;
+    }
+
+    static List<Peer> gateways(ClusterState state) {
+        return state.members().values().stream()
+                .filter(node -> !node.getApi().isEmpty())
+                .map(NodeRecord::getPeer)
+                .toList();
+    }
+
+    /** Tells the nodes that have not been heard from where to send their heartbeats. */
+    void announce(Collection<String> nodes) {
+        nodes.stream().filter(node -> roster.heardFrom(node).isEmpty()).forEach(node -> send(node, lead()));
+    }
+
+    void greet(String node) {
+        Addressee addressee = addressees.get(node);
+        if (addressee == null || env.nanos() - addressee.greetedNanos > GREET_NANOS) {
+            send(node, lead());
+            if (addressee != null) {
+                addressee.greetedNanos = env.nanos();
+            }
+        }
+    }
+
+    /** Works out the members' views anew. */
+    void onReconfigured() {
+        addressees.keySet().retainAll(state.members().keySet());
+        List<Shard> shards = state.shards().stream().map(ShardRecord::getShard).toList();
+        Set<String> ledgerNodes = new HashSet<>();
+        shards.forEach(shard -> ledgerNodes.addAll(shard.getReplicasList()));
+        List<Region> regions =
+                state.regions().values().stream().map(RegionRecord::getRegion).toList();
+        Map<String, List<Region>> regionsByOwner = regions.stream()
+                .collect(Collectors.groupingBy(region -> region.getOwner().getNode()));
+        List<Peer> gateways = gateways(state);
+        state.members().forEach((name, member) -> {
+            Content content = new Content(
+                    member.getPeer(),
+                    shards,
+                    member.getApi().isEmpty() ? regionsByOwner.getOrDefault(name, List.of()) : regions,
+                    gateways,
+                    state.outage(),
+                    member.getDrain() != NodeRecord.Drain.NONE);
+            Addressee before = addressees.get(name);
+            if (before == null || !before.content.equals(content)) {
+                addressees.put(name, new Addressee(content, state.version(), ledgerNodes.contains(name), env.nanos()));
+            }
+        });
+    }
+
+    /**
+     * Follows each entry that this leader has committed.
+     *
+     * @param floor the snapshot before this one
+     * @param asked by gateway, when it sent the newest heartbeat that had arrived before the entry was proposed
+     */
+    void publish(Cut cut, long settled, long floor, Map<Peer, Long> asked) {
+        long now = env.nanos();
+        Cut.Builder withShards = cut.toBuilder();
+        state.shards().forEach(shard -> withShards.addShards(shard.getCut()));
+        Cut ledgerCut = withShards.build();
+        addressees.forEach((name, addressee) -> {
+            Presence presence = roster.of(name);
+            Peer peer = addressee.content.peer;
+            boolean needsView = presence != null
+                    && presence.view < addressee.version
+                    && (!addressee.sent || now - addressee.sentNanos > RESEND_NANOS);
+            Long askedNanos = asked.get(peer);
+            if (!needsView && !addressee.keepsCopies && askedNanos == null) {
+                return;
+            }
+            Lead.Builder lead = lead().setIncarnation(peer.getIncarnation()).setNeedsView(addressee.version);
+            if (needsView) {
+                lead.setView(addressee.content.view(addressee.version));
+                addressee.sent = true;
+                addressee.sentNanos = now;
+            }
+            Cut own = addressee.keepsCopies ? ledgerCut : cut;
+            if (askedNanos != null) {
+                lead.setSettled(settled).setCut(own.toBuilder().setFloor(floor).setAskedNanos(askedNanos));
+            } else if (addressee.keepsCopies) {
+                lead.setCut(own);
+            }
+            addressee.greetedNanos = now;
+            send(name, lead);
+        });
+    }
+
+    private Lead.Builder lead() {
+        return Lead.newBuilder()
+                .setCluster(state.cluster())
+                .setNumber(state.number())
+                .setHeartbeatNanos(roster.timeoutNanos() / 5)
+                .addAllVoters(consensus.voters());
+    }
+
+    private void send(String node, Lead.Builder lead) {
+        Sequencer.sendToAgent(env, node, SequencerMessage.newBuilder().setLead(lead));
+    }
+
+    private record Content(
+            Peer peer, List<Shard> shards, List<Region> regions, List<Peer> gateways, String outage, boolean draining) {
+        View view(long version) {
+            return View.newBuilder()
+                    .setVersion(version)
+                    .addAllShards(shards)
+                    .addAllRegions(regions)
+                    .addAllGateways(gateways)
+                    .setOutage(outage)
+                    .setDraining(draining)
+                    .build();
+        }
+    }
+
+    private static final class Addressee {
+        final Content content;
+
+        /** The version at which the content last changed. */
+        final long version;
+
+        final boolean keepsCopies;
+        boolean sent;
+        long sentNanos;
+        long greetedNanos;
+
+        Addressee(Content content, long version, boolean keepsCopies, long nowNanos) {
+            this.content = content;
+            this.version = version;
+            this.keepsCopies = keepsCopies;
+            greetedNanos = nowNanos;
+        }
+    }
+}
