@@ -1,0 +1,22 @@
+package io.starling.cluster.ledger;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.LedgerMessage;
+
+/** Sends the ledger's messages. */
+public final class Mail {
+    /** A bundle is sent once it has this size. */
+    public static final int ENOUGH_BYTES = 1 << 20;
+
+    private Mail() {}
+
+    public static void send(Env env, Address to, LedgerMessage.Builder message) {
+        env.send(to, Envelope.newBuilder().setLedger(message).build());
+    }
+
+    public static void toLedger(Env env, String node, LedgerMessage.Builder message) {
+        send(env, new Address(node, Address.LEDGER), message);
+    }
+}

@@ -1,0 +1,308 @@
+package io.starling.cluster.ledger;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.table.Applier;
+import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.EpochAdopted;
+import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.LedgerReport;
+import io.starling.cluster.wire.LogFact;
+import io.starling.cluster.wire.LogStep;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Report;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.StepApplied;
+import io.starling.cluster.wire.View;
+import io.starling.model.Invariant;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A ledger whose disk has been read: makes its copies follow the views and the cuts, and drives its parts. */
+final class OpenLedger {
+    private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** After this many rows, other messages get their turn. */
+    private static final int SLICE_ROWS = 8_000;
+
+    /** An old primary gets this long to answer for its last entries before its copy is deleted. */
+    private static final long UNLISTED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    // Applied entries wait for a late backup for this long, unless an image would be smaller.
+    private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LEAST_KEPT_BYTES = 1 << 20;
+    private static final long KEPT_BYTES_BEHIND_IMAGE = 64 << 20;
+
+    private final Env env;
+    private final Peer self;
+    private final Copies copies;
+    private final ShardWatcher watcher;
+    private final Applier applier;
+    private final SharedLog log;
+    private final Checkpoints checkpoints;
+    private final Intake intake;
+    private final Shipper shipper;
+    private final Follower follower;
+    private final ImageServer imageServer;
+    private final ImageFetcher imageFetcher;
+    private final Reads reads;
+    private final DoubleConsumer appliedRows;
+    private final DoubleConsumer copiesGauge;
+    private final DoubleConsumer tableBytesGauge;
+    private long newestSnapshot;
+    private long reportedNanos;
+    private boolean mayApply;
+    private boolean cutUnflushed;
+
+    OpenLedger(Env env, Env.Lane lane, Recovery recovery, ShardWatcher watcher) {
+        this.env = env;
+        this.watcher = watcher;
+        self = Peer.newBuilder()
+                .setNode(env.self().node())
+                .setIncarnation(env.incarnation())
+                .build();
+        copies = recovery.copies;
+        applier = new Applier(watcher);
+        log = new SharedLog(env, copies, recovery.segments, this::report);
+        checkpoints = new Checkpoints(env, lane, copies, log);
+        intake = new Intake(env, copies, log);
+        shipper = new Shipper(env, copies);
+        imageServer = new ImageServer(env, copies);
+        imageFetcher = new ImageFetcher(env, lane, copies, checkpoints, this::onInstalled);
+        follower = new Follower(env, copies, log, imageFetcher);
+        reads = new Reads(env, copies);
+        appliedRows = env.meters().counter("ledger_applied_rows_total", "Writes applied to this node's copies.");
+        copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
+        tableBytesGauge = env.meters().gauge("ledger_table_bytes", "The size of this node's tables.");
+        for (Copy copy : copies) {
+            watcher.opened(copy.shard, copy.table, copy.reached);
+        }
+        report();
+        env.repeat(TICK_NANOS, this::tick);
+    }
+
+    void onMessage(Address from, LedgerMessage message) {
+        switch (message.getOfCase()) {
+            case WRITES -> intake.onBatches(from, message.getWrites(), newestSnapshot);
+            case APPENDS -> {
+                follower.onAppends(message.getAppends());
+                mayApply = true;
+            }
+            case PROGRESS -> shipper.onProgress(from.node(), message.getProgress());
+            case IMAGE_ASK -> imageServer.onAsk(from, message.getImageAsk());
+            case IMAGE_CHUNK -> imageFetcher.onChunk(message.getImageChunk());
+            case LOOKUP -> reads.onLookup(from, message.getLookup());
+            case EXPORT_ASK -> reads.onExportAsk(from, message.getExportAsk());
+            default -> {}
+        }
+    }
+
+    void onView(View view) {
+        for (int shard = 0; shard < view.getShardsCount(); shard++) {
+            Shard placement = view.getShards(shard);
+            boolean listed = placement.getReplicasList().contains(self.getNode());
+            Copy copy = copies.get(shard);
+            if (copy == null && listed) {
+                copy = new Copy(shard, new Table(shard, env.random().nextLong()));
+                copies.set(shard, copy);
+                watcher.opened(shard, copy.table, 0);
+                log.refresh();
+            }
+            // A restarted node's first view can be older than one that it followed before.
+            if (copy != null && placement.getEpoch() >= copy.epoch) {
+                follow(copy, placement, listed);
+            }
+        }
+        intake.onView(view);
+        shipper.onView();
+    }
+
+    void onCut(Cut cut) {
+        newestSnapshot = cut.getSnapshot();
+        for (Copy copy : copies) {
+            if (copy.shard < cut.getShardsCount()) {
+                copy.onCut(cut.getSnapshot(), cut.getShards(copy.shard));
+            }
+        }
+        mayApply = true;
+        cutUnflushed = true;
+    }
+
+    /** Sends and syncs first, since the next cut waits for that, and applies while the disk works. */
+    void work() {
+        shipper.flush();
+        log.flush();
+        if (mayApply) {
+            apply();
+        }
+        intake.flush();
+        follower.flush();
+    }
+
+    private void follow(Copy copy, Shard placement, boolean listed) {
+        if (placement.getEpoch() > copy.epoch) {
+            adopt(copy, placement);
+        }
+        boolean named = placement.getPrimary().equals(self);
+        Invariant.check(
+                !named || copy.log.length() >= placement.getStart(),
+                "Shard %d: named primary from entry %d, but has only %d",
+                copy.shard,
+                placement.getStart(),
+                copy.log.length());
+        boolean unlisted = !listed && placement.hasPrimary();
+        if (unlisted && !copy.unlisted) {
+            copy.unlistedNanos = env.nanos();
+        }
+        copy.unlisted = unlisted;
+        copy.placement = placement;
+        copy.primary = named;
+    }
+
+    private void adopt(Copy copy, Shard placement) {
+        boolean valid = copy.epoch >= placement.getStartEpoch();
+        long keep = valid ? Math.min(copy.log.length(), placement.getStart()) : copy.applied();
+        Invariant.check(
+                copy.applied() <= placement.getStart(),
+                "Shard %d has applied %d entries here, but the cluster says that only %d were committed before epoch %d."
+                        + " The voters' disks may have been rolled back. Keep this node's data.",
+                copy.shard,
+                copy.applied(),
+                placement.getStart(),
+                placement.getEpoch());
+        if (valid) {
+            intake.onVoid(copy.shard, keep);
+        } else {
+            intake.forget(copy.shard);
+        }
+        var adopted = EpochAdopted.newBuilder()
+                .setShard(copy.shard)
+                .setFromEpoch(copy.epoch)
+                .setEpoch(placement.getEpoch())
+                .setKeep(keep);
+        copy.adopt(placement.getEpoch(), keep);
+        log.add(copy, LogFact.newBuilder().setAdopted(adopted));
+        follower.resume(copy);
+    }
+
+    private void onInstalled(Copy copy) {
+        intake.forget(copy.shard);
+        watcher.opened(copy.shard, copy.table, copy.reached);
+        follower.resume(copy);
+        log.refresh();
+        mayApply = true;
+    }
+
+    /** Primaries go first, since acks and regions wait for them. */
+    private void apply() {
+        int rows = 0;
+        for (Copy copy : copies) {
+            rows += copy.primary ? advance(copy, SLICE_ROWS - rows) : 0;
+        }
+        if (rows > 0) {
+            intake.flush();
+            watcher.flush();
+        }
+        for (Copy copy : copies) {
+            rows += copy.primary ? 0 : advance(copy, SLICE_ROWS - rows);
+        }
+        if (rows > 0 || cutUnflushed) {
+            watcher.flush();
+            reads.flush();
+            appliedRows.accept(rows);
+        }
+        cutUnflushed = false;
+        mayApply = rows >= SLICE_ROWS;
+        if (mayApply) {
+            env.execute(() -> {});
+        }
+    }
+
+    /** Applies whole steps until it has used up the rows, and returns how many it applied. */
+    private int advance(Copy copy, int enoughRows) {
+        LongConsumer onReached = snapshot -> {
+            copy.table.freeClaims(snapshot);
+            reads.onUnchangedThrough(copy, snapshot);
+            watcher.reached(copy.shard, snapshot);
+        };
+        copy.reach(onReached);
+        int rows = 0;
+        for (LogStep step = copy.nextStep(); step != null && rows < enoughRows; step = copy.nextStep()) {
+            reads.onUnchangedThrough(copy, step.getSnapshot() - 1);
+            while (copy.applied() < step.getTo()) {
+                rows += applier.apply(copy.table, copy.log.rows(copy.applied() + 1), step.getSnapshot());
+                intake.onApplied(copy, applier.exceptions());
+            }
+            var stepped = StepApplied.newBuilder()
+                    .setShard(copy.shard)
+                    .setEpoch(copy.epoch)
+                    .setStep(step);
+            log.add(copy, LogFact.newBuilder().setStepped(stepped));
+            copy.reach(onReached);
+        }
+        return rows;
+    }
+
+    private void tick() {
+        long nowNanos = env.nanos();
+        shipper.tick();
+        for (Copy copy : copies) {
+            if (copy.unlisted && nowNanos - copy.unlistedNanos > UNLISTED_NANOS) {
+                delete(copy);
+            } else {
+                trim(copy, nowNanos);
+            }
+        }
+        log.hurry();
+        follower.tick();
+        checkpoints.tick();
+        imageServer.tick();
+        imageFetcher.tick();
+        reads.tick();
+        copiesGauge.accept(copies.count());
+        tableBytesGauge.accept((double) copies.tableBytes());
+        if (nowNanos - reportedNanos >= TICK_NANOS / 2) {
+            report();
+        }
+    }
+
+    private void trim(Copy copy, long nowNanos) {
+        copy.log.dropThrough(Math.min(copy.appliedByAll, copy.applied()));
+        if (imageServer.isServing(copy.shard, nowNanos)) {
+            copy.log.dropOld(copy.applied(), Long.MIN_VALUE, KEPT_BYTES_BEHIND_IMAGE);
+        } else {
+            copy.log.dropOld(copy.applied(), nowNanos - KEPT_NANOS, Math.max(LEAST_KEPT_BYTES, copy.table.bytes()));
+        }
+    }
+
+    private void delete(Copy copy) {
+        LOG.info("Shard {} has moved to {}, so this copy is deleted.", copy.shard, copy.placement.getReplicasList());
+        copies.set(copy.shard, null);
+        intake.forget(copy.shard);
+        watcher.closed(copy.shard);
+        checkpoints.delete(copy.shard);
+    }
+
+    private void report() {
+        reportedNanos = env.nanos();
+        var report = LedgerReport.newBuilder().setBusy(env.busy());
+        for (Copy copy : copies) {
+            boolean appending = copy.primary && copy.durable.getEpoch() == copy.epoch;
+            report.addCopies(copy.durable.toBuilder()
+                    .setAppended(appending ? copy.log.length() : 0)
+                    .setIds(copy.table.ids()));
+        }
+        env.send(
+                new Address(self.getNode(), Address.AGENT),
+                Envelope.newBuilder()
+                        .setReport(Report.newBuilder().setLedger(report))
+                        .build());
+    }
+}

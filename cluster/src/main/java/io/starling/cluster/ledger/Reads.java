@@ -1,0 +1,148 @@
+package io.starling.cluster.ledger;
+
+import io.starling.api.v1.GetReply;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.wire.ExportAsk;
+import io.starling.cluster.wire.ExportResult;
+import io.starling.cluster.wire.ExportSlice;
+import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.Lookup;
+import io.starling.cluster.wire.LookupResult;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Answers lookups and exports. They read committed state only, so any copy that is far enough may answer. */
+final class Reads {
+    private static final int MOST_WAITING_LOOKUPS = 10_000;
+    private static final long LOOKUP_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Each export holds a second copy of its tables in memory. */
+    private static final int MOST_EXPORTS = 2;
+
+    private static final long EXPORT_ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int SLICE_SLOTS = 2048;
+
+    private final Env env;
+    private final Copies copies;
+    private final List<WaitingLookup> lookups = new ArrayList<>();
+    private final Map<Long, Export> exports = new LinkedHashMap<>();
+
+    private record WaitingLookup(Address from, Lookup lookup, long nanos) {}
+
+    private static final class Export {
+        final ExportAsk hold;
+        final Map<Integer, TableImage> images = new TreeMap<>();
+        long askedNanos;
+
+        Export(ExportAsk hold) {
+            this.hold = hold;
+        }
+
+        boolean awaits(int shard) {
+            return hold.getShardsList().contains(shard) && !images.containsKey(shard);
+        }
+    }
+
+    Reads(Env env, Copies copies) {
+        this.env = env;
+        this.copies = copies;
+    }
+
+    void onLookup(Address from, Lookup lookup) {
+        if (!answer(from, lookup) && lookups.size() < MOST_WAITING_LOOKUPS) {
+            lookups.add(new WaitingLookup(from, lookup, env.nanos()));
+        }
+    }
+
+    /** Answers the lookups whose copies have caught up. */
+    void flush() {
+        lookups.removeIf(waiting -> answer(waiting.from(), waiting.lookup()));
+    }
+
+    void tick() {
+        long nowNanos = env.nanos();
+        lookups.removeIf(waiting -> nowNanos - waiting.nanos() > LOOKUP_WAIT_NANOS);
+        exports.values().removeIf(export -> nowNanos - export.askedNanos > EXPORT_ABANDONED_NANOS);
+    }
+
+    /** The copy's table will not change up to this snapshot, so it serves each export that waits for one by then. */
+    void onUnchangedThrough(Copy copy, long snapshot) {
+        if (exports.isEmpty()) {
+            return;
+        }
+        for (Export export : exports.values()) {
+            long wanted = export.hold.getSnapshot();
+            if (copy.table.snapshot() <= wanted && wanted <= snapshot && export.awaits(copy.shard)) {
+                export.images.put(copy.shard, copy.table.image());
+            }
+        }
+    }
+
+    void onExportAsk(Address from, ExportAsk ask) {
+        var result = ExportResult.newBuilder().setToken(ask.getToken());
+        switch (ask.getAction()) {
+            case HOLD -> hold(ask, result);
+            case FETCH -> fetch(ask, result);
+            default -> {
+                exports.remove(ask.getToken());
+                return;
+            }
+        }
+        Mail.send(env, from, LedgerMessage.newBuilder().setExportResult(result));
+    }
+
+    private boolean answer(Address to, Lookup lookup) {
+        byte[] id = lookup.getId().toByteArray();
+        Copy copy = copies.get(Ids.shard(id));
+        if (copy == null || copy.reached < lookup.getFloor()) {
+            return false;
+        }
+        var reply = GetReply.newBuilder().setSnapshot(copy.reached);
+        copy.table.present(id, copy.reached).ifPresent(reply::setObject);
+        var result = LookupResult.newBuilder().setToken(lookup.getToken()).setReply(reply);
+        Mail.send(env, to, LedgerMessage.newBuilder().setLookupResult(result));
+        return true;
+    }
+
+    private void hold(ExportAsk ask, ExportResult.Builder result) {
+        if (exports.size() >= MOST_EXPORTS && !exports.containsKey(ask.getToken())) {
+            result.setFailure("it already serves " + MOST_EXPORTS + " exports");
+            return;
+        }
+        Export export = exports.computeIfAbsent(ask.getToken(), token -> new Export(ask));
+        export.askedNanos = env.nanos();
+        result.addAllHeld(export.images.keySet());
+        for (int shard : ask.getShardsList()) {
+            Copy copy = copies.get(shard);
+            if (export.awaits(shard) && (copy == null || copy.table.snapshot() > ask.getSnapshot())) {
+                result.setFailure("it does not have shard " + shard + " at the export's snapshot");
+            }
+        }
+    }
+
+    private void fetch(ExportAsk ask, ExportResult.Builder result) {
+        Export export = exports.get(ask.getToken());
+        TableImage image = export == null || ask.getShardsCount() != 1 ? null : export.images.get(ask.getShards(0));
+        if (image == null || ask.getSlot() < 0) {
+            result.setFailure("it no longer holds the export's snapshot");
+            return;
+        }
+        var slice = ExportSlice.newBuilder().setShard(ask.getShards(0)).setSlot(ask.getSlot());
+        int slot = ask.getSlot();
+        for (int bytes = 0; slot < image.slots() && slot - ask.getSlot() < SLICE_SLOTS && bytes < Mail.ENOUGH_BYTES; ) {
+            var stored = image.stored(slot++);
+            if (stored.isPresent()) {
+                slice.addObjects(stored.get());
+                bytes += stored.get().getSerializedSize();
+            }
+        }
+        result.setSlice(slice.setNextSlot(slot < image.slots() ? slot : 0));
+    }
+}

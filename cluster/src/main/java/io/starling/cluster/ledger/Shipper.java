@@ -1,0 +1,175 @@
+package io.starling.cluster.ledger;
+
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Appends;
+import io.starling.cluster.wire.BackupProgress;
+import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.LogEntries;
+import io.starling.cluster.wire.ShardAppend;
+import io.starling.cluster.wire.ShardProgress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** A primary's side towards its backups: streams the entries, and sends again what went missing. */
+final class Shipper {
+    /** What one backup may have of one shard without having confirmed it. */
+    private static final long WINDOW_BYTES = 2 << 20;
+
+    private static final long RUN_BYTES = 256 << 10;
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Env env;
+    private final Copies copies;
+
+    /** By node, and then by shard. */
+    private Map<String, Map<Integer, Backup>> backups = Map.of();
+
+    private static final class Backup {
+        final Copy copy;
+        final long epoch;
+        long sent;
+        long confirmed;
+        long applied;
+
+        /** Since when the oldest unconfirmed entry has waited. */
+        long waitingNanos;
+
+        long rewoundTo = -1;
+        boolean lacksStep;
+        boolean heard;
+
+        Backup(Copy copy, long nowNanos) {
+            this.copy = copy;
+            this.epoch = copy.epoch;
+            this.sent = copy.log.length();
+            this.confirmed = sent;
+            this.waitingNanos = nowNanos;
+        }
+    }
+
+    Shipper(Env env, Copies copies) {
+        this.env = env;
+        this.copies = copies;
+    }
+
+    /** Follows a change of the copies' placements. */
+    void onView() {
+        Map<String, Map<Integer, Backup>> before = backups;
+        backups = new TreeMap<>();
+        for (Copy copy : copies) {
+            for (String node : copy.placement.getReplicasList()) {
+                if (copy.primary && !node.equals(env.self().node())) {
+                    Backup known = before.getOrDefault(node, Map.of()).get(copy.shard);
+                    backups.computeIfAbsent(node, key -> new TreeMap<>())
+                            .put(
+                                    copy.shard,
+                                    known != null && known.epoch == copy.epoch ? known : new Backup(copy, env.nanos()));
+                }
+            }
+        }
+    }
+
+    void onProgress(String node, BackupProgress message) {
+        Map<Integer, Backup> ofNode = backups.getOrDefault(node, Map.of());
+        long nowNanos = env.nanos();
+        for (ShardProgress progress : message.getShardsList()) {
+            Backup backup = ofNode.get(progress.getShard());
+            long length = progress.getLength();
+            if (backup == null || backup.epoch != progress.getEpoch() || length < 0 || length > backup.copy.log.length()) {
+                continue;
+            }
+            if (length != backup.confirmed) {
+                backup.waitingNanos = nowNanos;
+            }
+            // Each entry that was on its way behind a lost one reports the same gap.
+            boolean newGap = progress.getGap() && length != backup.rewoundTo;
+            if (length >= backup.sent) {
+                backup.sent = length;
+            } else if (newGap || nowNanos - backup.waitingNanos > STALL_NANOS) {
+                backup.sent = length;
+                backup.rewoundTo = length;
+            }
+            backup.confirmed = length;
+            backup.applied = progress.getApplied();
+            backup.lacksStep = progress.getLacksStep();
+            backup.heard = true;
+        }
+    }
+
+    /** Works out how much of each primary's log no backup needs any more. */
+    void tick() {
+        Map<Integer, Long> least = new HashMap<>();
+        backups.values()
+                .forEach(ofNode -> ofNode.forEach((shard, backup) -> least.merge(shard, backup.applied, Math::min)));
+        for (Copy copy : copies) {
+            if (copy.primary) {
+                copy.appliedByAll = Math.min(copy.applied(), least.getOrDefault(copy.shard, Long.MAX_VALUE));
+            }
+        }
+    }
+
+    void flush() {
+        backups.forEach((node, ofNode) -> {
+            var bundle = Appends.newBuilder();
+            long bytes = 0;
+            for (Backup backup : ofNode.values()) {
+                while (backup.heard || mayShip(backup)) {
+                    bytes += ship(backup, bundle);
+                    if (bytes >= Mail.ENOUGH_BYTES) {
+                        send(node, bundle);
+                        bytes = 0;
+                    }
+                }
+            }
+            send(node, bundle);
+        });
+    }
+
+    private static boolean mayShip(Backup backup) {
+        ShardLog log = backup.copy.log;
+        return backup.sent < log.length()
+                && backup.sent >= log.base()
+                && log.bytes(backup.confirmed, backup.sent) < WINDOW_BYTES;
+    }
+
+    /** Adds what the backup needs next, if anything, and returns its size. */
+    private long ship(Backup backup, Appends.Builder bundle) {
+        Copy copy = backup.copy;
+        boolean answering = backup.heard;
+        boolean lacksStep = answering && backup.lacksStep && backup.applied < copy.applied();
+        backup.heard = false;
+        var append = ShardAppend.newBuilder().setAppliedByAll(copy.appliedByAll);
+        if (backup.sent < copy.log.base() || (lacksStep && copy.log.stepFrom(backup.applied) == null)) {
+            // The backup's own count lets it tell whether this advice is still current when it arrives.
+            bundle.addShards(append.setTooOld(true)
+                    .setEntries(LogEntries.newBuilder()
+                            .setShard(copy.shard)
+                            .setEpoch(copy.epoch)
+                            .setAfter(backup.applied)));
+            return 0;
+        }
+        if (!lacksStep && !mayShip(backup)) {
+            return 0;
+        }
+        if (lacksStep) {
+            append.addAllSteps(copy.log.stepsFrom(backup.applied));
+        }
+        long after = backup.sent;
+        if (after == backup.confirmed) {
+            backup.waitingNanos = env.nanos();
+        }
+        LogEntries run = copy.entries(after, mayShip(backup) ? RUN_BYTES : 0);
+        backup.sent += run.getEntriesCount();
+        bundle.addShards(append.setEntries(run));
+        return copy.log.bytes(after, backup.sent);
+    }
+
+    private void send(String node, Appends.Builder bundle) {
+        if (bundle.getShardsCount() > 0) {
+            Mail.toLedger(env, node, LedgerMessage.newBuilder().setAppends(bundle));
+            bundle.clear();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.starling.cluster.ledger.rows;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Write;
+import io.starling.model.Limits;
+import io.starling.model.geo.Degrees;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Packs valid writes one after another, in the form that {@link Row} reads. */
+public final class RowWriter {
+    /** A row's size at most, without its payload. */
+    private static final int MOST_FIXED_BYTES = 128;
+
+    private static final int USUAL_ROW_BYTES = 64;
+
+    // A request has few distinct sets of tags, and to sort and encode one costs more than the rest of a row.
+    private final Map<List<String>, ByteString> encodedTags = new HashMap<>();
+    private byte[] bytes;
+    private int size;
+
+    public RowWriter(int expectedRows) {
+        bytes = new byte[expectedRows * USUAL_ROW_BYTES + MOST_FIXED_BYTES];
+    }
+
+    /** The rows are the first {@link #size} bytes. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Appends a row and returns its shard. */
+    public int add(Write write) {
+        reserve(MOST_FIXED_BYTES);
+        byte[] id = write.getId().getBytes(StandardCharsets.UTF_8);
+        int start = size;
+        bytes[start + 1] = (byte) id.length;
+        System.arraycopy(id, 0, bytes, start + 2, id.length);
+        size += 2 + id.length;
+        int flags =
+                switch (write.getOpValue()) {
+                    case Write.Op.UPDATE_VALUE -> putOrder(write) | putReport(write);
+                    case Write.Op.REMOVE_VALUE -> putOrder(write);
+                    case Write.Op.MARK_VALUE -> putPayload(write.getMark().toByteString());
+                    default -> putPayload(write.getStored().toByteString());
+                };
+        bytes[start] = (byte) (flags | write.getOpValue());
+        return Ids.shard(id);
+    }
+
+    private int putOrder(Write write) {
+        putCount(write.getSeq());
+        if (write.getEpoch() == 0) {
+            return 0;
+        }
+        putCount(write.getEpoch());
+        return Row.EPOCH;
+    }
+
+    private int putReport(Write write) {
+        int flags = 0;
+        putInt(Degrees.toE7(write.getLon()));
+        putInt(Degrees.toE7(write.getLat()));
+        if (write.hasSpeed()) {
+            flags |= Row.SPEED;
+            putInt((int) Math.round(Math.min(write.getSpeed(), Limits.SPEED) * 1e6));
+        }
+        if (write.hasHeading()) {
+            flags |= Row.HEADING;
+            double heading = write.getHeading();
+            putInt(Degrees.toE7(heading > 180 ? heading - 360 : heading));
+        }
+        if (write.hasTtlSeconds()) {
+            flags |= Row.TTL;
+            putCount(Math.max(1, Math.round(write.getTtlSeconds() * 1e6)));
+        }
+        if (write.hasTags()) {
+            flags |= putPayload(encodedTags.computeIfAbsent(write.getTags().getValuesList(), Labels::encodeTags));
+        }
+        return flags;
+    }
+
+    private int putPayload(ByteString payload) {
+        putCount(payload.size());
+        reserve(payload.size());
+        payload.copyTo(bytes, size);
+        size += payload.size();
+        return Row.PAYLOAD;
+    }
+
+    private void putInt(int value) {
+        Row.INT.set(bytes, size, value);
+        size += Integer.BYTES;
+    }
+
+    private void putCount(long value) {
+        long rest = value;
+        while (rest >= 0x80) {
+            bytes[size++] = (byte) (rest | 0x80);
+            rest >>>= 7;
+        }
+        bytes[size++] = (byte) rest;
+    }
+
+    private void reserve(int count) {
+        if (size + count > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + count, bytes.length * 2));
+        }
+    }
+}

@@ -1,0 +1,285 @@
+package io.starling.cluster.ledger.table;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.Labels;
+import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.RowResult;
+import io.starling.model.Limits;
+import io.starling.model.ObjectState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What each write means. The result depends on nothing but the table, the entry and its snapshot. */
+public final class Applier {
+    /** Rows whose cache misses are made to overlap. */
+    private static final int GROUP_ROWS = 32;
+
+    private static final int KEPT_BUFFER_BYTES = 1 << 14;
+    private static final int ROWS_PER_SWEPT_SLOT = 8;
+
+    private final @Nullable ShardWatcher watcher;
+    private final Row[] rows = new Row[GROUP_ROWS];
+    private final int[] hashes = new int[GROUP_ROWS];
+    private final byte[] buffer = new byte[KEPT_BUFFER_BYTES];
+    private final ObjectState state = new ObjectState();
+    private final List<RowResult> exceptions = new ArrayList<>();
+    private int rowNumber;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
+    private int touched;
+
+    public Applier(@Nullable ShardWatcher watcher) {
+        this.watcher = watcher;
+        Arrays.setAll(rows, i -> new Row());
+    }
+
+    /** The rows of the last entry that were not simply applied. */
+    public List<RowResult> exceptions() {
+        return exceptions;
+    }
+
+    /**
+     * Applies the table's next entry and returns its number of rows. A row that cannot be read is skipped with all that
+     * follow it, since to stop would stop every copy for ever.
+     */
+    public int apply(Table table, ByteString entry, long snapshot) {
+        int size = entry.size();
+        byte[] bytes = size <= buffer.length ? buffer : new byte[size];
+        entry.copyTo(bytes, 0);
+        exceptions.clear();
+        rowNumber = 0;
+        table.snapshot = snapshot;
+        table.applied++;
+        int at = 0;
+        while (at < size) {
+            int count = 0;
+            try {
+                for (; at < size && count < GROUP_ROWS; count++) {
+                    at = rows[count].read(bytes, at, size);
+                    hashes[count] = table.index.hash(bytes, rows[count].idOffset, rows[count].idLength);
+                }
+            } catch (Malformed e) {
+                applyGroup(table, count);
+                invalid(String.valueOf(e.getMessage()));
+                break;
+            }
+            applyGroup(table, count);
+        }
+        table.sweep(2 + rowNumber / ROWS_PER_SWEPT_SLOT);
+        return rowNumber;
+    }
+
+    private void applyGroup(Table table, int count) {
+        // Reads that do not depend on each other wait for memory together, and not one after another.
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += table.index.touch(hashes[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            int slot = table.index.guess(hashes[i]);
+            sum += slot == IdIndex.ABSENT ? 0 : table.pages.touch(slot);
+        }
+        touched = sum;
+        for (int i = 0; i < count; i++, rowNumber++) {
+            Row row = rows[i];
+            int slot = table.index.find(hashes[i], row.bytes, row.idOffset, row.idLength);
+            try {
+                switch (row.op) {
+                    case Write.Op.UPDATE_VALUE -> update(table, slot, row);
+                    case Write.Op.REMOVE_VALUE -> remove(table, slot, row);
+                    case Write.Op.MARK_VALUE -> mark(table, slot, row);
+                    default -> restore(table, slot, row);
+                }
+            } catch (Malformed e) {
+                invalid(String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    private void update(Table table, int found, Row row) {
+        if (!isNewer(table, found, row.epoch, row.seq)) {
+            return;
+        }
+        int slot = slotFor(table, found, row);
+        boolean labelsChanged = false;
+        int labels = table.pages.getInt(slot, Pages.LABELS);
+        if (row.hasPayload && !table.labelSets.hasTags(labels, row.bytes, row.payloadOffset, row.payloadLength)) {
+            ByteString tags = ByteString.copyFrom(row.bytes, row.payloadOffset, row.payloadLength);
+            labelsChanged = table.setLabels(slot, tags.concat(table.labelSets.marks(labels)));
+        }
+        long expires = row.ttlMicros == 0 ? ObjectState.NEVER : table.snapshot + row.ttlMicros;
+        place(table, slot, row, table.snapshot, expires, labelsChanged);
+    }
+
+    private void place(Table table, int slot, Row row, long reported, long expires, boolean labelsChanged) {
+        Pages pages = table.pages;
+        boolean wasPresent = pages.isPresent(slot, table.snapshot);
+        int oldLonE7 = pages.getInt(slot, Pages.LON);
+        int oldLatE7 = pages.getInt(slot, Pages.LAT);
+        setOrder(pages, slot, row, reported);
+        pages.setState(slot, Pages.PLACED);
+        pages.setLong(slot, Pages.EXPIRES, expires);
+        pages.setInt(slot, Pages.LON, row.lonE7);
+        pages.setInt(slot, Pages.LAT, row.latE7);
+        pages.setInt(slot, Pages.SPEED, row.speedMicros);
+        pages.setInt(slot, Pages.HEADING, row.headingE7);
+        if (watcher == null) {
+            return;
+        }
+        if (expires > table.snapshot) {
+            table.read(slot, state);
+            watcher.placed(table.snapshot, state, labelsChanged, wasPresent, oldLonE7, oldLatE7);
+        } else if (wasPresent) {
+            watcher.removed(table.snapshot, table.key(slot), oldLonE7, oldLatE7);
+        }
+    }
+
+    private void remove(Table table, int found, Row row) {
+        if (isNewer(table, found, row.epoch, row.seq)) {
+            int slot = slotFor(table, found, row);
+            table.setLabels(slot, ByteString.EMPTY);
+            unplace(table, slot, row, table.snapshot);
+        }
+    }
+
+    private void unplace(Table table, int slot, Row row, long reported) {
+        Pages pages = table.pages;
+        boolean wasPlaced = pages.state(slot) == Pages.PLACED;
+        setOrder(pages, slot, row, reported);
+        pages.setState(slot, Pages.REMOVED);
+        if (wasPlaced && watcher != null) {
+            watcher.removed(
+                    table.snapshot, table.key(slot), pages.getInt(slot, Pages.LON), pages.getInt(slot, Pages.LAT));
+        }
+    }
+
+    private void mark(Table table, int found, Row row) {
+        Mark mark = payload(row, Mark.parser());
+        ByteString name = Claims.name(row.bytes, row.idOffset, row.idLength, mark.getKeyBytes());
+        Claim claim = table.claims.find(name, table.snapshot);
+        if (claim == null) {
+            claim = Claim.newBuilder()
+                    .setName(name)
+                    .setSnapshot(table.snapshot)
+                    .setOutcome(markOnce(table, found, row, mark))
+                    .build();
+            table.claims.add(claim);
+        }
+        if (claim.getOutcome() == Outcome.INVALID) {
+            invalid("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first");
+        } else if (claim.getOutcome() != Outcome.APPLIED || claim.getSnapshot() != table.snapshot) {
+            exceptions.add(result(claim.getOutcome(), claim.getSnapshot()).build());
+        }
+    }
+
+    /** The condition sees the labels of an expired object too, since they stay. */
+    private Outcome markOnce(Table table, int found, Row row, Mark mark) {
+        Member before = Labels.decode(found == IdIndex.ABSENT ? ByteString.EMPTY : table.labels(found));
+        if (!matches(mark.getCondition(), before)) {
+            return Outcome.CONFLICT;
+        }
+        Set<String> marks = new HashSet<>(before.getMarksList());
+        mark.getDropList().forEach(marks::remove);
+        marks.addAll(mark.getAddList());
+        if (marks.size() > Limits.TAGS) {
+            return Outcome.INVALID;
+        }
+        int slot = slotFor(table, found, row);
+        boolean changed = table.setLabels(slot, Labels.encode(before.getTagsList(), marks));
+        if (changed && watcher != null && table.pages.isPresent(slot, table.snapshot)) {
+            table.read(slot, state);
+            watcher.placed(table.snapshot, state, true, true, state.lonE7, state.latE7);
+        }
+        return Outcome.APPLIED;
+    }
+
+    private static boolean matches(Filter filter, Member object) {
+        Set<String> labels = new HashSet<>(object.getTagsList());
+        labels.addAll(object.getMarksList());
+        return labels.containsAll(filter.getAllList())
+                && (filter.getAnyCount() == 0 || filter.getAnyList().stream().anyMatch(labels::contains))
+                && filter.getNoneList().stream().noneMatch(labels::contains);
+    }
+
+    private void restore(Table table, int found, Row row) {
+        StoredObject stored = payload(row, StoredObject.parser());
+        // An object that has never reported is older than any report.
+        if (!isNewer(table, found, stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq())) {
+            return;
+        }
+        int slot = slotFor(table, found, row);
+        boolean labelsChanged = table.setLabels(slot, Labels.encode(stored.getTagsList(), stored.getMarksList()));
+        row.epoch = stored.getEpoch();
+        row.seq = stored.getSeq();
+        long reported = Math.min(stored.getReported(), table.snapshot);
+        if (stored.getPlaced()) {
+            row.lonE7 = stored.getLonE7();
+            row.latE7 = stored.getLatE7();
+            row.speedMicros = stored.hasSpeedMicros() ? stored.getSpeedMicros() : ObjectState.NO_SPEED;
+            row.headingE7 = stored.hasHeadingE7() ? stored.getHeadingE7() : ObjectState.NO_HEADING;
+            long expires = stored.getExpires() == 0 ? ObjectState.NEVER : stored.getExpires();
+            place(table, slot, row, reported, expires, labelsChanged);
+        } else if (stored.hasSeq()) {
+            unplace(table, slot, row, reported);
+        }
+    }
+
+    /** Whether a report is newer than the stored one. If not, this gives it its outcome. */
+    private boolean isNewer(Table table, int slot, long epoch, long seq) {
+        Pages pages = table.pages;
+        if (slot == IdIndex.ABSENT || pages.state(slot) == Pages.UNREPORTED) {
+            return true;
+        }
+        long storedEpoch = pages.getLong(slot, Pages.EPOCH);
+        long storedSeq = pages.getLong(slot, Pages.SEQ);
+        if (epoch > storedEpoch || (epoch == storedEpoch && seq > storedSeq)) {
+            return true;
+        }
+        var result = epoch == storedEpoch && seq == storedSeq
+                ? result(Outcome.DUPLICATE, pages.getLong(slot, Pages.REPORTED))
+                : result(Outcome.SUPERSEDED, table.snapshot).setEpoch(storedEpoch).setSeq(storedSeq);
+        exceptions.add(result.build());
+        return false;
+    }
+
+    private static int slotFor(Table table, int found, Row row) {
+        return found != IdIndex.ABSENT ? found : table.add(row.bytes, row.idOffset, row.idLength);
+    }
+
+    private static void setOrder(Pages pages, int slot, Row row, long reported) {
+        pages.setLong(slot, Pages.EPOCH, row.epoch);
+        pages.setLong(slot, Pages.SEQ, row.seq);
+        pages.setLong(slot, Pages.REPORTED, reported);
+    }
+
+    private static <T> T payload(Row row, Parser<T> parser) {
+        try {
+            return parser.parseFrom(row.bytes, row.payloadOffset, row.payloadLength);
+        } catch (InvalidProtocolBufferException e) {
+            throw new Malformed("a row's payload cannot be read", e);
+        }
+    }
+
+    private void invalid(String error) {
+        exceptions.add(result(Outcome.INVALID, 0).setError(error).build());
+    }
+
+    private RowResult.Builder result(Outcome outcome, long snapshot) {
+        return RowResult.newBuilder().setRow(rowNumber).setOutcome(outcome).setSnapshot(snapshot);
+    }
+}

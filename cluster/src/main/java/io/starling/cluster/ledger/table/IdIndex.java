@@ -1,0 +1,119 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.cluster.ledger.rows.Ids;
+import java.util.Arrays;
+
+/**
+ * Finds an id's slot, by linear probing over cells that hold a hash and a slot. It is cut into parts that grow one at
+ * a time, so no rehash is long. Its seed differs from node to node, so nobody can prepare ids that collide.
+ */
+final class IdIndex {
+    static final int ABSENT = -1;
+
+    private static final int PART_BITS = 4;
+    private static final int FIRST_CELLS = 8;
+
+    private final Pages pages;
+    private final long seed;
+    private final long[][] parts = new long[1 << PART_BITS][];
+    private final int[] sizes = new int[1 << PART_BITS];
+
+    IdIndex(Pages pages, long seed) {
+        this.pages = pages;
+        this.seed = seed;
+        Arrays.setAll(parts, part -> new long[FIRST_CELLS]);
+    }
+
+    int hash(byte[] id, int offset, int length) {
+        return Ids.hash(id, offset, length, seed);
+    }
+
+    /** Reads the cell at which a search starts. */
+    int touch(int hash) {
+        long[] cells = parts[part(hash)];
+        return (int) cells[hash & (cells.length - 1)];
+    }
+
+    /** The first slot with this hash, which is nearly always the id's, without a look at its record. */
+    int guess(int hash) {
+        long[] cells = parts[part(hash)];
+        int mask = cells.length - 1;
+        int at = hash & mask;
+        while (cells[at] != 0 && hashIn(cells[at]) != hash) {
+            at = (at + 1) & mask;
+        }
+        return slotIn(cells[at]);
+    }
+
+    int find(int hash, byte[] id, int offset, int length) {
+        long[] cells = parts[part(hash)];
+        int mask = cells.length - 1;
+        for (int at = hash & mask; cells[at] != 0; at = (at + 1) & mask) {
+            if (hashIn(cells[at]) == hash && pages.hasId(slotIn(cells[at]), id, offset, length)) {
+                return slotIn(cells[at]);
+            }
+        }
+        return ABSENT;
+    }
+
+    /** Adds a slot whose record holds its id. */
+    void add(int slot) {
+        int hash = hashOf(slot);
+        int part = part(hash);
+        if (++sizes[part] > parts[part].length / 4 * 3) {
+            long[] grown = new long[parts[part].length * 2];
+            for (long cell : parts[part]) {
+                if (cell != 0) {
+                    put(grown, cell);
+                }
+            }
+            parts[part] = grown;
+        }
+        put(parts[part], (long) hash << 32 | (slot + 1L));
+    }
+
+    /** Removes a slot whose record still holds its id. */
+    void remove(int slot) {
+        int hash = hashOf(slot);
+        long[] cells = parts[part(hash)];
+        int mask = cells.length - 1;
+        int hole = hash & mask;
+        while (slotIn(cells[hole]) != slot) {
+            hole = (hole + 1) & mask;
+        }
+        // Move back each later cell that the hole would hide from its search.
+        for (int at = (hole + 1) & mask; cells[at] != 0; at = (at + 1) & mask) {
+            if (((at - hashIn(cells[at])) & mask) >= ((at - hole) & mask)) {
+                cells[hole] = cells[at];
+                hole = at;
+            }
+        }
+        cells[hole] = 0;
+        sizes[part(hash)]--;
+    }
+
+    private int hashOf(int slot) {
+        return hash(pages.idBytes(slot), pages.idOffset(slot), pages.idLength(slot));
+    }
+
+    private static void put(long[] cells, long cell) {
+        int mask = cells.length - 1;
+        int at = hashIn(cell) & mask;
+        while (cells[at] != 0) {
+            at = (at + 1) & mask;
+        }
+        cells[at] = cell;
+    }
+
+    private static int part(int hash) {
+        return hash >>> (Integer.SIZE - PART_BITS);
+    }
+
+    private static int hashIn(long cell) {
+        return (int) (cell >> 32);
+    }
+
+    private static int slotIn(long cell) {
+        return (int) cell - 1;
+    }
+}

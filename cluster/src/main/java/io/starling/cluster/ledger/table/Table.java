@@ -1,0 +1,161 @@
+package io.starling.cluster.ledger.table;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.StoredObject;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.feed.ShardWatcher;
+import io.starling.model.ObjectState;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** All that one shard holds. Every copy gives an id the same slot, since slots are public as part of a key. */
+public final class Table implements ShardWatcher.Contents {
+    /** How long after its removal or expiry an object's sequence number and tags are kept, at least. */
+    public static final long TOMBSTONE_MICROS = TimeUnit.DAYS.toMicros(30);
+
+    private static final int CLAIMS_FREED_AT_ONCE = 256;
+    private static final int CLAIM_BYTES = 64;
+
+    final Pages pages = new Pages();
+    final IdIndex index;
+    final LabelSets labelSets = new LabelSets();
+    final Claims claims = new Claims();
+    final BitSet freeSlots = new BitSet();
+    int slots;
+    int ids;
+    int sweepSlot;
+    long applied;
+    long snapshot;
+
+    private final int shard;
+
+    /** The seed has no effect that can be seen from outside. */
+    public Table(int shard, long hashSeed) {
+        this.shard = shard;
+        this.index = new IdIndex(pages, hashSeed);
+    }
+
+    /** The number of the log's entries that have been applied. */
+    public long applied() {
+        return applied;
+    }
+
+    /** The snapshot that applied the last entry, or 0. */
+    public long snapshot() {
+        return snapshot;
+    }
+
+    public int ids() {
+        return ids;
+    }
+
+    /** Roughly the size of an image. */
+    public long bytes() {
+        return (long) slots * Pages.RECORD_BYTES + (long) claims.size() * CLAIM_BYTES;
+    }
+
+    /** The object, if it is present at this snapshot, which is no earlier than {@link #snapshot}. */
+    public Optional<StoredObject> present(byte[] id, long atSnapshot) {
+        int slot = index.find(index.hash(id, 0, id.length), id, 0, id.length);
+        return slot != IdIndex.ABSENT && pages.isPresent(slot, atSnapshot)
+                ? Optional.of(pages.stored(slot, labels(slot)))
+                : Optional.empty();
+    }
+
+    /** Frees some of the claims that have expired by this committed snapshot. */
+    public void freeClaims(long committedSnapshot) {
+        claims.free(committedSnapshot, CLAIMS_FREED_AT_ONCE);
+    }
+
+    /** Copies the table, at about the speed of memory. */
+    public TableImage image() {
+        return new TableImage(this);
+    }
+
+    @Override
+    public int slots() {
+        return slots;
+    }
+
+    @Override
+    public boolean readPlace(int slot, ObjectState into) {
+        if (pages.state(slot) != Pages.PLACED) {
+            return false;
+        }
+        into.key = key(slot);
+        into.lonE7 = pages.getInt(slot, Pages.LON);
+        into.latE7 = pages.getInt(slot, Pages.LAT);
+        into.expires = pages.getLong(slot, Pages.EXPIRES);
+        return true;
+    }
+
+    @Override
+    public void read(int slot, ObjectState into) {
+        readPlace(slot, into);
+        into.idBytes = pages.idBytes(slot);
+        into.idOffset = pages.idOffset(slot);
+        into.idLength = pages.idLength(slot);
+        into.speedMicros = pages.getInt(slot, Pages.SPEED);
+        into.headingE7 = pages.getInt(slot, Pages.HEADING);
+        into.epoch = pages.getLong(slot, Pages.EPOCH);
+        into.seq = pages.getLong(slot, Pages.SEQ);
+        into.reported = pages.getLong(slot, Pages.REPORTED);
+        into.labels = labels(slot);
+    }
+
+    int key(int slot) {
+        return slot * Shards.COUNT + shard;
+    }
+
+    /** Gives a new id the lowest free slot. */
+    int add(byte[] id, int offset, int length) {
+        int slot = freeSlots.nextSetBit(0);
+        if (slot < 0) {
+            slot = slots++;
+        } else {
+            freeSlots.clear(slot);
+        }
+        pages.occupy(slot, id, offset, length);
+        index.add(slot);
+        ids++;
+        return slot;
+    }
+
+    ByteString labels(int slot) {
+        return labelSets.labels(pages.getInt(slot, Pages.LABELS));
+    }
+
+    /** Returns whether that changed them. */
+    boolean setLabels(int slot, ByteString labels) {
+        int before = pages.getInt(slot, Pages.LABELS);
+        int after = labelSets.hold(labels);
+        labelSets.release(before);
+        pages.setInt(slot, Pages.LABELS, after);
+        return after != before;
+    }
+
+    /** Looks at the next slots in turn, and frees those whose object has long been gone and has no marks. */
+    void sweep(int count) {
+        for (int i = Math.min(count, slots); i > 0; i--) {
+            sweepSlot = sweepSlot + 1 < slots ? sweepSlot + 1 : 0;
+            int labels = pages.getInt(sweepSlot, Pages.LABELS);
+            if (isLongGone(sweepSlot) && labelSets.marks(labels).isEmpty()) {
+                labelSets.release(labels);
+                index.remove(sweepSlot);
+                pages.free(sweepSlot);
+                freeSlots.set(sweepSlot);
+                ids--;
+            }
+        }
+    }
+
+    private boolean isLongGone(int slot) {
+        return switch (pages.state(slot)) {
+            case Pages.UNREPORTED -> true;
+            case Pages.REMOVED -> pages.getLong(slot, Pages.REPORTED) < snapshot - TOMBSTONE_MICROS;
+            case Pages.PLACED -> pages.getLong(slot, Pages.EXPIRES) < snapshot - TOMBSTONE_MICROS;
+            default -> false;
+        };
+    }
+}

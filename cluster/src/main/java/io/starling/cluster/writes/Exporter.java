@@ -1,0 +1,188 @@
+package io.starling.cluster.writes;
+
+import io.starling.api.v1.ExportPart;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.wire.ExportAsk;
+import io.starling.cluster.wire.ExportResult;
+import io.starling.cluster.wire.ExportSlice;
+import io.starling.cluster.wire.LedgerMessage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One export. Tables keep no old versions, so it names a snapshot a little ahead, at which each primary sets a copy of
+ * its tables aside. Then it reads those copies slice by slice.
+ */
+final class Exporter {
+    private static final long FIRST_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(200);
+    private static final int MOST_ATTEMPTS = 4;
+    private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long ABANDONED_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final Env env;
+    private final ClusterNews news;
+    private final long startNanos;
+    private final Map<String, List<Integer>> shardsByNode = new TreeMap<>();
+    private final BitSet held = new BitSet();
+    private int attempts;
+    private long token;
+
+    /** 0 between attempts. */
+    private long snapshot;
+
+    private int shard;
+    private int slot;
+    private long holdNanos;
+    private long fetchNanos;
+    private long activeNanos;
+    private @Nullable Reply<ExportPart> reader;
+    private @Nullable String failure;
+
+    Exporter(Env env, ClusterNews news) {
+        this.env = env;
+        this.news = news;
+        this.startNanos = env.nanos();
+        this.activeNanos = startNanos;
+    }
+
+    boolean isOver() {
+        return failure != null || shard == Shards.COUNT;
+    }
+
+    void next(Reply<ExportPart> reply) {
+        if (reader != null) {
+            reply.unavailable("The export's previous part has not been read yet.");
+            return;
+        }
+        reader = reply;
+        activeNanos = env.nanos();
+        serve();
+    }
+
+    void fail(String reason) {
+        if (!isOver()) {
+            failure = reason;
+            tell(ExportAsk.Action.RELEASE);
+            serve();
+        }
+    }
+
+    void advance() {
+        long nowNanos = env.nanos();
+        if (nowNanos - activeNanos > (reader != null ? PATIENCE_NANOS : ABANDONED_NANOS)) {
+            fail("The export has made no progress for too long. Start it again.");
+        } else if (snapshot == 0) {
+            attempt();
+        } else if (nowNanos - holdNanos > ASK_AGAIN_NANOS) {
+            tell(ExportAsk.Action.HOLD);
+            if (nowNanos - fetchNanos > ASK_AGAIN_NANOS) {
+                serve();
+            }
+        }
+    }
+
+    void onResult(String node, ExportResult result) {
+        if (result.getToken() != token || snapshot == 0 || isOver()) {
+            return;
+        }
+        if (!result.getFailure().isEmpty()) {
+            if (allHeld() || attempts == MOST_ATTEMPTS) {
+                fail("The export cannot go on at node " + node + ": " + result.getFailure() + ". Start it again.");
+            } else {
+                tell(ExportAsk.Action.RELEASE);
+                snapshot = 0;
+            }
+        } else if (result.hasSlice()) {
+            onSlice(result.getSlice());
+        } else if (!allHeld()) {
+            result.getHeldList().forEach(held::set);
+            serve();
+        }
+    }
+
+    private void attempt() {
+        long floor = news.floorAfter(startNanos);
+        shardsByNode.clear();
+        held.clear();
+        for (int each = 0; each < Shards.COUNT; each++) {
+            var node = news.primaryNode(each);
+            if (floor == 0 || node.isEmpty()) {
+                return;
+            }
+            shardsByNode.computeIfAbsent(node.get(), key -> new ArrayList<>()).add(each);
+        }
+        token = env.random().nextLong();
+        snapshot = Math.max(floor, news.snapshot()) + (FIRST_LEAD_MICROS << attempts++);
+        tell(ExportAsk.Action.HOLD);
+    }
+
+    private void onSlice(ExportSlice slice) {
+        if (reader == null || slice.getShard() != shard || slice.getSlot() != slot) {
+            return;
+        }
+        activeNanos = env.nanos();
+        slot = slice.getNextSlot();
+        if (slot == 0 && ++shard == Shards.COUNT) {
+            tell(ExportAsk.Action.RELEASE);
+        }
+        if (slice.getObjectsCount() == 0) {
+            serve();
+            return;
+        }
+        Reply<ExportPart> reply = reader;
+        reader = null;
+        reply.done(part().addAllObjects(slice.getObjectsList()).build());
+    }
+
+    /** Answers the reader, or asks for what it waits for. */
+    private void serve() {
+        Reply<ExportPart> reply = reader;
+        if (reply == null) {
+            return;
+        }
+        if (failure != null) {
+            reader = null;
+            reply.unavailable(failure);
+        } else if (shard == Shards.COUNT) {
+            reader = null;
+            reply.done(part().build());
+        } else if (allHeld()) {
+            fetchNanos = env.nanos();
+            shardsByNode.forEach((node, shards) -> {
+                if (shards.contains(shard)) {
+                    send(node, ask(ExportAsk.Action.FETCH).addShards(shard).setSlot(slot));
+                }
+            });
+        }
+    }
+
+    private boolean allHeld() {
+        return held.cardinality() == Shards.COUNT;
+    }
+
+    private ExportPart.Builder part() {
+        return ExportPart.newBuilder().setSnapshot(snapshot);
+    }
+
+    private void tell(ExportAsk.Action action) {
+        holdNanos = env.nanos();
+        shardsByNode.forEach((node, shards) -> send(node, ask(action).addAllShards(shards)));
+    }
+
+    private ExportAsk.Builder ask(ExportAsk.Action action) {
+        return ExportAsk.newBuilder().setToken(token).setAction(action).setSnapshot(snapshot);
+    }
+
+    private void send(String node, ExportAsk.Builder ask) {
+        Mail.toLedger(env, node, LedgerMessage.newBuilder().setExportAsk(ask));
+    }
+}

@@ -1,0 +1,154 @@
+package io.starling.model;
+
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import java.util.List;
+
+/** What makes a write valid, whichever interface it came through. Each check throws {@link BadInput}. */
+public final class WriteRules {
+    private static final int HALF_TURN_E7 = 1_800_000_000;
+
+    private WriteRules() {}
+
+    public static void check(Write write) {
+        checkId(write.getId());
+        if (!write.getUnknownFields().isEmpty()
+                || (write.hasMark() && !write.getMark().getUnknownFields().isEmpty())) {
+            // A newer client's field may be a condition, so to skip it could apply what must not be applied.
+            throw new BadInput("the write has fields that this server does not know");
+        }
+        switch (write.getOp()) {
+            case UPDATE -> checkUpdate(write);
+            case REMOVE -> {
+                checkOrder(write);
+                forbidReport(write, "remove");
+                forbidOthers(write, "remove");
+            }
+            case MARK -> {
+                forbidOrder(write, "mark");
+                forbidReport(write, "mark");
+                forbid(write.hasStored(), "stored", "mark");
+                checkMark(write.getMark());
+            }
+            case RESTORE -> {
+                forbidOrder(write, "restore");
+                forbidReport(write, "restore");
+                forbid(write.hasMark(), "mark", "restore");
+                require(write.hasStored(), "stored");
+                checkStored(write.getId(), write.getStored());
+            }
+            case UNRECOGNIZED -> throw BadInput.of("op %d is not known to this server", write.getOpValue());
+        }
+    }
+
+    public static void checkId(String id) {
+        QueryRules.checkText("id", id, Limits.ID_BYTES);
+    }
+
+    private static void checkUpdate(Write write) {
+        checkOrder(write);
+        forbidOthers(write, "update");
+        require(write.hasLon(), "lon");
+        require(write.hasLat(), "lat");
+        QueryRules.checkPlace("", write.getLon(), write.getLat());
+        if (!(write.getSpeed() >= 0 && Double.isFinite(write.getSpeed()))) {
+            throw BadInput.of(
+                    "speed must be a finite number of 0 or more, but is %s; leave it out if unknown", write.getSpeed());
+        }
+        if (!(write.getHeading() >= 0 && write.getHeading() <= 360)) {
+            throw BadInput.of("heading must be from 0 to 360, but is %s; leave it out if unknown", write.getHeading());
+        }
+        if (write.hasTtlSeconds() && !(write.getTtlSeconds() > 0 && write.getTtlSeconds() <= Limits.TTL_SECONDS)) {
+            throw BadInput.of(
+                    "ttlSeconds must be above 0 and at most %d, but is %s", Limits.TTL_SECONDS, write.getTtlSeconds());
+        }
+        if (write.hasTags()) {
+            checkLabels("tags", write.getTags().getValuesList());
+        }
+    }
+
+    private static void checkMark(Mark mark) {
+        require(!mark.getKey().isEmpty(), "key");
+        QueryRules.checkText("key", mark.getKey(), Limits.KEY_BYTES);
+        checkLabels("add", mark.getAddList());
+        checkLabels("drop", mark.getDropList());
+        QueryRules.checkFilter(mark.getCondition());
+        for (String added : mark.getAddList()) {
+            if (mark.getDropList().contains(added)) {
+                throw BadInput.of("%s is in both add and drop", BadInput.quote(added));
+            }
+        }
+    }
+
+    private static void checkStored(String id, StoredObject stored) {
+        if (!stored.getId().isEmpty() && !stored.getId().equals(id)) {
+            throw BadInput.of("stored.id is %s, but id is %s", BadInput.quote(stored.getId()), BadInput.quote(id));
+        }
+        require(stored.hasSeq() || !stored.getPlaced(), "stored.seq");
+        checkCount("stored.seq", stored.getSeq());
+        checkCount("stored.epoch", stored.getEpoch());
+        checkCount("stored.reported", stored.getReported());
+        checkCount("stored.expires", stored.getExpires());
+        checkRange("stored.lonE7", stored.getLonE7(), -HALF_TURN_E7, HALF_TURN_E7);
+        checkRange("stored.latE7", stored.getLatE7(), -HALF_TURN_E7 / 2, HALF_TURN_E7 / 2);
+        checkRange("stored.headingE7", stored.getHeadingE7(), -HALF_TURN_E7, HALF_TURN_E7);
+        checkRange("stored.speedMicros", stored.getSpeedMicros(), 0, Limits.SPEED * 1_000_000);
+        checkLabels("stored.tags", stored.getTagsList());
+        checkLabels("stored.marks", stored.getMarksList());
+    }
+
+    private static void checkOrder(Write write) {
+        require(write.hasSeq(), "seq");
+        checkCount("seq", write.getSeq());
+        checkCount("epoch", write.getEpoch());
+    }
+
+    private static void checkCount(String field, long unsigned) {
+        if (unsigned < 0) {
+            throw BadInput.of(
+                    "%s must be from 0 to %d, but is %s", field, Long.MAX_VALUE, Long.toUnsignedString(unsigned));
+        }
+    }
+
+    private static void checkRange(String field, int value, int least, int most) {
+        if (value < least || value > most) {
+            throw BadInput.of("%s must be from %d to %d, but is %d", field, least, most, value);
+        }
+    }
+
+    private static void checkLabels(String field, List<String> labels) {
+        QueryRules.checkTexts(field, labels, Limits.TAGS, Limits.TAG_BYTES);
+    }
+
+    private static void forbidOrder(Write write, String op) {
+        forbid(write.hasSeq(), "seq", op);
+        forbid(write.getEpoch() != 0, "epoch", op);
+    }
+
+    private static void forbidReport(Write write, String op) {
+        forbid(write.hasLon(), "lon", op);
+        forbid(write.hasLat(), "lat", op);
+        forbid(write.hasSpeed(), "speed", op);
+        forbid(write.hasHeading(), "heading", op);
+        forbid(write.hasTtlSeconds(), "ttlSeconds", op);
+        forbid(write.hasTags(), "tags", op);
+    }
+
+    private static void forbidOthers(Write write, String op) {
+        forbid(write.hasMark(), "add, drop, if or key", op);
+        forbid(write.hasStored(), "stored", op);
+    }
+
+    private static void forbid(boolean present, String field, String op) {
+        if (present) {
+            throw BadInput.of("%s does not belong to the op %s", field, op);
+        }
+    }
+
+    private static void require(boolean present, String field) {
+        if (!present) {
+            throw BadInput.of("%s is missing", field);
+        }
+    }
+}
