@@ -13,7 +13,8 @@ final class Copies implements Iterable<Copy> {
     private List<Copy> all = List.of();
 
     /** The number may come from a message, and be no shard's. */
-    @Nullable Copy get(int shard) {
+    @Nullable
+    Copy get(int shard) {
         return shard >= 0 && shard < Shards.COUNT ? byShard[shard] : null;
     }
 

@@ -123,7 +123,8 @@ final class Copy {
     }
 
     /** The step that can be applied now, if any. */
-    @Nullable LogStep nextStep() {
+    @Nullable
+    LogStep nextStep() {
         LogStep step = log.stepFrom(applied());
         return step != null && step.getTo() <= log.length() ? step : null;
     }

@@ -42,7 +42,8 @@ final class ImageFetcher {
         long heardNanos;
         boolean whole;
 
-        @Nullable Table table;
+        @Nullable
+        Table table;
 
         Fetch(Copy copy, long token, long nowNanos) {
             this.copy = copy;
@@ -93,7 +94,8 @@ final class ImageFetcher {
         long nowNanos = env.nanos();
         fetches.removeIf(fetch -> !fetch.whole
                 && (nowNanos - fetch.heardNanos > GIVE_UP_NANOS
-                        || !fetch.source.equals(fetch.copy.placement.getPrimary().getNode())));
+                        || !fetch.source.equals(
+                                fetch.copy.placement.getPrimary().getNode())));
         for (Fetch fetch : fetches) {
             if (!fetch.whole && nowNanos - fetch.askedNanos > ASK_AGAIN_NANOS) {
                 ask(fetch);

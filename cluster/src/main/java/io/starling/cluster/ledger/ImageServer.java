@@ -55,7 +55,7 @@ final class ImageServer {
         var chunk = ImageChunk.newBuilder()
                 .setShard(copy.shard)
                 .setToken(ask.getToken())
-.setImage(image)
+                .setImage(image)
                 .setAfter(ask.getAfter());
         int next = Math.max(0, ask.getAfter());
         for (int bytes = 0; next < parts.size() && bytes < CHUNK_BYTES; next++) {

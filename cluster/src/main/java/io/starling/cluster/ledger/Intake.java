@@ -151,7 +151,8 @@ final class Intake {
         if (queue.isEmpty()) {
             answer(gateway, result(fence.getShard(), fence.getNumber()));
         } else if (queue.stream()
-                .noneMatch(owed -> owed.batch() == fence.getNumber() && owed.gateway().peer.equals(gateway.peer))) {
+                .noneMatch(owed ->
+                        owed.batch() == fence.getNumber() && owed.gateway().peer.equals(gateway.peer))) {
             queue.add(new Owed(queue.getLast().entry(), gateway, fence.getNumber(), true));
         }
     }

@@ -18,7 +18,9 @@ final class LedgerFiles {
 
     /** The segment's number, or -1 if the name is no segment's. */
     static long segmentNumber(String name) {
-        return name.matches(SEGMENT_PREFIX + "[0-9]{12}") ? Long.parseLong(name.substring(SEGMENT_PREFIX.length())) : -1;
+        return name.matches(SEGMENT_PREFIX + "[0-9]{12}")
+                ? Long.parseLong(name.substring(SEGMENT_PREFIX.length()))
+                : -1;
     }
 
     static String checkpoint(int shard) {

@@ -86,7 +86,8 @@ final class ShardLog {
         }
     }
 
-    @Nullable LogStep stepFrom(long length) {
+    @Nullable
+    LogStep stepFrom(long length) {
         return stepsByStart.get(length);
     }
 

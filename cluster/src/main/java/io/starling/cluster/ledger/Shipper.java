@@ -77,7 +77,10 @@ final class Shipper {
         for (ShardProgress progress : message.getShardsList()) {
             Backup backup = ofNode.get(progress.getShard());
             long length = progress.getLength();
-            if (backup == null || backup.epoch != progress.getEpoch() || length < 0 || length > backup.copy.log.length()) {
+            if (backup == null
+                    || backup.epoch != progress.getEpoch()
+                    || length < 0
+                    || length > backup.copy.log.length()) {
                 continue;
             }
             if (length != backup.confirmed) {

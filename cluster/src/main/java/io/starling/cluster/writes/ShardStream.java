@@ -136,8 +136,10 @@ final class ShardStream {
         boolean overdue = (!waiting.isEmpty() && waiting.getFirst().arrivedNanos() < beforeNanos)
                 || (!sent.isEmpty() && sent.getFirst().chunks.get(0).arrivedNanos() < beforeNanos);
         if (overdue) {
-            fail(beforeNanos, "Shard " + shard + " has not taken the write within "
-                    + TimeUnit.NANOSECONDS.toSeconds(PATIENCE_NANOS) + " s. A retry is safe.");
+            fail(
+                    beforeNanos,
+                    "Shard " + shard + " has not taken the write within "
+                            + TimeUnit.NANOSECONDS.toSeconds(PATIENCE_NANOS) + " s. A retry is safe.");
         }
     }
 
@@ -179,7 +181,10 @@ final class ShardStream {
     }
 
     private WriteBatch.Builder header(long number) {
-        return WriteBatch.newBuilder().setShard(shard).setEpoch(sentTo.getEpoch()).setNumber(number);
+        return WriteBatch.newBuilder()
+                .setShard(shard)
+                .setEpoch(sentTo.getEpoch())
+                .setNumber(number);
     }
 
     private static void complete(Batch batch, BatchResult result) {

@@ -43,13 +43,12 @@ public final class RowWriter {
         bytes[start + 1] = (byte) id.length;
         System.arraycopy(id, 0, bytes, start + 2, id.length);
         size += 2 + id.length;
-        int flags =
-                switch (write.getOpValue()) {
-                    case Write.Op.UPDATE_VALUE -> putOrder(write) | putReport(write);
-                    case Write.Op.REMOVE_VALUE -> putOrder(write);
-                    case Write.Op.MARK_VALUE -> putPayload(write.getMark().toByteString());
-                    default -> putPayload(write.getStored().toByteString());
-                };
+        int flags = switch (write.getOpValue()) {
+            case Write.Op.UPDATE_VALUE -> putOrder(write) | putReport(write);
+            case Write.Op.REMOVE_VALUE -> putOrder(write);
+            case Write.Op.MARK_VALUE -> putPayload(write.getMark().toByteString());
+            default -> putPayload(write.getStored().toByteString());
+        };
         bytes[start] = (byte) (flags | write.getOpValue());
         return Ids.shard(id);
     }

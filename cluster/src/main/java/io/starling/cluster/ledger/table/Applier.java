@@ -13,7 +13,7 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Labels;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.ClaimRecord;
 import io.starling.cluster.wire.RowResult;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
@@ -171,9 +171,9 @@ public final class Applier {
     private void mark(Table table, int found, Row row) {
         Mark mark = payload(row, Mark.parser());
         ByteString name = Claims.name(row.bytes, row.idOffset, row.idLength, mark.getKeyBytes());
-        Claim claim = table.claims.find(name, table.snapshot);
+        ClaimRecord claim = table.claims.find(name, table.snapshot);
         if (claim == null) {
-            claim = Claim.newBuilder()
+            claim = ClaimRecord.newBuilder()
                     .setName(name)
                     .setSnapshot(table.snapshot)
                     .setOutcome(markOnce(table, found, row, mark))
@@ -252,7 +252,9 @@ public final class Applier {
         }
         var result = epoch == storedEpoch && seq == storedSeq
                 ? result(Outcome.DUPLICATE, pages.getLong(slot, Pages.REPORTED))
-                : result(Outcome.SUPERSEDED, table.snapshot).setEpoch(storedEpoch).setSeq(storedSeq);
+                : result(Outcome.SUPERSEDED, table.snapshot)
+                        .setEpoch(storedEpoch)
+                        .setSeq(storedSeq);
         exceptions.add(result.build());
         return false;
     }

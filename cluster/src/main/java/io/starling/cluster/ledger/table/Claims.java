@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.ClaimRecord;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Claims {
     static final long KEPT_MICROS = TimeUnit.MINUTES.toMicros(10);
 
-    private final Map<ByteString, Claim> byName = new HashMap<>();
-    private final ArrayDeque<Claim> byAge = new ArrayDeque<>();
+    private final Map<ByteString, ClaimRecord> byName = new HashMap<>();
+    private final ArrayDeque<ClaimRecord> byAge = new ArrayDeque<>();
 
     static ByteString name(byte[] id, int offset, int length, ByteString key) {
         byte[] name = new byte[1 + length + key.size()];
@@ -24,12 +24,13 @@ final class Claims {
         return ByteString.copyFrom(name);
     }
 
-    @Nullable Claim find(ByteString name, long snapshot) {
-        Claim claim = byName.get(name);
+    @Nullable
+    ClaimRecord find(ByteString name, long snapshot) {
+        ClaimRecord claim = byName.get(name);
         return claim == null || expired(claim, snapshot) ? null : claim;
     }
 
-    void add(Claim claim) {
+    void add(ClaimRecord claim) {
         byName.put(claim.getName(), claim);
         byAge.add(claim);
     }
@@ -37,7 +38,7 @@ final class Claims {
     /** Frees up to {@code most} expired claims. No outcome depends on when that is done. */
     void free(long snapshot, int most) {
         for (int i = 0; i < most && !byAge.isEmpty() && expired(byAge.getFirst(), snapshot); i++) {
-            Claim oldest = byAge.removeFirst();
+            ClaimRecord oldest = byAge.removeFirst();
             byName.remove(oldest.getName(), oldest);
         }
     }
@@ -47,11 +48,11 @@ final class Claims {
     }
 
     /** Oldest first. */
-    List<Claim> all() {
+    List<ClaimRecord> all() {
         return List.copyOf(byAge);
     }
 
-    private static boolean expired(Claim claim, long snapshot) {
+    private static boolean expired(ClaimRecord claim, long snapshot) {
         return snapshot - claim.getSnapshot() > KEPT_MICROS;
     }
 }

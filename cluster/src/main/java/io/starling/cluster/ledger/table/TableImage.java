@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
-import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.ClaimRecord;
 import io.starling.cluster.wire.ImageClaims;
 import io.starling.cluster.wire.ImageHead;
 import io.starling.cluster.wire.ImageLabels;
@@ -24,7 +24,7 @@ public final class TableImage {
     private final ImageHead head;
     private final Pages pages;
     private final List<ByteString> labels;
-    private final List<Claim> claims;
+    private final List<ClaimRecord> claims;
 
     TableImage(Table table) {
         head = ImageHead.newBuilder()
@@ -51,9 +51,12 @@ public final class TableImage {
 
     public List<ImagePart> parts() {
         List<ImagePart> parts = new ArrayList<>();
-        inRuns(labels, LABELS_PER_PART, run -> parts.add(ImagePart.newBuilder()
-                .setLabels(ImageLabels.newBuilder().addAllSets(run))
-                .build()));
+        inRuns(
+                labels,
+                LABELS_PER_PART,
+                run -> parts.add(ImagePart.newBuilder()
+                        .setLabels(ImageLabels.newBuilder().addAllSets(run))
+                        .build()));
         for (int page = 0; page < pages.pageCount(); page++) {
             parts.add(ImagePart.newBuilder()
                     .setPage(ImagePage.newBuilder()
@@ -61,9 +64,12 @@ public final class TableImage {
                             .setLongIds(UnsafeByteOperations.unsafeWrap(pages.longIds(page))))
                     .build());
         }
-        inRuns(claims, CLAIMS_PER_PART, run -> parts.add(ImagePart.newBuilder()
-                .setClaims(ImageClaims.newBuilder().addAllClaims(run))
-                .build()));
+        inRuns(
+                claims,
+                CLAIMS_PER_PART,
+                run -> parts.add(ImagePart.newBuilder()
+                        .setClaims(ImageClaims.newBuilder().addAllClaims(run))
+                        .build()));
         parts.add(
                 0,
                 ImagePart.newBuilder()
@@ -88,7 +94,7 @@ public final class TableImage {
             if (part.hasPage()) {
                 loadPage(table.pages, part.getPage());
             }
-            for (Claim claim : part.getClaims().getClaimsList()) {
+            for (ClaimRecord claim : part.getClaims().getClaimsList()) {
                 // The copy keeps the claim from pinning the buffer that it was read from.
                 ByteString name = ByteString.copyFrom(claim.getName().toByteArray());
                 table.claims.add(claim.toBuilder().setName(name).build());
