@@ -174,7 +174,7 @@ final class History {
         }
 
         void copyBody(ByteBuffer out) {
-            out.put(page.bytes.array(), page.bytes.arrayOffset() + bodyAt, bodyLength);
+            out.put(page.array, bodyAt, bodyLength);
         }
 
         private int read(int at) {
@@ -212,6 +212,7 @@ final class History {
     }
 
     private static final class Page {
+        final byte[] array;
         final ByteBuffer bytes;
         final List<ByteString> labels = new ArrayList<>();
 
@@ -219,7 +220,8 @@ final class History {
         private final short[] recent = new short[32];
 
         Page(int capacity) {
-            bytes = Rows.allocate(capacity);
+            array = new byte[capacity];
+            bytes = Rows.wrap(array);
         }
 
         short numberOf(ByteString set) {

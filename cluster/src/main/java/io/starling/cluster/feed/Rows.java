@@ -24,7 +24,11 @@ final class Rows {
     private Rows() {}
 
     static ByteBuffer allocate(int bytes) {
-        return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        return wrap(new byte[bytes]);
+    }
+
+    static ByteBuffer wrap(byte[] array) {
+        return ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     static void putBody(ByteBuffer out, ObjectState object, long snapshot) {

@@ -1,0 +1,232 @@
+package io.starling.cluster.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Actor;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.env.Snapshots;
+import io.starling.cluster.feed.FakeShards.Row;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.View;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class FeedTest {
+    private static final List<String> LEDGERS = List.of("a", "b", "c");
+
+    private final Map<Long, List<Row>> truth = new HashMap<>();
+    private final Map<Long, Held> regions = new TreeMap<>();
+    private World world;
+    private SplittableRandom random;
+    private FakeShards shards;
+    private FeedReader reader;
+    private long snapshot = 1_000_000;
+    private long announced;
+    private long lastId;
+    private int checked;
+
+    static LongStream seeds() {
+        return LongStream.range(0, 12);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void regionsMatchTheLedgerThroughLossFailoversAndOverlaps(long seed) {
+        start(seed);
+        world.network().loss(0.02);
+        for (int cut = 0; cut < 500; cut++) {
+            if (cut % 40 == 0) {
+                onHost(() -> reader.onView(view(snapshot)));
+            }
+            if (cut % 25 == 0) {
+                onHost(this::replaceRegion);
+            }
+            cut();
+        }
+        world.network().loss(0);
+        cutFor(150);
+
+        assertThat(checked).isGreaterThan(500);
+        assertThat(regions.values()).isNotEmpty().allMatch(region -> region.ready && !region.lost);
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    @Test
+    void aHostThatCannotReachAPrimaryReadsABackup() {
+        startWithRegion();
+        world.network().cut("a", "host");
+        cutFor(150);
+
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    @Test
+    void aRegionIsLostWhenItsChangesAreForgotten() {
+        startWithRegion();
+        world.network().isolate(List.of("host"));
+        cutFor(400);
+        world.network().heal();
+        cutFor(150);
+
+        assertThat(regions.values()).singleElement().matches(region -> region.lost);
+    }
+
+    private void startWithRegion() {
+        start(1);
+        onHost(() -> reader.onView(view(1)));
+        onHost(this::replaceRegion);
+        cutFor(20);
+        assertThat(regions.values()).singleElement().matches(region -> region.ready);
+    }
+
+    private void start(long seed) {
+        world = new World(seed);
+        random = new SplittableRandom(seed);
+        shards = new FakeShards(random);
+        for (String name : LEDGERS) {
+            world.node(name).boot().spawn(Address.LEDGER, env -> {
+                FeedPublisher publisher = new FeedPublisher(env);
+                shards.attach(publisher, 0);
+                return (from, message) -> publisher.onMessage(from, message.getFeed());
+            });
+        }
+        world.node("host").boot().spawn(Address.FIRST_HOST, env -> {
+            reader = new FeedReader(env, this::check);
+            return new Actor() {
+                @Override
+                public void onMessage(Address from, Envelope message) {
+                    reader.onMessage(from, message.getFeed());
+                }
+
+                @Override
+                public void onIdle() {
+                    reader.advance();
+                }
+            };
+        });
+    }
+
+    private void onHost(Runnable task) {
+        task.run();
+        reader.advance();
+    }
+
+    private void cutFor(int cuts) {
+        for (int i = 0; i < cuts; i++) {
+            cut();
+        }
+    }
+
+    private void cut() {
+        snapshot = Snapshots.next(snapshot, snapshot + 10_000);
+        shards.cut(snapshot, 20);
+        truth.put(snapshot, List.copyOf(shards.rows.values()));
+        world.runFor(World.millis(10));
+    }
+
+    private View view(long epoch) {
+        View.Builder view = View.newBuilder();
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            view.addShards(Shard.newBuilder()
+                    .setEpoch(epoch)
+                    .addAllReplicas(LEDGERS)
+                    .setPrimary(Peer.newBuilder().setNode(LEDGERS.get(random.nextInt(3)))));
+        }
+        return view.build();
+    }
+
+    private void replaceRegion() {
+        if (regions.remove(lastId - 3) != null) {
+            reader.close(lastId - 3);
+        }
+        Held region =
+                new Held(new Box(random.nextInt(5), random.nextInt(5), random.nextInt(5, 10), random.nextInt(5, 10)));
+        regions.put(++lastId, region);
+        reader.open(lastId, region.box, region);
+    }
+
+    private void check(long at) {
+        assertThat(at).isGreaterThan(announced);
+        announced = at;
+        for (Held region : regions.values()) {
+            if (region.ready && !region.lost) {
+                region.rows.values().removeIf(row -> !row.presentAt(at));
+                assertThat(region.rows.values().stream().map(Row::describe).toList())
+                        .isEqualTo(truth.get(at).stream()
+                                .filter(row -> row.presentAt(at) && region.box.contains(row.lon(), row.lat()))
+                                .map(Row::describe)
+                                .toList());
+                checked++;
+            }
+        }
+    }
+
+    private static final class Held implements RegionSink {
+        final Box box;
+        final Map<Integer, Row> rows = new TreeMap<>();
+        boolean ready;
+        boolean lost;
+
+        Held(Box box) {
+            this.box = box;
+        }
+
+        @Override
+        public void put(ObjectState object) {
+            if (object.idLength == 0) {
+                assertThat(rows).containsKey(object.key);
+            } else {
+                assertThat(ByteString.copyFrom(object.idBytes, object.idOffset, object.idLength)
+                                .toStringUtf8())
+                        .isEqualTo("id-" + object.key);
+            }
+            ByteString labels = object.labels == null ? rows.get(object.key).labels() : object.labels;
+            rows.put(
+                    object.key,
+                    new Row(
+                            object.key,
+                            object.lonE7,
+                            object.latE7,
+                            object.seq,
+                            object.reported,
+                            object.expires,
+                            labels,
+                            true));
+        }
+
+        @Override
+        public void remove(int key) {
+            rows.remove(key);
+        }
+
+        @Override
+        public void begin() {}
+
+        @Override
+        public void end() {}
+
+        @Override
+        public void ready() {
+            ready = true;
+        }
+
+        @Override
+        public void lost() {
+            lost = true;
+        }
+    }
+}
