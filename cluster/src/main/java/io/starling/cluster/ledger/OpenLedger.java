@@ -56,6 +56,7 @@ final class OpenLedger {
     private final DoubleConsumer appliedRows;
     private final DoubleConsumer copiesGauge;
     private final DoubleConsumer tableBytesGauge;
+    private long viewVersion;
     private long newestSnapshot;
     private long reportedNanos;
     private boolean mayApply;
@@ -122,6 +123,8 @@ final class OpenLedger {
         }
         intake.onView(view);
         shipper.onView();
+        viewVersion = view.getVersion();
+        report();
     }
 
     void onCut(Cut cut) {
@@ -292,7 +295,7 @@ final class OpenLedger {
 
     private void report() {
         reportedNanos = env.nanos();
-        var report = LedgerReport.newBuilder().setBusy(env.busy());
+        var report = LedgerReport.newBuilder().setView(viewVersion).setBusy(env.busy());
         for (Copy copy : copies) {
             boolean appending = copy.primary && copy.durable.getEpoch() == copy.epoch;
             report.addCopies(copy.durable.toBuilder()
