@@ -10,18 +10,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The caller applies the changes of one or more snapshots and then calls {@link #settle}.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class RegionIndex {
-    public RegionIndex(Box box) {}
+    private final Fleet fleet;
+    private final StandingQueries queries;
+
+    public RegionIndex(Box box) {
+        fleet = new Fleet(box);
+        queries = new StandingQueries(fleet);
+    }
 
     /** Adds or replaces an object. One that comes with an id may or may not be held already. */
     public void put(ObjectState object) {
-        throw new UnsupportedOperationException();
+        fleet.put(object);
     }
 
     /** Drops an object, if it is held. */
     public void remove(int key) {
-        throw new UnsupportedOperationException();
+        fleet.remove(key);
     }
 
     /**
@@ -32,36 +37,43 @@ public final class RegionIndex {
      * @param moves whether a circle or area reports its members' new reports and labels, as nearest queries always do
      */
     public int watch(Query query, double reachMeters, boolean moves, long tag) {
-        throw new UnsupportedOperationException();
+        return queries.watch(query, reachMeters, moves, tag);
     }
 
     public void unwatch(int handle) {
-        throw new UnsupportedOperationException();
+        queries.unwatch(handle);
     }
 
     /**
      * Expires what is due at the snapshot, and reports each result that has changed, once. It may be called again
-     * with the same snapshot, to answer new queries at once.
+     * with the same snapshot, to answer new queries at once. The sink must not call this index.
      */
     public void settle(long snapshot, PartialSink sink) {
-        throw new UnsupportedOperationException();
+        fleet.advance(snapshot);
+        queries.settle(sink);
+        fleet.forgetChanges();
     }
 
     /** Whether a large first result is unfinished, so that another {@link #settle} would gather more of it. */
     public boolean gathering() {
-        throw new UnsupportedOperationException();
+        return queries.isGathering();
     }
 
     public int objects() {
-        throw new UnsupportedOperationException();
+        return fleet.size();
     }
 
     public int queries() {
-        throw new UnsupportedOperationException();
+        return queries.size();
     }
 
     /** Returns the line that best halves the cost, or null when none helps. It takes well under a millisecond. */
     public @Nullable Split suggestSplit() {
-        throw new UnsupportedOperationException();
+        return SplitFinder.find(fleet, queries);
+    }
+
+    /** The distinct tags, label sets and filters that it keeps. */
+    int labels() {
+        return fleet.labels.size();
     }
 }

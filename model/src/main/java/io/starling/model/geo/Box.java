@@ -31,6 +31,15 @@ public record Box(int west, int south, int east, int north) {
         return contains(other.west, other.south) && contains(other.east, other.north);
     }
 
+    /** Returns the least box that holds both. */
+    public Box joinedWith(Box other) {
+        return new Box(
+                Math.min(west, other.west),
+                Math.min(south, other.south),
+                Math.max(east, other.east),
+                Math.max(north, other.north));
+    }
+
     public boolean overlaps(Box other) {
         return west <= other.east && other.west <= east && south <= other.north && other.south <= north;
     }

@@ -1,0 +1,187 @@
+package io.starling.index;
+
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.Query;
+import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Projection;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A standing circle or area. It keeps no members: whether an object was one follows from its old state. A first result
+ * too large for one settle is gathered in slot order, and changes count only for the slots gathered so far.
+ */
+final class AreaQuery extends StandingQuery {
+    private static final int ALL_SLOTS = Integer.MAX_VALUE;
+
+    /** Null for a circle. */
+    private final @Nullable Polygons polygons;
+
+    private final double outerMeters;
+    private final double coreMeters;
+    private final boolean moves;
+    private final int sampleOneIn;
+
+    private boolean searched;
+    private int gatheredSlots;
+    private int members;
+
+    AreaQuery(Query query, LabelFilter labelFilter, boolean moves) {
+        this.moves = moves;
+        sampleOneIn = query.getSampleOneIn();
+        double innerMeters;
+        if (query.hasCircle()) {
+            Circle circle = query.getCircle();
+            polygons = null;
+            start(query, labelFilter, Degrees.toE7(circle.getLon()), Degrees.toE7(circle.getLat()));
+            outerMeters = circle.getMeters();
+            innerMeters = outerMeters - Plane.slackMeters(cosLat, outerMeters);
+        } else {
+            polygons = new Polygons(query.getWithin());
+            start(query, labelFilter, polygons.centreLonE7(), polygons.centreLatE7());
+            outerMeters = polygons.outerMeters();
+            innerMeters = polygons.innerMeters();
+        }
+        coreMeters = moves ? -1 : innerMeters;
+    }
+
+    @Override
+    void settle(long first, Workbench bench, PartialSink sink) {
+        if (!announced) {
+            announced = true;
+            bench.writer.reset();
+        }
+        for (long cursor = first; Hits.change(cursor) != Hits.END; cursor = bench.hits.next(cursor)) {
+            apply(Hits.change(cursor), bench);
+        }
+        boolean wasGathered = isGathered();
+        if (!wasGathered) {
+            gather(bench);
+        }
+        if (!bench.writer.isEmpty() || wasGathered != isGathered()) {
+            bench.writer.send(sink, tag, members, 0, isGathered());
+        }
+    }
+
+    @Override
+    boolean isGathered() {
+        return gatheredSlots == ALL_SLOTS;
+    }
+
+    @Override
+    double coverMeters() {
+        return outerMeters;
+    }
+
+    @Override
+    double coreMeters() {
+        return coreMeters;
+    }
+
+    @Override
+    long touch() {
+        return polygons == null ? 0 : polygons.touch();
+    }
+
+    @Override
+    double weight() {
+        return 1 + Math.min(members, 1_000) / 4.0;
+    }
+
+    boolean contains(long place, long motion, Projection projection) {
+        if (polygons == null) {
+            return meters(place, motion, projection) <= outerMeters;
+        }
+        if (aheadSeconds == 0) {
+            return polygons.contains(Packed.lon(place), Packed.lat(place));
+        }
+        Motion.project(place, motion, aheadSeconds, projection);
+        return polygons.contains((int) Math.round(projection.lonE7()), (int) Math.round(projection.latE7()));
+    }
+
+    /** Whether the object can be a member at all, wherever it is. */
+    boolean admits(int slot, Fleet fleet) {
+        boolean sampled = sampleOneIn == 0
+                || Integer.remainderUnsigned(HashCommon.murmurHash3(fleet.table.key(slot)), sampleOneIn) == 0;
+        return sampled && !excludes(slot, fleet.ids);
+    }
+
+    private void apply(int change, Workbench bench) {
+        Fleet fleet = bench.fleet;
+        ChangeLog log = fleet.log;
+        int slot = log.slot(change);
+        if (slot >= gatheredSlots || !admits(slot, fleet)) {
+            return;
+        }
+        boolean was = accepts(log.oldLabels(change), fleet)
+                && contains(log.oldPlace(change), log.oldMotion(change), bench.projection);
+        if (!holds(slot, bench)) {
+            if (was) {
+                members--;
+                bench.writer.left(slot);
+            }
+        } else if (!was) {
+            enter(slot, bench);
+        } else if (moves) {
+            fleet.table.raise(slot, ObjectTable.HELD);
+            bench.writer.moved(slot, memberMeters(slot, bench));
+        }
+    }
+
+    private void gather(Workbench bench) {
+        if (!searched && bench.searchBudget > 0) {
+            searched = true;
+            boolean foundAll = bench.areaSearch.run(this);
+            bench.searchBudget -= bench.areaSearch.offers();
+            if (foundAll) {
+                enterAll(bench.areaSearch.found, bench);
+                return;
+            }
+        }
+        if (searched && bench.scanBudget > 0) {
+            scan(bench);
+        }
+    }
+
+    private void enterAll(IntArrayList slots, Workbench bench) {
+        for (int i = 0; i < slots.size(); i++) {
+            enter(slots.getInt(i), bench);
+        }
+        bench.searchBudget -= Workbench.MEMBER_COST * slots.size();
+        gatheredSlots = ALL_SLOTS;
+    }
+
+    private void scan(Workbench bench) {
+        int slots = bench.fleet.table.slots();
+        for (; gatheredSlots < slots && bench.scanBudget > 0; gatheredSlots++) {
+            bench.scanBudget--;
+            if (admits(gatheredSlots, bench.fleet) && holds(gatheredSlots, bench)) {
+                enter(gatheredSlots, bench);
+                bench.scanBudget -= Workbench.MEMBER_COST;
+            }
+        }
+        if (gatheredSlots == slots) {
+            gatheredSlots = ALL_SLOTS;
+        }
+    }
+
+    private boolean holds(int slot, Workbench bench) {
+        Fleet fleet = bench.fleet;
+        return accepts(fleet.labelsOf(slot), fleet)
+                && contains(fleet.table.place(slot), fleet.table.motion(slot), bench.projection);
+    }
+
+    private void enter(int slot, Workbench bench) {
+        members++;
+        if (moves) {
+            bench.fleet.table.raise(slot, ObjectTable.HELD);
+        }
+        bench.writer.entered(slot, memberMeters(slot, bench));
+    }
+
+    private double memberMeters(int slot, Workbench bench) {
+        ObjectTable table = bench.fleet.table;
+        return polygons == null ? meters(table.place(slot), table.motion(slot), bench.projection) : 0;
+    }
+}

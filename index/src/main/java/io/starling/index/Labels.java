@@ -1,0 +1,177 @@
+package io.starling.index;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Member;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Keeps each tag, label set and filter once for as long as it is in use, and lists the objects of each set. */
+final class Labels {
+    /** In place of a set's number: there is no such object. */
+    static final int ABSENT = -1;
+
+    private static final LabelSet FREE = new LabelSet(ABSENT, new byte[0], new Tag[0]);
+
+    private final Map<String, Tag> tags = new HashMap<>();
+    private final Map<ByteString, LabelSet> setsByBytes = new HashMap<>();
+    private final Map<Filter, LabelFilter> filters = new HashMap<>();
+    private LabelSet[] sets = {};
+    private final IntArrayList freeNumbers = new IntArrayList();
+    private final List<LabelSet> doomed = new ArrayList<>();
+
+    /** For each slot, the one before and the one after it in its set's list. */
+    private final LongPages neighbours = new LongPages();
+
+    LabelSet set(int number) {
+        return sets[number];
+    }
+
+    /** Returns the number of a set that stays valid until the next {@link #sweep}, or while it has objects. */
+    int intern(ByteString encoded) {
+        LabelSet set = setsByBytes.get(encoded);
+        return set != null ? set.number : create(encoded.toByteArray());
+    }
+
+    void join(int number, int slot) {
+        LabelSet set = sets[number];
+        neighbours.ensure(slot + 1);
+        neighbours.set(slot, Packed.of(SlotsByKey.NONE, set.firstSlot));
+        if (set.firstSlot != SlotsByKey.NONE) {
+            neighbours.set(set.firstSlot, Packed.of(slot, next(set.firstSlot)));
+        }
+        set.firstSlot = slot;
+        for (Tag tag : set.tags) {
+            tag.objects++;
+        }
+    }
+
+    void leave(int number, int slot) {
+        LabelSet set = sets[number];
+        int before = Packed.high(neighbours.get(slot));
+        int after = next(slot);
+        if (before == SlotsByKey.NONE) {
+            set.firstSlot = after;
+        } else {
+            neighbours.set(before, Packed.of(Packed.high(neighbours.get(before)), after));
+        }
+        if (after != SlotsByKey.NONE) {
+            neighbours.set(after, Packed.of(before, next(after)));
+        }
+        for (Tag tag : set.tags) {
+            tag.objects--;
+        }
+        if (set.firstSlot == SlotsByKey.NONE && !set.doomed) {
+            set.doomed = true;
+            doomed.add(set);
+        }
+    }
+
+    /** Returns the next object with the same set, or {@link SlotsByKey#NONE}. */
+    int next(int slot) {
+        return Packed.low(neighbours.get(slot));
+    }
+
+    /** Frees the sets that have lost their last object. */
+    void sweep() {
+        for (int i = 0; i < doomed.size(); i++) {
+            LabelSet set = doomed.get(i);
+            set.doomed = false;
+            if (set.firstSlot == SlotsByKey.NONE) {
+                free(set);
+            }
+        }
+        doomed.clear();
+    }
+
+    LabelFilter acquire(Filter source) {
+        LabelFilter filter = filters.get(source);
+        if (filter == null) {
+            filter = new LabelFilter(
+                    source, acquire(source.getAllList()), acquire(source.getAnyList()), acquire(source.getNoneList()));
+            filters.put(source, filter);
+        }
+        filter.users++;
+        return filter;
+    }
+
+    void release(LabelFilter filter) {
+        if (--filter.users == 0) {
+            filters.remove(filter.source);
+            release(filter.all);
+            release(filter.any);
+            release(filter.none);
+        }
+    }
+
+    /** The tags, sets and filters in use. */
+    int size() {
+        return tags.size() + setsByBytes.size() + filters.size();
+    }
+
+    private int create(byte[] encoded) {
+        Member member;
+        try {
+            member = Member.parseFrom(encoded);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("An object's labels are not an encoded Member", e);
+        }
+        List<String> names = new ArrayList<>(member.getTagsList());
+        names.addAll(member.getMarksList());
+        int number = freeNumbers.isEmpty() ? setsByBytes.size() : freeNumbers.popInt();
+        LabelSet set = new LabelSet(number, encoded, acquire(names));
+        for (int i = 0; i < set.tags.length; i++) {
+            set.positions[i] = set.tags[i].sets.size();
+            set.tags[i].sets.add(set);
+        }
+        if (number == sets.length) {
+            sets = Arrays.copyOf(sets, 2 * number + 2);
+        }
+        sets[number] = set;
+        setsByBytes.put(UnsafeByteOperations.unsafeWrap(encoded), set);
+        return number;
+    }
+
+    private void free(LabelSet set) {
+        for (int i = 0; i < set.tags.length; i++) {
+            Tag tag = set.tags[i];
+            LabelSet last = tag.sets.remove(tag.sets.size() - 1);
+            if (last != set) {
+                tag.sets.set(set.positions[i], last);
+                last.positions[last.indexOf(tag)] = set.positions[i];
+            }
+        }
+        release(set.tags);
+        setsByBytes.remove(UnsafeByteOperations.unsafeWrap(set.encoded));
+        sets[set.number] = FREE;
+        freeNumbers.add(set.number);
+    }
+
+    private Tag[] acquire(List<String> names) {
+        Set<String> distinct = new LinkedHashSet<>(names);
+        Tag[] acquired = new Tag[distinct.size()];
+        int count = 0;
+        for (String name : distinct) {
+            Tag tag = tags.computeIfAbsent(name, Tag::new);
+            tag.users++;
+            acquired[count++] = tag;
+        }
+        return acquired;
+    }
+
+    private void release(Tag[] released) {
+        for (Tag tag : released) {
+            if (--tag.users == 0) {
+                tags.remove(tag.name);
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.starling.index;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/** The links of one or more quadtrees. A cell is a number, and the four quarters of a cell are consecutive. */
+final class Quadtree {
+    /** For each cell: its first quarter if above 0. Else it is a leaf, and the value is the owner's to use. */
+    private int[] links;
+
+    /** By quarter / 4. */
+    private int[] parents;
+
+    private final IntArrayList freeQuarters = new IntArrayList();
+    private int cells;
+
+    /** The roots are the cells from 0 up. */
+    Quadtree(int roots) {
+        cells = (roots + 3) & ~3;
+        links = new int[cells];
+        parents = new int[cells / 4];
+    }
+
+    /** Returns the quarter of a cell 2^bits wide that holds the unsigned coordinates: east adds 1, north 2. */
+    static int quarter(int x, int y, int bits) {
+        return ((x >>> (bits - 1)) & 1) | ((y >>> (bits - 1)) & 1) << 1;
+    }
+
+    int link(int cell) {
+        return links[cell];
+    }
+
+    void setLeaf(int cell, int value) {
+        links[cell] = value;
+    }
+
+    int parent(int cell) {
+        return parents[cell >>> 2];
+    }
+
+    /** Every cell is below this. */
+    int capacity() {
+        return links.length;
+    }
+
+    /** Gives a leaf four quarters whose values are 0, and returns the first. */
+    int divide(int cell) {
+        int first;
+        if (freeQuarters.isEmpty()) {
+            first = cells;
+            cells += 4;
+            if (cells > links.length) {
+                links = Arrays.copyOf(links, 2 * links.length);
+                parents = Arrays.copyOf(parents, links.length / 4);
+            }
+        } else {
+            first = freeQuarters.popInt();
+        }
+        parents[first >>> 2] = cell;
+        links[cell] = first;
+        return first;
+    }
+
+    boolean hasOnlyLeaves(int cell) {
+        int first = links[cell];
+        return links[first] <= 0 && links[first + 1] <= 0 && links[first + 2] <= 0 && links[first + 3] <= 0;
+    }
+
+    /** Makes a leaf of a cell whose quarters are leaves with the value 0. */
+    void join(int cell) {
+        freeQuarters.add(links[cell]);
+        links[cell] = 0;
+    }
+}

@@ -1,0 +1,177 @@
+package io.starling.index;
+
+import io.starling.api.v1.Query;
+import io.starling.model.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A region's standing queries by handle, and the order of their work in a settle. */
+final class StandingQueries {
+    /** A listed cover may be this much wider than needed before the query is listed anew. */
+    private static final double LOOSEST_COVER = 1.4;
+
+    /** This many queries are fetched into the cache together, ahead of their turns. */
+    private static final int BATCH = 16;
+
+    private final Fleet fleet;
+    private final Workbench bench;
+    private final Matcher matcher;
+
+    private @Nullable StandingQuery[] byHandle = {};
+    private final IntArrayList freeHandles = new IntArrayList();
+    private int size;
+    private int lookAheadQueries;
+
+    /** Riders move by ending one query and starting another. Reuse keeps those from ageing on the heap. */
+    private final List<NearestQuery> spares = new ArrayList<>();
+
+    /** The handles of queries without a complete first result, oldest first. Some may have ended since. */
+    private final IntArrayList gathering = new IntArrayList();
+
+    /** The handles of queries to list at the next settle. A one-shot query has ended by then, and is never listed. */
+    private final IntArrayList unlisted = new IntArrayList();
+
+    private int ungathered;
+
+    /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
+    StandingQueries(Fleet fleet) {
+        this.fleet = fleet;
+        bench = new Workbench(fleet);
+        matcher = new Matcher(fleet, bench.hits);
+    }
+
+    int size() {
+        return size;
+    }
+
+    boolean isGathering() {
+        return ungathered > 0;
+    }
+
+    /** Every handle in use is below this. */
+    int handles() {
+        return size + freeHandles.size();
+    }
+
+    @Nullable
+    StandingQuery find(int handle) {
+        return byHandle[handle];
+    }
+
+    int watch(Query source, double reachMeters, boolean moves, long tag) {
+        LabelFilter filter = fleet.labels.acquire(source.getFilter());
+        StandingQuery query;
+        if (source.hasNearest()) {
+            NearestQuery nearest = spares.isEmpty() ? new NearestQuery() : spares.remove(spares.size() - 1);
+            nearest.start(source, filter, reachMeters);
+            query = nearest;
+        } else {
+            query = new AreaQuery(source, filter, moves);
+        }
+        int handle = freeHandles.isEmpty() ? size : freeHandles.popInt();
+        if (handle == byHandle.length) {
+            byHandle = Arrays.copyOf(byHandle, 2 * handle + 2);
+        }
+        bench.hits.allowHandle(handle);
+        byHandle[handle] = query;
+        query.handle = handle;
+        query.tag = tag;
+        gathering.add(handle);
+        count(query, 1);
+        return handle;
+    }
+
+    void unwatch(int handle) {
+        Invariant.check(
+                handle >= 0 && handle < handles() && byHandle[handle] != null, "No query has handle %d", handle);
+        StandingQuery query = get(handle);
+        matcher.unlist(query);
+        fleet.labels.release(query.filter);
+        byHandle[handle] = null;
+        freeHandles.add(handle);
+        count(query, -1);
+        if (query instanceof NearestQuery nearest && nearest.isSmall() && spares.size() < 4 + size / 4) {
+            spares.add(nearest);
+        }
+    }
+
+    void settle(PartialSink sink) {
+        Hits hits = bench.hits;
+        listNewCovers();
+        for (int i = 0; i < gathering.size(); i++) {
+            if (byHandle[gathering.getInt(i)] != null) {
+                hits.wake(gathering.getInt(i));
+            }
+        }
+        gathering.clear();
+        matcher.matchChanges();
+        bench.renewBudgets();
+        ungathered = 0;
+        for (int from = 0; from < hits.handles.size(); from += BATCH) {
+            int to = Math.min(hits.handles.size(), from + BATCH);
+            fetch(from, to);
+            for (int i = from; i < to; i++) {
+                takeTurn(get(hits.handles.getInt(i)), sink);
+            }
+        }
+        hits.clear();
+        if (!isGathering()) {
+            bench.writer.trim();
+        }
+        fleet.adaptTo(lookAheadQueries, size);
+    }
+
+    private void listNewCovers() {
+        for (int i = 0; i < unlisted.size(); i++) {
+            StandingQuery query = byHandle[unlisted.getInt(i)];
+            if (query != null && query.announced && !query.isListed()) {
+                matcher.list(query);
+            }
+        }
+        unlisted.clear();
+    }
+
+    private void fetch(int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            StandingQuery query = get(bench.hits.handles.getInt(i));
+            sum += query.handle + (query.announced ? 1 : 0);
+        }
+        for (int i = from; i < to; i++) {
+            sum += get(bench.hits.handles.getInt(i)).touch();
+        }
+        touched = sum;
+    }
+
+    private void takeTurn(StandingQuery query, PartialSink sink) {
+        query.settle(bench.hits.take(query.handle), bench, sink);
+        if (!query.isGathered()) {
+            ungathered++;
+            gathering.add(query.handle);
+        }
+        double meters = query.coverMeters();
+        if (meters > query.listedMeters || meters * LOOSEST_COVER < query.listedMeters) {
+            matcher.unlist(query);
+            unlisted.add(query.handle);
+        }
+    }
+
+    private void count(StandingQuery query, int step) {
+        size += step;
+        lookAheadQueries += query.aheadSeconds > 0 ? step : 0;
+        if (query.announced && !query.isGathered()) {
+            ungathered += step;
+        }
+    }
+
+    private StandingQuery get(int handle) {
+        return Objects.requireNonNull(byHandle[handle]);
+    }
+}
