@@ -180,13 +180,12 @@ final class Roster {
 
     private NodeRecord admit(NodeRecord node) {
         Departure before = departed.get(node.getPeer().getNode());
-        boolean same = before != null && before.record.getPeer().equals(node.getPeer());
-        LOG.info("Admitting {}{}", node.getPeer().getNode(), same ? ", which had been silent" : "");
-        return same
-                ? before.record.toBuilder()
-                        .setSlowUntil(state.snapshot() + PROBATION_MICROS)
-                        .build()
-                : node;
+        if (before == null || !before.record.getPeer().equals(node.getPeer())) {
+            LOG.info("Admitting {}", node.getPeer().getNode());
+            return node;
+        }
+        LOG.info("Admitting {} again, after its silence", node.getPeer().getNode());
+        return before.record.toBuilder().setSlowUntil(state.snapshot() + PROBATION_MICROS).build();
     }
 
     long silentNanos(String node, long nowNanos) {

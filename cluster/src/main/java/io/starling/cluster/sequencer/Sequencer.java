@@ -50,9 +50,8 @@ public final class Sequencer implements Actor {
         if (message.hasConsensus()) {
             consensus.onMessage(from.node(), message.getConsensus());
             // Replaying its own log after a restart tells a node nothing about how lately the cluster ran.
-            String other = consensus.leader();
-            if (leader == null && from.node().equals(other)) {
-                past = new Past(other, false, env.nanos());
+            if (leader == null && from.node().equals(consensus.leader())) {
+                past = new Past(from.node(), false, env.nanos());
             }
         } else if (leader != null && body.hasHeartbeat()) {
             leader.onHeartbeat(from.node(), body.getHeartbeat());
