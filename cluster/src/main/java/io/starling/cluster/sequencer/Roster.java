@@ -185,7 +185,9 @@ final class Roster {
             return node;
         }
         LOG.info("Admitting {} again, after its silence", node.getPeer().getNode());
-        return before.record.toBuilder().setSlowUntil(state.snapshot() + PROBATION_MICROS).build();
+        return before.record.toBuilder()
+                .setSlowUntil(state.snapshot() + PROBATION_MICROS)
+                .build();
     }
 
     long silentNanos(String node, long nowNanos) {
