@@ -1,0 +1,149 @@
+package io.starling.cluster.queries;
+
+import io.starling.cluster.env.Env;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The snapshot at which a gateway publishes. It moves to the newest one that every awaited host has reported. A host
+ * that holds the others up is no longer awaited, and its frames wait in its link until it has caught up.
+ */
+final class Frontier {
+    private static final Logger LOG = LoggerFactory.getLogger(Frontier.class);
+
+    /** Above the time between anchors, so that hosts which skip different snapshots can still meet. */
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(220);
+
+    private static final long CAUGHT_UP_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+
+    private final Env env;
+
+    /** The hosts with standing parts. One whose last part has ended stays until the next step. */
+    private final Set<HostLink> links = new LinkedHashSet<>();
+
+    /** Hosts with a new frame for the present snapshot. */
+    private final Set<HostLink> arrived = new LinkedHashSet<>();
+
+    private long snapshot;
+    private boolean mayMove;
+
+    /** The host that held the frontier at the last look. Until it speaks, the others need not be looked at. */
+    private @Nullable HostLink slowest;
+
+    Frontier(Env env) {
+        this.env = env;
+    }
+
+    long snapshot() {
+        return snapshot;
+    }
+
+    void onFrame(HostLink link) {
+        if (link.standingParts == 0 || link.newest() == 0) {
+            return;
+        }
+        links.add(link);
+        if (!link.awaited && (link.newest() >= snapshot - CAUGHT_UP_MICROS || !awaitsMost())) {
+            link.awaited = true;
+        }
+        if (link.reported(snapshot) && !link.beginsAfter(snapshot)) {
+            arrived.add(link);
+        }
+        mayMove = true;
+    }
+
+    /** Stops waiting for hosts that lack a snapshot which another reported long ago. */
+    void leaveOutStragglers() {
+        long longAgo = env.nanos() - PATIENCE_NANOS;
+        long overdue = 0;
+        for (HostLink link : links) {
+            overdue = Math.max(overdue, link.awaited ? link.queuedBefore(longAgo) : 0);
+        }
+        if (overdue <= snapshot) {
+            return;
+        }
+        List<HostLink> behind = new ArrayList<>();
+        for (HostLink link : links) {
+            if (link.awaited && link.newest() < overdue) {
+                link.awaited = false;
+                behind.add(link);
+            }
+        }
+        // When most queries are on the slow side, late results serve them better than none.
+        boolean mostAreBehind = !awaitsMost();
+        for (HostLink link : behind) {
+            link.awaited = mostAreBehind && link.heardNanos() - longAgo > 0;
+            if (!link.awaited) {
+                LOG.info("Going on without {}, which is late. Its {} queries are stale", link, link.standingParts);
+            }
+        }
+        mayMove = true;
+    }
+
+    /**
+     * Moves on as far as it can.
+     *
+     * @param newestCut where to go when no host is awaited
+     * @param due gets the hosts whose frames up to the frontier are to be applied now
+     * @param leftBehind gets the hosts that held the last frontier and do not hold this one
+     * @return whether the frontier moved
+     */
+    boolean advance(long newestCut, List<HostLink> due, List<HostLink> leftBehind) {
+        long before = snapshot;
+        if (slowest == null || !slowest.awaited || (mayMove && slowest.newest() > snapshot)) {
+            mayMove = false;
+            snapshot = Math.max(snapshot, newestInCommon(newestCut));
+        }
+        for (HostLink link : snapshot > before ? links : arrived) {
+            if (link.standingParts > 0 && link.reported(snapshot) && !link.beginsAfter(snapshot)) {
+                due.add(link);
+            } else if (link.applied == before && before != 0 && snapshot > before) {
+                leftBehind.add(link);
+            }
+        }
+        arrived.clear();
+        return snapshot > before;
+    }
+
+    private long newestInCommon(long newestCut) {
+        links.removeIf(link -> link.standingParts == 0);
+        slowest = null;
+        for (HostLink link : links) {
+            if (link.awaited && (slowest == null || link.newest() < slowest.newest())) {
+                slowest = link;
+            }
+        }
+        if (slowest == null) {
+            return newestCut;
+        }
+        long candidate = slowest.newest();
+        while (candidate > snapshot && !allHold(candidate)) {
+            candidate = slowest.reportedBefore(candidate);
+        }
+        return candidate;
+    }
+
+    private boolean allHold(long candidate) {
+        for (HostLink link : links) {
+            if (link.awaited && !link.reported(candidate) && !link.beginsAfter(candidate)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether at least half of the standing parts are on hosts that are awaited. */
+    private boolean awaitsMost() {
+        long balance = 0;
+        for (HostLink link : links) {
+            balance += link.awaited ? link.standingParts : -link.standingParts;
+        }
+        return balance >= 0;
+    }
+}

@@ -1,0 +1,43 @@
+package io.starling.cluster.queries;
+
+import io.starling.api.v1.GatewayStatus;
+import io.starling.cluster.env.Meters;
+import java.util.function.DoubleConsumer;
+
+/** The metrics of a gateway's standing queries. */
+final class GatewayMeters {
+    final DoubleConsumer freshnessSeconds;
+    final DoubleConsumer sessionResets;
+
+    private final DoubleConsumer querySeconds;
+    private final DoubleConsumer staleQuerySeconds;
+    private final DoubleConsumer streams;
+    private final DoubleConsumer slowStreams;
+    private final DoubleConsumer queries;
+    private final DoubleConsumer borderQueries;
+    private final DoubleConsumer lateQueries;
+
+    GatewayMeters(Meters meters) {
+        freshnessSeconds = meters.histogram(
+                "freshness_seconds", "At each progress, how long ago the oldest write that it may lack arrived.");
+        sessionResets =
+                meters.counter("region_session_resets_total", "Times that a host's queries were installed anew.");
+        querySeconds = meters.counter("query_seconds_total", "The time that standing queries have stood, summed.");
+        staleQuerySeconds = meters.counter("stale_query_seconds_total", "The part of that time that they were stale.");
+        streams = meters.gauge("streams", "Open watch streams.");
+        slowStreams = meters.gauge("slow_streams", "Streams whose subscriber does not keep up.");
+        queries = meters.gauge("standing_queries", "Standing queries.");
+        borderQueries = meters.gauge("border_queries", "Standing queries that draw on several regions.");
+        lateQueries = meters.gauge("late_queries", "Standing queries that are stale because a region is late or lost.");
+    }
+
+    void record(GatewayStatus status, boolean allStale, double seconds) {
+        querySeconds.accept(status.getQueries() * seconds);
+        staleQuerySeconds.accept((allStale ? status.getQueries() : status.getLateQueries()) * seconds);
+        streams.accept(status.getStreams());
+        slowStreams.accept(status.getSlowStreams());
+        queries.accept(status.getQueries());
+        borderQueries.accept(status.getBorderQueries());
+        lateQueries.accept(status.getLateQueries());
+    }
+}

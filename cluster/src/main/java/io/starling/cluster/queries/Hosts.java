@@ -1,0 +1,125 @@
+package io.starling.cluster.queries;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Bounds;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.View;
+import io.starling.model.geo.Box;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The view's regions and the links to their hosts. */
+final class Hosts {
+    /** What a view or a closed region means for the plans. */
+    record MapChange(boolean closed, boolean moved, boolean opened) {}
+
+    private final Env env;
+    private final List<HostLink> unsent = new ArrayList<>();
+    private Long2ObjectLinkedOpenHashMap<Route> routes = new Long2ObjectLinkedOpenHashMap<>();
+    private Map<Address, HostLink> links = new LinkedHashMap<>();
+    private @Nullable RegionMap map;
+    private long linksMade;
+
+    Hosts(Env env) {
+        this.env = env;
+    }
+
+    RegionMap map() {
+        if (map == null) {
+            map = new RegionMap(routes.values().stream().filter(Route::serving).toList());
+        }
+        return map;
+    }
+
+    void onMirrorsShared() {
+        for (Route route : routes.values()) {
+            if (route.state == Route.State.SHARING) {
+                route.state = Route.State.SERVING;
+            }
+        }
+    }
+
+    @Nullable
+    HostLink link(Address address) {
+        return links.get(address);
+    }
+
+    MapChange onView(View view) {
+        Long2ObjectLinkedOpenHashMap<Route> before = routes;
+        Map<Address, HostLink> linksBefore = links;
+        routes = new Long2ObjectLinkedOpenHashMap<>();
+        links = new LinkedHashMap<>();
+        Set<Box> opened = new HashSet<>();
+        boolean moved = false;
+        for (Region region : view.getRegionsList()) {
+            if (region.getPhase() == Region.Phase.BUILDING) {
+                continue;
+            }
+            Route route = before.remove(region.getId());
+            boolean serving = region.getPhase() == Region.Phase.SERVING;
+            if (route == null) {
+                route = newRoute(region, linksBefore);
+                route.state = Route.State.RETIRING;
+            }
+            if (route.state != Route.State.CLOSED && route.serving() != serving) {
+                route.state = serving ? Route.State.SERVING : Route.State.RETIRING;
+                moved |= !serving;
+                if (serving) {
+                    opened.add(route.box);
+                }
+            }
+            routes.put(route.region, route);
+            links.put(route.link.address, route.link);
+        }
+        for (Route route : routes.values()) {
+            if (route.state == Route.State.SERVING && route.link.standingParts > 0 && opened.contains(route.box)) {
+                route.state = Route.State.SHARING;
+                moved = true;
+            }
+        }
+        before.values().forEach(route -> route.state = Route.State.CLOSED);
+        if (moved || !opened.isEmpty() || !before.isEmpty()) {
+            map = null;
+        }
+        return new MapChange(!before.isEmpty(), moved, !opened.isEmpty());
+    }
+
+    /** A host has closed a region, which the view may still list. Returns whether that is news. */
+    boolean close(long region) {
+        Route route = routes.get(region);
+        if (route == null || route.state == Route.State.CLOSED) {
+            return false;
+        }
+        route.state = Route.State.CLOSED;
+        map = null;
+        return true;
+    }
+
+    void flush() {
+        unsent.removeIf(HostLink::flush);
+    }
+
+    void tick() {
+        long now = env.nanos();
+        links.values().forEach(link -> link.tick(now));
+    }
+
+    private Route newRoute(Region region, Map<Address, HostLink> linksBefore) {
+        Address address = new Address(region.getOwner().getNode(), Address.FIRST_HOST + region.getHost());
+        long incarnation = region.getOwner().getIncarnation();
+        HostLink link = links.getOrDefault(address, linksBefore.get(address));
+        if (link == null || link.incarnation != incarnation) {
+            link = new HostLink(env, address, incarnation, ++linksMade << 32, unsent::add);
+        }
+        Bounds bounds = region.getBounds();
+        Box box = new Box(bounds.getWest(), bounds.getSouth(), bounds.getEast(), bounds.getNorth());
+        return new Route(region.getId(), box, link);
+    }
+}

@@ -1,0 +1,99 @@
+package io.starling.cluster.queries;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.Members;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
+import io.starling.cluster.port.Reply;
+import io.starling.model.geo.Footprint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One query that is answered once. Its parts run until their hosts have reported one and the same snapshot. */
+final class OneShot {
+    record Piece(long snapshot, int count, double lastMeters, boolean complete, ByteString change) {}
+
+    record Part(OneShot shot, long id, Route route, List<Piece> pieces) {
+        /** The newest piece up to the snapshot. */
+        @Nullable
+        Piece at(long snapshot) {
+            for (int i = pieces.size() - 1; i >= 0; i--) {
+                if (pieces.get(i).snapshot <= snapshot) {
+                    return pieces.get(i);
+                }
+            }
+            return null;
+        }
+    }
+
+    final Search search;
+    final Footprint footprint;
+    final Reply<Supplier<Answer>> reply;
+
+    List<Part> parts = List.of();
+    long arrivedNanos;
+
+    /** When it arrived, or a region last sent a piece of a large result. */
+    long advancedNanos;
+
+    double reachMeters = -1;
+    int blindPlans;
+    long heldBytes;
+
+    OneShot(Search search, Footprint footprint, Reply<Supplier<Answer>> reply) {
+        this.search = search;
+        this.footprint = footprint;
+        this.reply = reply;
+    }
+
+    /** A snapshot at which every part's result is whole, or 0. Each report of the slowest host is tried as it comes. */
+    long commonSnapshot() {
+        if (parts.size() == 1) {
+            Piece last = parts.get(0).at(Long.MAX_VALUE);
+            return last != null && last.complete ? last.snapshot : 0;
+        }
+        long snapshot = Long.MAX_VALUE;
+        for (Part part : parts) {
+            snapshot = Math.min(snapshot, part.route.link.newest());
+        }
+        for (Part part : parts) {
+            Piece last = part.at(snapshot);
+            if (last == null || !last.complete || !part.route.link.reported(snapshot)) {
+                return 0;
+            }
+        }
+        return snapshot;
+    }
+
+    /** Decodes and merges the parts' results. It runs on the caller's thread, and touches nothing of the gateway's. */
+    static Answer assemble(List<Part> parts, int k, long snapshot, boolean stale) {
+        List<Member> members = new ArrayList<>();
+        for (Part part : parts) {
+            Members result = new Members();
+            for (Piece piece : part.pieces) {
+                if (piece.snapshot <= snapshot) {
+                    result.apply(parse(piece));
+                }
+            }
+            members.addAll(result.ranked());
+        }
+        members.sort(Members.RANK);
+        return Answer.newBuilder()
+                .setSnapshot(snapshot)
+                .setStale(stale)
+                .addAllMembers(k > 0 && members.size() > k ? members.subList(0, k) : members)
+                .build();
+    }
+
+    private static Change parse(Piece piece) {
+        try {
+            return Change.parseFrom(piece.change);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A region sent a broken change", e);
+        }
+    }
+}

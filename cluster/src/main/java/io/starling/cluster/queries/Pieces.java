@@ -1,0 +1,68 @@
+package io.starling.cluster.queries;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * The changes that parts have had and their subscribers have not, as ranges of the frames that they came in. Each
+ * part's are a chain of numbers, so that noting one stores no reference in a long-lived part.
+ */
+final class Pieces {
+    static final int NONE = -1;
+
+    private static final byte[] EMPTY = new byte[0];
+
+    private final IntArrayList free = new IntArrayList();
+    private byte[][] sources = new byte[0][];
+    private int[] offsets = new int[0];
+    private int[] lengths = new int[0];
+    private int[] following = new int[0];
+    private int used;
+
+    void add(Part part, byte[] source, int offset, int length) {
+        int piece = free.isEmpty() ? used++ : free.popInt();
+        if (piece == offsets.length) {
+            int capacity = Math.max(16, 2 * piece);
+            sources = Arrays.copyOf(sources, capacity);
+            offsets = Arrays.copyOf(offsets, capacity);
+            lengths = Arrays.copyOf(lengths, capacity);
+            following = Arrays.copyOf(following, capacity);
+        }
+        sources[piece] = source;
+        offsets[piece] = offset;
+        lengths[piece] = length;
+        following[piece] = NONE;
+        if (part.firstPiece == NONE) {
+            part.firstPiece = piece;
+        } else {
+            following[part.lastPiece] = piece;
+        }
+        part.lastPiece = piece;
+        part.plan.heldPieces++;
+    }
+
+    byte[] source(int piece) {
+        return sources[piece];
+    }
+
+    int offset(int piece) {
+        return offsets[piece];
+    }
+
+    int length(int piece) {
+        return lengths[piece];
+    }
+
+    int following(int piece) {
+        return following[piece];
+    }
+
+    void release(Part part) {
+        for (int piece = part.firstPiece; piece != NONE; piece = following[piece]) {
+            sources[piece] = EMPTY;
+            free.add(piece);
+            part.plan.heldPieces--;
+        }
+        part.firstPiece = NONE;
+    }
+}

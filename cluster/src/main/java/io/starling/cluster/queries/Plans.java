@@ -1,0 +1,137 @@
+package io.starling.cluster.queries;
+
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Install;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends the plans of standing queries. */
+final class Plans {
+    /** Half of what part ids can tell apart, and more than a gateway's memory would hold. */
+    private static final int MOST_PARTS = 1 << 23;
+
+    private static final int SPARE_MERGES = 4096;
+    private static final int SPARE_MERGE_BYTES = 8192;
+
+    final PartTable parts = new PartTable();
+    final Pieces pieces = new Pieces();
+    final Reach reach;
+
+    private final Env env;
+    private final Hosts hosts;
+    private final Freshness freshness;
+    private final DoubleConsumer planCounter;
+
+    /** A merge lives as long as its query stays put, which is long enough for the collector to copy it many times. */
+    private final ArrayDeque<NearestMerge> spareMerges = new ArrayDeque<>();
+
+    private int borderPlans;
+
+    Plans(Env env, Hosts hosts, Freshness freshness, Reach reach) {
+        this.env = env;
+        this.hosts = hosts;
+        this.freshness = freshness;
+        this.reach = reach;
+        planCounter = env.meters()
+                .counter("replans_total", "Plans made for a query that had one: to widen, narrow, move or recover it.");
+    }
+
+    int borderPlans() {
+        return borderPlans;
+    }
+
+    /**
+     * Starts the query's next plan. The query has had its read barrier.
+     *
+     * @return the parts installed, or 0 if the query must wait for another map
+     */
+    int start(StandingQuery query) {
+        end(query.next);
+        Search search = query.search;
+        if (query.reachMeters < 0) {
+            query.reachMeters = reach.guess(search);
+        } else {
+            planCounter.accept(1);
+        }
+        List<Route> routes = hosts.map().tile(search.footprint(), query.reachMeters, query.salt());
+        if (routes.isEmpty() || parts.size() > MOST_PARTS) {
+            return 0;
+        }
+        Plan plan = new Plan(query, routes.size(), query.reachMeters, env.nanos());
+        boolean onePart = routes.size() == 1;
+        for (int index = 0; index < routes.size(); index++) {
+            Route route = routes.get(index);
+            Part part = new Part(plan, route, index);
+            plan.parts[index] = part;
+            parts.add(part);
+            route.link.standingParts++;
+            route.link.install(
+                    search.install(part.id, route, onePart, plan.reachMeters, query.moves, Install.Kind.STANDING),
+                    freshness.floor());
+        }
+        if (!onePart) {
+            borderPlans++;
+            if (search.nearest()) {
+                plan.merge = spareMerges.isEmpty() ? new NearestMerge() : spareMerges.removeLast();
+            }
+        }
+        query.next = plan;
+        return routes.size();
+    }
+
+    void end(@Nullable Plan plan) {
+        if (plan == null) {
+            return;
+        }
+        plan.ended = true;
+        for (Part part : plan.parts) {
+            HostLink link = part.route.link;
+            pieces.release(part);
+            parts.remove(part);
+            if (part.route.state != Route.State.CLOSED) {
+                link.drop(part.id);
+            }
+            if (--link.standingParts == 0) {
+                link.onLastStandingPartEnded();
+            }
+        }
+        if (plan.parts.length > 1) {
+            borderPlans--;
+        }
+        NearestMerge merge = plan.merge;
+        if (merge != null && merge.capacityBytes() <= SPARE_MERGE_BYTES && spareMerges.size() < SPARE_MERGES) {
+            merge.clear();
+            spareMerges.add(merge);
+        }
+        plan.merge = null;
+        if (plan.published) {
+            plan.query.active = null;
+        } else {
+            plan.query.next = null;
+        }
+    }
+
+    void endBoth(StandingQuery query) {
+        end(query.active);
+        end(query.next);
+    }
+
+    /** Ends a plan that cannot go on, and sees to it that another follows. */
+    void abandon(Plan plan) {
+        StandingQuery query = plan.query;
+        end(plan);
+        if (plan.published) {
+            query.stream.markLate(query);
+        }
+        if (query.next == null) {
+            query.stream.wantPlan(query);
+        }
+    }
+
+    void abandonAll(Predicate<Route> broken) {
+        parts.forEach(broken, part -> abandon(part.plan));
+    }
+}

@@ -1,0 +1,72 @@
+package io.starling.cluster.queries;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import java.util.Arrays;
+
+/** A growing protobuf message, made of pieces that are already encoded. Field numbers are below 16. */
+final class ProtoBuffer {
+    private static final byte[] EMPTY = new byte[0];
+    private static final int MOST_HEADER_BYTES = 11;
+
+    private byte[] bytes = EMPTY;
+    private int size;
+
+    /** The bytes that a field of this length takes. */
+    static int fieldBytes(int length) {
+        return 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length;
+    }
+
+    byte[] array() {
+        return bytes;
+    }
+
+    int size() {
+        return size;
+    }
+
+    void varintField(int field, int value) {
+        header(field << 3 | WireFormat.WIRETYPE_VARINT, value);
+    }
+
+    /** Begins a message or bytes field. Its content is to follow. */
+    void beginField(int field, int length) {
+        header(field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED, length);
+    }
+
+    void append(byte[] source, int offset, int length) {
+        reserve(length);
+        System.arraycopy(source, offset, bytes, size, length);
+        size += length;
+    }
+
+    void append(ByteString source) {
+        reserve(source.size());
+        source.copyTo(bytes, size);
+        size += source.size();
+    }
+
+    /** Empties the buffer, and frees it if it is larger than {@code keptBytes}. */
+    void clear(int keptBytes) {
+        size = 0;
+        if (bytes.length > keptBytes) {
+            bytes = EMPTY;
+        }
+    }
+
+    private void header(int tag, int value) {
+        reserve(MOST_HEADER_BYTES);
+        bytes[size++] = (byte) tag;
+        for (; (value & ~0x7f) != 0; value >>>= 7) {
+            bytes[size++] = (byte) (value | 0x80);
+        }
+        bytes[size++] = (byte) value;
+    }
+
+    private void reserve(int length) {
+        if (bytes.length - size < length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + length, Math.max(64, 2 * bytes.length)));
+        }
+    }
+}

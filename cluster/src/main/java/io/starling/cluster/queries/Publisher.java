@@ -1,0 +1,240 @@
+package io.starling.cluster.queries;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Change;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.region.PartialEntries;
+import io.starling.model.geo.Footprint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the hosts' entries at the frontier, and gives each plan's change to its subscriber if the plan is certified:
+ * all its parts stand at the frontier, and a nearest query's k-th distance is within its reach. A query whose plan is
+ * not certified is listed as stale, and the plan's changes are held.
+ */
+final class Publisher {
+    /** Held pieces keep whole frames alive. */
+    private static final int MOST_HELD_PIECES_PER_PART = 256;
+
+    private static final int KEPT_CHANGE_BYTES = 1 << 20;
+    private static final long NARROWING_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Env env;
+    private final Plans plans;
+    private final Pieces pieces;
+    private final NetChange netChange;
+    private final ChangeReader reader = new ChangeReader();
+    private final ProtoBuffer change = new ProtoBuffer();
+    private final List<Plan> touched = new ArrayList<>();
+
+    Publisher(Env env, Plans plans) {
+        this.env = env;
+        this.plans = plans;
+        pieces = plans.pieces;
+        netChange = new NetChange(pieces);
+    }
+
+    /**
+     * @param before the frontier at the last step
+     * @param due hosts that have reported the frontier
+     * @param leftBehind hosts that held the frontier before, and have not reported this one
+     */
+    void step(long before, long frontier, List<HostLink> due, List<HostLink> leftBehind) {
+        List<HostLink> changed = new ArrayList<>(leftBehind);
+        for (HostLink link : due) {
+            if (link.applied != 0 && link.applied != before) {
+                changed.add(link);
+            }
+            link.apply(frontier, this::apply);
+        }
+        if (!changed.isEmpty()) {
+            changed.forEach(link -> link.marked = true);
+            plans.parts.forEach(route -> route.link.marked, part -> touch(part.plan));
+            changed.forEach(link -> link.marked = false);
+        }
+        for (Plan plan : touched) {
+            plan.touched = false;
+            if (!plan.ended) {
+                publish(plan, frontier);
+            }
+        }
+        touched.clear();
+    }
+
+    private void apply(ByteString entries) {
+        PartialEntries.Reader entry = new PartialEntries.Reader(entries);
+        while (entry.next()) {
+            Part part = plans.parts.find(entry.part());
+            if (part == null) {
+                continue;
+            }
+            part.begun = true;
+            part.complete = entry.complete();
+            part.count = entry.count();
+            part.lastMeters = entry.lastMeters();
+            NearestMerge merge = part.plan.merge;
+            if (merge == null) {
+                pieces.add(part, entry.bytes(), entry.changeOffset(), entry.changeLength());
+            } else {
+                reader.open(entry.bytes(), entry.changeOffset(), entry.changeLength());
+                merge.apply(part.index, reader);
+            }
+            touch(part.plan);
+        }
+    }
+
+    private void touch(Plan plan) {
+        if (!plan.touched) {
+            plan.touched = true;
+            touched.add(plan);
+        }
+    }
+
+    private void publish(Plan plan, long frontier) {
+        boolean aligned = true;
+        boolean complete = true;
+        boolean gathering = false;
+        for (Part part : plan.parts) {
+            aligned &= !part.begun || part.route.link.applied == frontier;
+            complete &= part.complete;
+            gathering |= part.begun && !part.complete;
+        }
+        if (plan.stream.slow()) {
+            plans.abandon(plan);
+        } else if (aligned && complete && (plan.k == 0 || certify(plan))) {
+            send(plan, false);
+        } else if (aligned && plan.k == 0 && (gathering || plan.published)) {
+            send(plan, true); // Too large to hold until it is whole.
+        } else if (!plan.ended) {
+            hold(plan);
+        }
+    }
+
+    private void hold(Plan plan) {
+        if (plan.heldPieces > MOST_HELD_PIECES_PER_PART * plan.parts.length) {
+            plans.abandon(plan);
+        } else if (plan.current) {
+            plan.current = false;
+            plan.stream.markLate(plan.query);
+        }
+    }
+
+    /** Also asks for a better plan when this one is tight or wasteful, and ends a new one that has failed. */
+    private boolean certify(Plan plan) {
+        NearestMerge merge = plan.merge;
+        int count = merge == null ? plan.parts[0].count : Math.min(plan.k, merge.size());
+        double lastMeters = merge == null ? plan.parts[0].lastMeters : count == 0 ? 0 : merge.meters(count - 1);
+        if (count == plan.k && lastMeters >= plan.leastMeters && lastMeters <= plan.mostMeters) {
+            return true;
+        }
+        StandingQuery query = plan.query;
+        Search search = query.search;
+        double needed = search.neededMeters(count, lastMeters);
+        if (merge == null && needed > Reach.tightAbove(search, plan.reachMeters)) {
+            extendReach(plan, needed);
+        }
+        boolean certified = needed <= plan.reachMeters;
+        if (certified && !plan.published) {
+            query.blindPlans = 0;
+            plans.reach.remember(search, needed);
+        }
+        plan.mostMeters = Reach.tightAbove(search, plan.reachMeters);
+        boolean wasteful = merge != null && Reach.farTooWide(search, plan.reachMeters, needed);
+        plan.leastMeters = merge == null ? 0 : wasteful ? Double.POSITIVE_INFINITY : needed / 2;
+        boolean improvable =
+                needed > plan.mostMeters || (wasteful && env.nanos() - plan.madeNanos > NARROWING_AGE_NANOS);
+        if (!certified && !plan.published) {
+            plans.end(plan);
+        }
+        if (improvable && (query.next == null || !plan.published) && query.stream.wantPlan(query)) {
+            query.reachMeters = count == plan.k
+                    ? Reach.ample(search, needed)
+                    : Reach.widened(search, plan.reachMeters, ++query.blindPlans);
+        }
+        return certified;
+    }
+
+    /** A plan's only part searches its whole region, so the plan reaches as far as the nearest border. */
+    private static void extendReach(Plan plan, double neededMeters) {
+        Search search = plan.query.search;
+        Footprint footprint = search.footprint();
+        double ample = Reach.ample(search, neededMeters);
+        if (Search.within(plan.parts[0].route.box, footprint, ample)) {
+            plan.reachMeters = Math.max(plan.reachMeters, ample);
+        } else if (neededMeters > plan.reachMeters && Search.within(plan.parts[0].route.box, footprint, neededMeters)) {
+            plan.reachMeters = neededMeters;
+        }
+    }
+
+    private void send(Plan plan, boolean more) {
+        Part changed = onlyChangedPart(plan);
+        byte[] bytes;
+        int offset = 0;
+        int length;
+        if (changed != null) {
+            bytes = pieces.source(changed.firstPiece);
+            offset = pieces.offset(changed.firstPiece);
+            length = pieces.length(changed.firstPiece);
+        } else {
+            encode(plan);
+            bytes = change.array();
+            length = change.size();
+        }
+        // After pieces with `more`, even an empty change is news. After a pause it is harmless.
+        if (length > 0 || (!more && !plan.current)) {
+            plan.stream.result(plan.number, bytes, offset, length, more, more || !plan.current);
+        }
+        change.clear(KEPT_CHANGE_BYTES);
+        for (Part part : plan.parts) {
+            part.published = part.begun;
+            pieces.release(part);
+        }
+        if (!plan.current) {
+            takeOver(plan, more);
+        }
+    }
+
+    /** Returns the part whose one held piece is the plan's whole change as it stands, if there is one. */
+    private static @Nullable Part onlyChangedPart(Plan plan) {
+        if (plan.heldPieces == 1) {
+            for (Part part : plan.parts) {
+                // A part's first piece is a reset, which must not wipe what other parts have sent.
+                if (part.firstPiece != Pieces.NONE && (part.published || !plan.published)) {
+                    return part;
+                }
+            }
+        }
+        return null;
+    }
+
+    private void encode(Plan plan) {
+        NearestMerge merge = plan.merge;
+        if (merge == null) {
+            netChange.fold(plan, plan.k > 0 || plan.query.moves, change);
+            return;
+        }
+        if (!plan.published) {
+            change.varintField(Change.RESET_FIELD_NUMBER, 1);
+        }
+        merge.diff(plan.k, change);
+    }
+
+    private void takeOver(Plan plan, boolean more) {
+        StandingQuery query = plan.query;
+        if (!plan.published) {
+            plans.end(query.active);
+            query.active = plan;
+            query.next = null;
+            plan.published = true;
+        }
+        if (more) {
+            query.stream.markLate(query);
+        } else {
+            plan.current = true;
+            query.stream.markCurrent(query);
+        }
+    }
+}
