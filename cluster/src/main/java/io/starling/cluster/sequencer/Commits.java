@@ -60,7 +60,10 @@ final class Commits {
     private void plan(ShardRecord shard, StateEntry.Builder entry) {
         long longest = -1;
         long secondLongest = -1;
-        long floor = shard.getCut().getLength();
+        // Backups can get steps from the primary, but the primary has only the cuts.
+        Presence primary = roster.of(shard.getShard().getPrimary().getNode());
+        long primaryStepped = primary == null ? 0 : primary.copy(shard.getNumber()).getStepped();
+        long floor = Math.min(shard.getCut().getLength(), Math.max(shard.getCut().getFloor(), primaryStepped));
         for (String node : shard.getShard().getReplicasList()) {
             Presence presence = roster.of(node);
             if (presence == null || !holdsCut(node, shard)) {

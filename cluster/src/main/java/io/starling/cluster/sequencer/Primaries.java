@@ -32,6 +32,9 @@ final class Primaries {
     /** A node that stalled as a primary is the last choice for this long. */
     private static final long SUSPECT_NANOS = SECONDS.toNanos(30);
 
+    /** Steps pile up in the cuts while the backups commit and the primary's own disk is stuck. */
+    private static final int MOST_STEPS = 150;
+
     private static final int MOVES_PER_ROUND = 4;
 
     private final ClusterState state;
@@ -193,7 +196,7 @@ final class Primaries {
                 progressNanos = nowNanos;
             }
             reviewedNanos = nowNanos;
-            return nowNanos - progressNanos > STALL_NANOS;
+            return nowNanos - progressNanos > STALL_NANOS || shard.getCut().getStepLengthsCount() > MOST_STEPS;
         }
 
         private boolean isIdle(ShardRecord shard, long nowNanos) {
