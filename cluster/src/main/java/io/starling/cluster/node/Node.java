@@ -1,9 +1,16 @@
 package io.starling.cluster.node;
 
+import io.starling.cluster.agent.Agent;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.ledger.Ledger;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.queries.QueryGateway;
+import io.starling.cluster.region.RegionHost;
+import io.starling.cluster.sequencer.Sequencer;
+import io.starling.cluster.writes.WriteRouter;
 import java.util.Optional;
 
 /**
@@ -11,10 +18,27 @@ import java.util.Optional;
  *
  * @param ports present on a gateway
  */
-@SuppressWarnings("DoNotCallSuggester")
 public record Node(AdminPort admin, Optional<Ports> ports) {
-    /** Starts the actors that the settings call for. */
+    /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view. */
     public static Node start(NodeSettings settings, Platform platform) {
-        throw new IllegalStateException("The actors of " + settings.name() + " are not wired to " + platform);
+        platform.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
+        if (settings.roles().contains(NodeSettings.Role.LEDGER)) {
+            platform.spawn(Address.LEDGER, Ledger::new);
+        }
+        for (int host = 0; host < settings.regionHosts(); host++) {
+            platform.spawn(Address.FIRST_HOST + host, RegionHost::new);
+        }
+        if (!settings.gateway()) {
+            return new Node(startAgent(settings, platform), Optional.empty());
+        }
+        WriteRouter writes = platform.spawn(Address.WRITES, WriteRouter::new);
+        QueryGateway queries = platform.spawn(Address.QUERIES, QueryGateway::new);
+        AdminPort admin = startAgent(settings, platform);
+        return new Node(admin, Optional.of(new Ports(writes, queries, admin)));
+    }
+
+    private static AdminPort startAgent(NodeSettings settings, Platform platform) {
+        return platform.spawn(Address.AGENT, env -> new Agent(env, settings, platform))
+                .admin();
     }
 }

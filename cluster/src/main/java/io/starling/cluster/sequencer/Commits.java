@@ -62,8 +62,10 @@ final class Commits {
         long secondLongest = -1;
         // Backups can get steps from the primary, but the primary has only the cuts.
         Presence primary = roster.of(shard.getShard().getPrimary().getNode());
-        long primaryStepped = primary == null ? 0 : primary.copy(shard.getNumber()).getStepped();
-        long floor = Math.min(shard.getCut().getLength(), Math.max(shard.getCut().getFloor(), primaryStepped));
+        long primaryStepped =
+                primary == null ? 0 : primary.copy(shard.getNumber()).getStepped();
+        long floor =
+                Math.min(shard.getCut().getLength(), Math.max(shard.getCut().getFloor(), primaryStepped));
         for (String node : shard.getShard().getReplicasList()) {
             Presence presence = roster.of(node);
             if (presence == null || !holdsCut(node, shard)) {
