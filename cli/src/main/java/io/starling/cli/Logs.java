@@ -26,6 +26,9 @@ public final class Logs {
     static void toConsole() {
         System.setProperty("java.util.logging.manager", Lasting.class.getName());
         sendTo(new ConsoleHandler());
+        boolean debug = System.getenv("STARLING_DEBUG") != null;
+        Held.STARLING.setLevel(debug ? Level.FINE : Level.INFO);
+        Held.RAFT.setLevel(debug ? Level.INFO : Level.SEVERE); // It writes pages about each election.
     }
 
     /** Writes {@code file.0}, and keeps the lines before those in {@code file.1}. */
@@ -41,9 +44,6 @@ public final class Logs {
         handler.setFormatter(new OneLine());
         handler.setLevel(Level.ALL);
         root.addHandler(handler);
-        if (System.getenv("STARLING_DEBUG") != null) {
-            Own.LOGGER.setLevel(Level.FINE);
-        }
     }
 
     /** The JDK's own manager drops its handlers at SIGTERM, when a node still has its handover to log. */
@@ -53,8 +53,9 @@ public final class Logs {
     }
 
     /** The JDK forgets a logger's level unless something refers to the logger. */
-    private static final class Own {
-        static final Logger LOGGER = Logger.getLogger("io.starling");
+    private static final class Held {
+        static final Logger STARLING = Logger.getLogger("io.starling");
+        static final Logger RAFT = Logger.getLogger("io.microraft");
     }
 
     private static final class OneLine extends Formatter {

@@ -17,7 +17,7 @@ public record NodeConfig(
     public record Listeners(
             InetSocketAddress nodes, Optional<InetSocketAddress> api, Optional<InetSocketAddress> metrics) {}
 
-    /** @param open the operator accepts that anyone who can reach a port may use it */
+    /** With {@code open}, the operator accepts that anyone who can reach a port may use it. */
     public record Security(Optional<Path> tlsFolder, Optional<Path> tokensFile, boolean open) {}
 
     public NodeConfig {

@@ -1,0 +1,60 @@
+package io.starling.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.cluster.env.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void whatWasWrittenIsThereAfterReopening() throws IOException {
+        byte[] bytes = new byte[1_000_003];
+        new Random(1).nextBytes(bytes);
+        try (var data = DataFolder.open(folder.resolve("new/data"), "test", "a:1")) {
+            Disk disk = data.diskOf("ledger");
+            disk.open("log").close();
+            disk.open("gone").close();
+            try (Disk.File file = disk.open("draft")) {
+                file.write(7, ByteBuffer.wrap(bytes));
+                file.truncate(1_000_007);
+                file.sync();
+            }
+            disk.rename("draft", "log");
+            disk.delete("gone");
+        }
+        try (var data = DataFolder.open(folder.resolve("new/data"), "test", "a:1");
+                Disk.File file = data.diskOf("ledger").open("log")) {
+            ByteBuffer read = ByteBuffer.allocate(2_000_000);
+            file.read(7, read);
+            assertThat(read.flip()).isEqualTo(ByteBuffer.wrap(bytes, 0, 1_000_000));
+            assertThat(data.diskOf("ledger").list()).containsExactly("log");
+            assertThat(data.diskOf("sequencer").list()).isEmpty();
+        }
+    }
+
+    @Test
+    void aFolderServesOnlyItsOwnNode() throws IOException {
+        DataFolder.open(folder, "ours", "a:1").close();
+        assertThatThrownBy(() -> DataFolder.open(folder, "theirs", "a:1"))
+                .hasMessageContaining("of the cluster 'ours'");
+        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "b:1")).hasMessageContaining("belongs to node a:1");
+    }
+
+    @Test
+    void aLaterFormatAndACorruptIdentityAreToldApart() throws IOException {
+        Files.writeString(folder.resolve("identity"), "format=2\nanything");
+        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("has format 2");
+        Files.write(folder.resolve("identity"), new byte[] {0, -1, 3});
+        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("is corrupt");
+    }
+}

@@ -1,0 +1,267 @@
+package io.starling.server.transport;
+
+import static io.starling.server.runtime.TestNode.freeName;
+import static io.starling.server.runtime.TestNode.message;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.wire.Envelope;
+import io.starling.server.net.Certificates;
+import io.starling.server.net.HostPort;
+import io.starling.server.net.Tls;
+import io.starling.server.runtime.TestNode;
+import io.starling.server.runtime.TestNode.Delivery;
+import io.starling.server.runtime.TestNode.Probe;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.logging.Logger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(TestNode.PATIENCE_SECONDS)
+class TransportTest {
+    private static final Logger LOG = Logger.getLogger(Transport.class.getName());
+
+    private final List<TestNode> nodes = new ArrayList<>();
+    private final BlockingQueue<String> logged = new LinkedBlockingQueue<>();
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void captureLog() {
+        LOG.setFilter(line -> !logged.add(line.getMessage()));
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(TestNode::close);
+        LOG.setFilter(null);
+        assertThat(nodes).noneMatch(node -> node.failure.isDone());
+    }
+
+    @ParameterizedTest(name = "TLS {0}")
+    @ValueSource(booleans = {false, true})
+    void messagesOfAllSizesArriveWholeAndInOrder(boolean secure) throws Exception {
+        Tls tls = secure ? tls("ours", "127.0.0.1") : null;
+        Probe sender = start("test", tls).spawn(Address.WRITES);
+        Probe receiver = start("test", tls).spawn(Address.LEDGER);
+        var random = new Random(1);
+        List<Envelope> sent = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+            byte[] payload = new byte[i == 100 ? 5 << 20 : random.nextInt(1 << random.nextInt(18))];
+            random.nextBytes(payload);
+            sent.add(message(i, ByteString.copyFrom(payload)));
+            sender.send(receiver.env.self(), sent.get(i));
+        }
+        for (Envelope expected : sent) {
+            assertThat(receiver.next().equals(new Delivery(sender.env.self(), expected)))
+                    .as("message %d", expected.getCut().getSnapshot())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aSenderFindsANodeThatReturnsByItsHostName() throws Exception {
+        String name = freeName().replace("127.0.0.1", "localhost");
+        start("test", null).spawn(Address.AGENT).keepSending(new Address(name, Address.AGENT));
+        awaitLog("Cannot reach " + name);
+        long last = 0;
+        for (int run = 0; run < 3; run++) {
+            try (var node = new TestNode("test", name, null)) {
+                Probe receiver = node.spawn(Address.AGENT);
+                for (int i = 0; i < 20; i++) {
+                    long number = receiver.next().number();
+                    assertThat(number).isGreaterThan(last);
+                    last = number;
+                }
+            }
+        }
+    }
+
+    @Test
+    void aStuckReceiverCostsMessagesButDelaysNoOtherActor() throws Exception {
+        TestNode from = start("test", null);
+        TestNode to = start("test", null);
+        Probe sender = from.spawn(Address.LEDGER);
+        Probe stuck = to.spawn(Address.LEDGER);
+        Probe agent = to.spawn(Address.AGENT);
+        sender.send(stuck.env.self(), message(0));
+        stuck.next();
+        var release = new CompletableFuture<Void>();
+        stuck.env.execute(release::join);
+        try {
+            ByteString megabyte = ByteString.copyFrom(new byte[1 << 20]);
+            for (int i = 1; i <= 200; i++) {
+                sender.send(stuck.env.self(), message(i, megabyte));
+            }
+            sender.send(agent.env.self(), message(7));
+            assertThat(agent.next().number()).isEqualTo(7);
+            assertThat(from.metrics.text()).containsPattern("starling_transport_dropped_messages_total [1-9]");
+        } finally {
+            release.complete(null);
+        }
+    }
+
+    @Test
+    void aNewConnectionSilencesTheSendersOldOne() throws Exception {
+        TestNode node = start("test", null);
+        Probe receiver = node.spawn(Address.AGENT);
+        try (Socket old = greeted(node);
+                Socket fresh = greeted(node)) {
+            assertClosed(old);
+            write(fresh, Frames.encode(message(2)));
+            assertThat(receiver.next().number()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void garbageClosesOnlyItsConnection() throws Exception {
+        TestNode node = start("test", null);
+        Probe receiver = node.spawn(Address.AGENT);
+        var random = new Random(2);
+        for (int round = 0; round < 60; round++) {
+            try (Socket socket = round % 3 == 2 ? greeted(node) : connect(node)) {
+                byte[] noise = new byte[100];
+                random.nextBytes(noise);
+                noise[0] = 0; // No message starts with field 0, and neither does a preface or a greeting.
+                ByteBuf bytes = round % 3 == 1
+                        ? new Preface(Preface.VERSION, false, Address.AGENT).encode()
+                        : Unpooled.buffer();
+                write(socket, bytes.writeInt(noise.length).writeBytes(noise));
+                assertClosed(socket);
+            }
+        }
+        start("test", null).spawn(Address.AGENT).send(receiver.env.self(), message(5));
+        assertThat(receiver.next().number()).isEqualTo(5);
+    }
+
+    @Test
+    void anotherWireVersionIsTurnedAway() throws Exception {
+        TestNode node = start("test", null);
+        try (Socket socket = connect(node)) {
+            write(socket, new Preface(Preface.VERSION + 1, false, Address.AGENT).encode());
+            assertClosed(socket);
+        }
+        awaitLog("wire version " + (Preface.VERSION + 1));
+    }
+
+    @Test
+    void aNodeOfAnotherClusterIsTurnedAway() throws Exception {
+        assertRefused(start("theirs", null), start("ours", null), "belongs to the cluster 'theirs'");
+    }
+
+    @Test
+    void aNodeWithoutTlsIsTurnedAway() throws Exception {
+        assertRefused(
+                start("test", null), start("test", tls("ours", "127.0.0.1")), "only one of the two nodes uses TLS");
+    }
+
+    @Test
+    void aCallerWithAnotherAuthoritysCertificateIsTurnedAway() throws Exception {
+        Tls ours = tls("ours", "127.0.0.1");
+        tls("theirs", "127.0.0.1");
+        // The caller trusts our authority, so it is our side that must refuse.
+        Files.copy(
+                folder.resolve("ours/ca.crt"),
+                folder.resolve("theirs/127.0.0.1/ca.crt"),
+                StandardCopyOption.REPLACE_EXISTING);
+        assertRefused(start("test", Tls.load(folder.resolve("theirs/127.0.0.1"))), start("test", ours), "Turned away");
+    }
+
+    @Test
+    void nothingIsSentToANodeWithAnotherAuthoritysCertificate() throws Exception {
+        Tls ours = tls("ours", "127.0.0.1");
+        tls("theirs", "127.0.0.1");
+        Files.copy(
+                folder.resolve("ours/ca.crt"),
+                folder.resolve("theirs/127.0.0.1/ca.crt"),
+                StandardCopyOption.REPLACE_EXISTING);
+        assertRefused(
+                start("test", ours), start("test", Tls.load(folder.resolve("theirs/127.0.0.1"))), "No connection to");
+    }
+
+    @Test
+    void nothingIsSentToANodeWithAnotherHostsCertificate() throws Exception {
+        assertRefused(
+                start("test", tls("ours", "127.0.0.1")),
+                start("test", tls("ours", "other.test")),
+                "No subject alternative");
+    }
+
+    private void assertRefused(TestNode from, TestNode to, String line) throws InterruptedException {
+        Probe receiver = to.spawn(Address.AGENT);
+        from.spawn(Address.AGENT).keepSending(receiver.env.self());
+        awaitLog(line);
+        to.close();
+        assertThat(receiver.inbox).isEmpty();
+    }
+
+    private void awaitLog(String part) throws InterruptedException {
+        String line;
+        do {
+            line = logged.take();
+        } while (!line.contains(part));
+    }
+
+    private TestNode start(String cluster, Tls tls) throws IOException {
+        var node = new TestNode(cluster, freeName(), tls);
+        nodes.add(node);
+        return node;
+    }
+
+    private Tls tls(String authority, String host) throws Exception {
+        Path own = folder.resolve(authority).resolve(host);
+        Certificates.openAuthority(folder.resolve(authority)).issue(own, List.of(host), Duration.ofDays(1));
+        return Tls.load(own);
+    }
+
+    private static Socket connect(TestNode node) throws IOException {
+        var socket = new Socket();
+        socket.connect(HostPort.parse(node.name).resolve());
+        socket.setSoTimeout((int) TestNode.PATIENCE_SECONDS * 1000);
+        return socket;
+    }
+
+    private static Socket greeted(TestNode node) throws IOException {
+        Socket socket = connect(node);
+        write(socket, new Preface(Preface.VERSION, false, Address.AGENT).encode());
+        write(socket, Frames.encode(new Hello("test", new Address("127.0.0.1:1", 0), node.name).text()));
+        assertThat(new DataInputStream(socket.getInputStream()).readInt()).isZero();
+        return socket;
+    }
+
+    private static void write(Socket socket, ByteBuf bytes) throws IOException {
+        socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+        bytes.release();
+    }
+
+    private static void assertClosed(Socket socket) throws IOException {
+        try {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        } catch (SocketException e) {
+            assertThat(e).hasMessageContaining("reset");
+        }
+    }
+}
