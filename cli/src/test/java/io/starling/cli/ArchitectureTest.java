@@ -41,7 +41,9 @@ class ArchitectureTest {
                 .should()
                 .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
                         "the system's clock or an unseeded random number",
-                        access -> CLOCK_OR_CHANCE.matcher(access.getTarget().getFullName()).matches()))
+                        access -> CLOCK_OR_CHANCE
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
                 .check(CLASSES);
     }
 

@@ -52,7 +52,8 @@ class NodeCommandTest {
     @ValueSource(strings = {"--open", "--tls d --tokens f"})
     void aNodeMayListenBeyondLoopbackWhenSecuredOrOpen(String flags) throws UnknownHostException {
         NodeConfig config = config("--name 192.0.2.1:7100 --api 192.0.2.1:7000 --bind 0.0.0.0 " + flags);
-        assertThat(config.listeners().api().orElseThrow().getAddress().isAnyLocalAddress()).isTrue();
+        assertThat(config.listeners().api().orElseThrow().getAddress().isAnyLocalAddress())
+                .isTrue();
         assertThat(config.settings().api()).isEqualTo("192.0.2.1:7000");
     }
 

@@ -36,7 +36,8 @@ class ProcessesIT {
 
     private final int port = freePorts();
     private final List<Process> started = new ArrayList<>();
-    private HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @TempDir
     Path folder;
@@ -75,7 +76,8 @@ class ProcessesIT {
         http = HttpClient.newBuilder().sslContext(trust.context()).build();
         String shared = " --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --seeds 127.0.0.1:" + (port + 1);
         Process seed = start("node --dir a --name 127.0.0.1:" + (port + 1) + shared);
-        Process gateway = start("node --dir b --roles --name 127.0.0.1:" + (port + 2) + " --api 127.0.0.1:" + port + shared);
+        Process gateway =
+                start("node --dir b --roles --name 127.0.0.1:" + (port + 2) + " --api 127.0.0.1:" + port + shared);
         String server = "https://127.0.0.1:" + port;
         while (!isReady(server)) {
             assertThat(List.of(seed, gateway)).as(output()).allMatch(Process::isAlive);
@@ -85,7 +87,8 @@ class ProcessesIT {
         write(server, token("write"));
         assertHoldsAll(server, token("read"));
         assertThat(post(server + "/v1/write", token("read"), "").statusCode()).isEqualTo(403);
-        assertThat(post(server + "/v1/query", "not-one-of-the-tokens", ALL).statusCode()).isEqualTo(401);
+        assertThat(post(server + "/v1/query", "not-one-of-the-tokens", ALL).statusCode())
+                .isEqualTo(401);
 
         for (Process node : List.of(gateway, seed)) {
             node.destroy();
@@ -95,7 +98,8 @@ class ProcessesIT {
 
     private void write(String server, String token) throws Exception {
         String lines = IntStream.range(0, OBJECTS)
-                .mapToObj(i -> "{\"op\":\"update\",\"id\":\"car-" + i + "\",\"seq\":1,\"lon\":13.4,\"lat\":52.50" + i + "}")
+                .mapToObj(i ->
+                        "{\"op\":\"update\",\"id\":\"car-" + i + "\",\"seq\":1,\"lon\":13.4,\"lat\":52.50" + i + "}")
                 .collect(Collectors.joining("\n"));
         String reply;
         do { // A busy machine may refuse some writes for a moment, and a retry is safe.
@@ -109,12 +113,16 @@ class ProcessesIT {
         do {
             answer = post(server + "/v1/query", token, ALL);
         } while (answer.statusCode() == 503);
-        assertThat(answer.body()).contains(IntStream.range(0, OBJECTS).mapToObj(i -> "\"car-" + i + "\"").toList());
+        assertThat(answer.body())
+                .contains(IntStream.range(0, OBJECTS)
+                        .mapToObj(i -> "\"car-" + i + "\"")
+                        .toList());
     }
 
     private boolean isReady(String server) throws Exception {
         try {
-            HttpRequest request = HttpRequest.newBuilder(URI.create(server + "/readyz")).build();
+            HttpRequest request =
+                    HttpRequest.newBuilder(URI.create(server + "/readyz")).build();
             return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
         } catch (ConnectException e) {
             return false;
@@ -122,7 +130,8 @@ class ProcessesIT {
     }
 
     private HttpResponse<String> post(String url, String token, String body) throws Exception {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).POST(HttpRequest.BodyPublishers.ofString(body));
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(url)).POST(HttpRequest.BodyPublishers.ofString(body));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }
@@ -145,7 +154,8 @@ class ProcessesIT {
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.resolve("output").toFile()));
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        folder.resolve("output").toFile()));
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         Process process = builder.start();
         started.add(process);

@@ -27,7 +27,8 @@ class LayoutTest {
                 assertThat(grown.seeds()).isEqualTo(made.seeds());
                 assertThat(addresses)
                         .doesNotHaveDuplicates()
-                        .allSatisfy(address -> assertThat(HostPort.parse(address).port()).isBetween(7000, 7000 + 4 * grown.nodes()));
+                        .allSatisfy(address ->
+                                assertThat(HostPort.parse(address).port()).isBetween(7000, 7000 + 4 * grown.nodes()));
             }
         }
     }
