@@ -59,5 +59,8 @@ public final class Limits {
     /** Open gRPC calls on one connection. */
     public static final int CALLS_PER_CONNECTION = 10_000;
 
+    /** An HTTP connection on which no byte moves either way for so long is closed. */
+    public static final int IDLE_SECONDS = 300;
+
     private Limits() {}
 }

@@ -4,13 +4,14 @@ import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.http.HttpApi;
+import io.starling.server.net.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
@@ -38,7 +39,7 @@ public final class ApiServer implements AutoCloseable {
      * Returns once the port is bound.
      *
      * @param tls offers {@code http/1.1} before {@code h2}, since HTTP/2 is for gRPC alone
-     * @param group NIO event loops, which stay the caller's to shut down
+     * @param group event loops made by {@link Sockets}, which stay the caller's to shut down
      */
     public static ApiServer start(
             Ports ports,
@@ -72,9 +73,10 @@ public final class ApiServer implements AutoCloseable {
                 new DefaultThreadFactory("api", true),
                 new ThreadPoolExecutor.DiscardPolicy());
         Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes);
-        SharedPort port = new SharedPort(tls, mostConnections, pipeline -> {});
+        HttpApi http = new HttpApi(ports, access, memory, workers, metricsText);
+        SharedPort port = new SharedPort(tls, mostConnections, http::install);
         Server server = NettyServerBuilder.forAddress(address)
-                .channelType(NioServerSocketChannel.class)
+                .channelType(Sockets.serverChannelType())
                 .bossEventLoopGroup(group)
                 .workerEventLoopGroup(group)
                 .withOption(ChannelOption.SO_REUSEADDR, true)

@@ -13,8 +13,7 @@ import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.cluster.port.Ports;
-import io.starling.model.Limits;
-import io.starling.model.QueryRules;
+import io.starling.model.WriteRules;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
@@ -67,7 +66,7 @@ public final class GrpcService {
     }
 
     private void get(GetRequest request, Call<?> call) {
-        QueryRules.checkText("id", request.getId(), Limits.ID_BYTES);
+        WriteRules.checkId(request.getId());
         ports.writes().get(request.getId(), call.reply(reply -> answer(call, reply)));
     }
 

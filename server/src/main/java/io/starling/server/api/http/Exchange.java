@@ -1,0 +1,200 @@
+package io.starling.server.api.http;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.cluster.port.Reply;
+import io.starling.model.BadInput;
+import io.starling.server.api.guard.Budget;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request and its response. Its work runs on its lane: one task at a time, in order, on a worker thread that it
+ * holds only while it has work. So a task may take long or wait for the client, and delays nobody else.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
+final class Exchange {
+    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+    private static final int MOST_UNREAD_BYTES = 256 << 10;
+    private static final byte[] END = new byte[0];
+
+    interface Task {
+        void run() throws IOException;
+    }
+
+    interface Use<T> {
+        void accept(T value) throws IOException;
+    }
+
+    final Channel channel;
+    final HttpRequest request;
+    final Response response;
+    final Budget.Account memory;
+
+    private final Executor workers;
+    private final Executor lane;
+    private final Runnable changed;
+    private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger unreadBytes = new AtomicInteger();
+    private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
+    private @Nullable Body body;
+    private boolean sent;
+    private boolean received;
+
+    /** @param changed runs on the event loop when the response has left, or there is room for more of the body */
+    Exchange(Channel channel, HttpRequest request, Budget budget, Executor workers, Runnable changed) {
+        this.channel = channel;
+        this.request = request;
+        this.workers = workers;
+        this.changed = changed;
+        memory = budget.open();
+        lane = MoreExecutors.newSequentialExecutor(workers);
+        response = new Response(channel, request, () -> {
+            sent = true;
+            changed.run();
+        });
+    }
+
+    /** Runs a task on the lane, unless the response has ended. */
+    void run(Task task) {
+        lane.execute(() -> {
+            guarded(task);
+            guarded(this::feed);
+        });
+    }
+
+    /** A second lane, for a response that may wait for the client while the body is still being read. */
+    Executor newLane() {
+        return MoreExecutors.newSequentialExecutor(workers);
+    }
+
+    /** Runs when the response has left or the client has gone. */
+    void whenOver(Runnable cleanUp) {
+        over.thenRunAsync(cleanUp, lane);
+    }
+
+    /** Starts to hand the body over. Without this call it is thrown away. */
+    void read(Body reader) {
+        body = reader;
+        response.inviteBody();
+    }
+
+    /** A reply that is used on the lane, or that gives status 503. */
+    <T> Reply<T> reply(Use<T> use) {
+        return new Reply<>() {
+            @Override
+            public void done(T value) {
+                run(() -> use.accept(value));
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                run(() -> refuse(Refusal.unavailable(reason)));
+            }
+        };
+    }
+
+    /** Writes the whole response. */
+    void answer(Use<LineOutput> writer) throws IOException {
+        LineOutput output = new LineOutput(response::send);
+        writer.accept(output);
+        response.end(output.rest());
+    }
+
+    /** Runs a task here, and turns what it throws into a response. */
+    void guarded(Task task) {
+        if (response.isEnded() || over.isDone()) {
+            return;
+        }
+        try {
+            try {
+                task.run();
+            } catch (BadInput bad) {
+                refuse(new Refusal(HttpResponseStatus.BAD_REQUEST, bad.getMessage()));
+            } catch (Refusal refusal) {
+                refuse(refusal);
+            } catch (RuntimeException bug) {
+                LOG.error("A request for {} failed", BadInput.quote(request.uri()), bug);
+                refuse(new Refusal(HttpResponseStatus.INTERNAL_SERVER_ERROR, "internal error; see the node's log"));
+            }
+        } catch (IOException gone) {
+            channel.close();
+        }
+    }
+
+    private void refuse(Refusal refusal) throws IOException {
+        if (response.isStarted()) {
+            channel.close(); // The missing last chunk tells the client that the response is not whole.
+        } else {
+            response.status(refusal.status).type(Response.JSON);
+            answer(output -> output.results.error(refusal.reason));
+        }
+    }
+
+    private void feed() throws IOException {
+        for (Body reader = body; !chunks.isEmpty() && (reader == null || reader.hungry()); ) {
+            byte[] chunk = chunks.remove();
+            int before = unreadBytes.getAndAdd(-chunk.length);
+            if (before >= MOST_UNREAD_BYTES && before - chunk.length < MOST_UNREAD_BYTES) {
+                channel.eventLoop().execute(changed);
+            }
+            if (reader != null && chunk.length == 0) {
+                reader.end();
+            } else if (reader != null) {
+                reader.chunk(chunk);
+            }
+        }
+        if (body != null && !response.isEnded()) {
+            body.lull();
+        }
+    }
+
+    // The rest is for the event loop.
+
+    void onContent(byte[] bytes, boolean last) {
+        received = last;
+        if (response.isEnded()) {
+            return;
+        }
+        if (bytes.length > 0) {
+            unreadBytes.addAndGet(bytes.length);
+            chunks.add(bytes);
+        }
+        if (last) {
+            chunks.add(END);
+        }
+        run(() -> {});
+    }
+
+    void onWritable() {
+        response.wake();
+        run(() -> {});
+    }
+
+    boolean hasRoomForContent() {
+        return sent || unreadBytes.get() < MOST_UNREAD_BYTES;
+    }
+
+    boolean isReceived() {
+        return received;
+    }
+
+    boolean isSent() {
+        return sent;
+    }
+
+    void close() {
+        response.wake();
+        memory.close();
+        over.complete(null);
+    }
+}

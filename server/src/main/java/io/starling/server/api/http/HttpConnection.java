@@ -1,0 +1,137 @@
+package io.starling.server.api.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import io.starling.server.api.guard.Budget;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Gives one connection's requests to exchanges, one at a time, and reads only while there is room for more. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    /** How long a client may go on sending after its last answer. A close with unread input would lose the answer. */
+    private static final int LINGER_SECONDS = 10;
+
+    private final Routes routes;
+    private final Budget budget;
+    private final Executor workers;
+
+    /** What was read of later requests. Reading stops while it holds any. */
+    private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
+
+    private @Nullable Exchange exchange;
+    private boolean inputEnded;
+    private boolean lingering;
+
+    HttpConnection(Routes routes, Budget budget, Executor workers) {
+        this.routes = routes;
+        this.budget = budget;
+        this.workers = workers;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpObject part) {
+            ahead.add(part);
+            advance(context);
+        } else {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (exchange != null && context.channel().isWritable()) {
+            exchange.onWritable();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            advance(context);
+        } else if (event instanceof IdleStateEvent) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        ahead.forEach(ReferenceCountUtil::release);
+        ahead.clear();
+        if (exchange != null) {
+            exchange.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+    }
+
+    private void advance(ChannelHandlerContext context) {
+        while (retire(context) && !ahead.isEmpty() && (exchange == null || !exchange.isReceived())) {
+            HttpObject part = ahead.remove();
+            try {
+                take(context, part);
+            } finally {
+                ReferenceCountUtil.release(part);
+            }
+        }
+        if (inputEnded && (exchange == null || !exchange.isReceived())) {
+            context.close();
+        }
+        context.channel().config().setAutoRead(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
+    }
+
+    /** Drops an exchange that is complete. Returns whether the connection goes on. */
+    private boolean retire(ChannelHandlerContext context) {
+        if (exchange == null || !exchange.isSent()) {
+            return true;
+        }
+        exchange.close();
+        if (exchange.response.keepsAlive()) {
+            exchange = exchange.isReceived() ? null : exchange;
+        } else if (exchange.isReceived()) {
+            context.close();
+            return false;
+        } else if (!lingering) {
+            lingering = true;
+            context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        }
+        return true;
+    }
+
+    private void take(ChannelHandlerContext context, HttpObject part) {
+        if (part instanceof HttpRequest request) {
+            Exchange started = new Exchange(context.channel(), request, budget, workers, () -> advance(context));
+            exchange = started;
+            started.run(() -> routes.serve(started));
+        }
+        if (exchange == null || !(part instanceof HttpContent content)) {
+            return;
+        }
+        if (content.decoderResult().isSuccess() || part instanceof HttpRequest) {
+            exchange.onContent(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent);
+        } else if (exchange.response.isStarted()) {
+            context.close();
+        } else {
+            exchange.response.closeAfterwards();
+            exchange.run(() -> {
+                throw new Refusal(HttpResponseStatus.BAD_REQUEST, "the body's chunked encoding is broken");
+            });
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.starling.server.api.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.starling.server.api.json.Json;
+import io.starling.server.api.json.ResultWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** Writes JSON and hands it on in pieces, so that a line of any length takes little memory. */
+final class LineOutput {
+    static final int PIECE_BYTES = 64 << 10;
+
+    interface Sink {
+        void accept(byte[] piece) throws IOException;
+    }
+
+    final JsonGenerator json;
+    final ResultWriter results;
+    private final Sink sink;
+    private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+
+    LineOutput(Sink sink) throws IOException {
+        this.sink = sink;
+        json = Json.generator(new OutputStream() {
+            @Override
+            public void write(int value) {
+                buffer.write(value);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                buffer.write(bytes, offset, length);
+                if (buffer.size() >= PIECE_BYTES) {
+                    byte[] piece = buffer.toByteArray();
+                    buffer.reset();
+                    sink.accept(piece);
+                }
+            }
+        });
+        results = new ResultWriter(json);
+    }
+
+    /** Hands on all that has been written. */
+    void push() throws IOException {
+        byte[] piece = rest();
+        if (piece.length > 0) {
+            sink.accept(piece);
+        }
+    }
+
+    /** Takes what the sink has not been given. */
+    byte[] rest() throws IOException {
+        json.flush();
+        byte[] rest = buffer.toByteArray();
+        buffer = new ByteArrayOutputStream();
+        return rest;
+    }
+}

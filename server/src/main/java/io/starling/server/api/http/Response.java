@@ -1,0 +1,142 @@
+package io.starling.server.api.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.ClosedChannelException;
+
+/** The answer to one request. It has a length when it goes out in one piece, and is chunked otherwise. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the exchange.
+final class Response {
+    static final String JSON = "application/json";
+    static final String JSON_LINES = "application/x-ndjson";
+
+    private final Channel channel;
+    private final HttpRequest request;
+    private final Runnable sent;
+    private final HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    private volatile boolean keepAlive;
+    private volatile boolean started;
+    private volatile boolean ended;
+    private boolean awaitsContinue;
+
+    /** @param sent runs on the event loop once the last byte has left */
+    Response(Channel channel, HttpRequest request, Runnable sent) {
+        this.channel = channel;
+        this.request = request;
+        this.sent = sent;
+        keepAlive = HttpUtil.isKeepAlive(request);
+        awaitsContinue = HttpUtil.is100ContinueExpected(request);
+        headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, JSON)
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set("x-content-type-options", "nosniff")
+                .set("cross-origin-resource-policy", "same-origin");
+    }
+
+    HttpHeaders headers() {
+        return head.headers();
+    }
+
+    Response status(HttpResponseStatus status) {
+        head.setStatus(status);
+        return this;
+    }
+
+    Response type(String contentType) {
+        headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        return this;
+    }
+
+    /** Tells a client that waits for leave to send its body. */
+    void inviteBody() {
+        if (awaitsContinue) {
+            awaitsContinue = false;
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    void closeAfterwards() {
+        keepAlive = false;
+    }
+
+    boolean keepsAlive() {
+        return keepAlive;
+    }
+
+    boolean isStarted() {
+        return started;
+    }
+
+    boolean isEnded() {
+        return ended;
+    }
+
+    boolean hasRoom() {
+        return channel.isWritable();
+    }
+
+    /** Sends a piece, and first waits for a slow client. Only a worker may call it. */
+    void send(byte[] piece) throws IOException {
+        awaitRoom();
+        if (!started) {
+            boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+            HttpUtil.setTransferEncodingChunked(head, chunked);
+            sendHead(chunked);
+        }
+        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)));
+    }
+
+    /** Sends the last piece without waiting. The connection's next request waits for it instead. */
+    void end(byte[] piece) {
+        ended = true;
+        if (!started) {
+            HttpUtil.setContentLength(head, piece.length);
+            sendHead(true);
+        }
+        boolean bodiless = request.method().equals(HttpMethod.HEAD);
+        channel.writeAndFlush(
+                        new DefaultLastHttpContent(bodiless ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(piece)))
+                .addListener(unused -> sent.run());
+    }
+
+    /** Called when the channel has room again, or has closed. */
+    synchronized void wake() {
+        notifyAll();
+    }
+
+    private synchronized void awaitRoom() throws IOException {
+        while (!channel.isWritable()) {
+            if (!channel.isActive()) {
+                throw new ClosedChannelException();
+            }
+            try {
+                wait();
+            } catch (InterruptedException interrupted) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+        }
+    }
+
+    private void sendHead(boolean delimited) {
+        started = true;
+        // A client that was not invited may or may not send its body, so what comes next cannot be told apart.
+        keepAlive = keepAlive && delimited && !awaitsContinue;
+        headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+        channel.write(head);
+    }
+}

@@ -1,0 +1,238 @@
+package io.starling.server.api.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.Query;
+import io.starling.cluster.port.Ports;
+import io.starling.model.BadInput;
+import io.starling.model.Limits;
+import io.starling.model.WriteRules;
+import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Drains;
+import io.starling.server.api.guard.Role;
+import io.starling.server.api.json.DrainReader;
+import io.starling.server.api.json.QueryReader;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The paths of the HTTP interface, each with its method and the role that it needs. */
+final class Routes {
+    private static final String OBJECTS = "/v1/objects/";
+    private static final String STREAMS = "/v1/watch/";
+
+    private record Route(HttpMethod method, @Nullable Role role, Exchange.Use<Exchange> handler) {}
+
+    private final Ports ports;
+    private final Authority authority;
+    private final Supplier<String> metricsText;
+    private final Map<String, WatchStream> streams = new ConcurrentHashMap<>();
+    private final Budget spool =
+            new Budget("unread replies on disk; read the reply while you send", Limits.SPOOLED_BYTES);
+
+    Routes(Ports ports, Authority authority, Supplier<String> metricsText) {
+        this.ports = ports;
+        this.authority = authority;
+        this.metricsText = metricsText;
+    }
+
+    void serve(Exchange exchange) throws IOException {
+        checkFraming(exchange);
+        HttpRequest request = exchange.request;
+        if (authority.isOpen()
+                && exchange.channel.localAddress() instanceof InetSocketAddress local
+                && local.getAddress().isLoopbackAddress()) {
+            SiteGuard.checkHost(request.headers());
+        }
+        String path = new QueryStringDecoder(request.uri()).rawPath();
+        Route route = find(path);
+        if (!route.method().equals(request.method().equals(HEAD) ? GET : request.method())) {
+            exchange.response
+                    .headers()
+                    .set(HttpHeaderNames.ALLOW, route.method().equals(GET) ? "GET, HEAD" : "POST");
+            throw new Refusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "use " + route.method() + " for this path");
+        }
+        if (route.role() != null) {
+            SiteGuard.checkOrigin(request.headers());
+            checkRole(exchange, route.role());
+        }
+        route.handler().accept(exchange);
+    }
+
+    private Route find(String path) throws IOException {
+        if (path.startsWith(OBJECTS)) {
+            return new Route(GET, Role.READ, exchange -> object(exchange, path.substring(OBJECTS.length())));
+        }
+        if (path.startsWith(STREAMS)) {
+            return new Route(POST, Role.READ, exchange -> steer(exchange, path.substring(STREAMS.length())));
+        }
+        return switch (path) {
+            case "/v1/write" -> new Route(POST, Role.WRITE, this::write);
+            case "/v1/query" -> new Route(POST, Role.READ, this::query);
+            case "/v1/watch" -> new Route(POST, Role.READ, this::watch);
+            case "/v1/status" -> new Route(GET, Role.READ, this::status);
+            case "/v1/drain" -> new Route(POST, Role.ADMIN, this::drain);
+            case "/metrics" -> new Route(GET, Role.READ, this::metrics);
+            case "/readyz" -> new Route(GET, null, this::ready);
+            default -> {
+                Exchange.Use<Exchange> file = StaticFiles.find(path);
+                if (file == null) {
+                    throw new Refusal(
+                            HttpResponseStatus.NOT_FOUND,
+                            "there is nothing at " + BadInput.quote(path) + "; the paths are /v1/write, /v1/query,"
+                                    + " /v1/watch, /v1/objects/ID, /v1/status, /v1/drain, /readyz and /metrics");
+                }
+                yield new Route(GET, null, file);
+            }
+        };
+    }
+
+    private static void checkFraming(Exchange exchange) {
+        Throwable cause = exchange.request.decoderResult().cause();
+        if (cause != null) {
+            exchange.response.closeAfterwards();
+            if (cause instanceof TooLongHttpLineException || cause instanceof TooLongHttpHeaderException) {
+                throw new Refusal(
+                        HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+                        "the request's first line or headers are over the limit of " + Limits.HEADER_BYTES + " bytes");
+            }
+            throw BadInput.of("this is not valid HTTP/1.1: %s", BadInput.quote(String.valueOf(cause.getMessage())));
+        }
+        String encoding = exchange.request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+        if (!encoding.equalsIgnoreCase("identity")) {
+            throw new Refusal(
+                    HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+                    "the Content-Encoding " + BadInput.quote(encoding) + " is not supported; send the body plain");
+        }
+    }
+
+    private void checkRole(Exchange exchange, Role needed) {
+        Set<Role> roles = authority.rolesOf(exchange.request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        if (!roles.contains(needed)) {
+            exchange.response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            throw new Refusal(
+                    roles.isEmpty() ? HttpResponseStatus.UNAUTHORIZED : HttpResponseStatus.FORBIDDEN,
+                    Authority.denial(roles, needed));
+        }
+    }
+
+    private void write(Exchange exchange) throws IOException {
+        exchange.read(new WriteBody(exchange, ports.writes(), spool));
+    }
+
+    private void query(Exchange exchange) {
+        exchange.read(new WholeBody(exchange, json -> {
+            Query query = QueryReader.parse(json);
+            ports.queries()
+                    .query(
+                            query,
+                            exchange.reply(
+                                    answer -> exchange.answer(output -> output.results.answer(query, answer.get()))));
+        }));
+    }
+
+    private void watch(Exchange exchange) throws IOException {
+        checkReady();
+        WatchStream stream = new WatchStream(exchange, ports.queries());
+        streams.put(stream.id, stream);
+        exchange.whenOver(() -> {
+            streams.remove(stream.id);
+            stream.close();
+        });
+        exchange.read(new WatchBody(exchange, stream, lines -> {}));
+        stream.start();
+    }
+
+    private void steer(Exchange exchange, String id) {
+        WatchStream stream = streams.get(id);
+        if (stream == null) {
+            throw new Refusal(
+                    HttpResponseStatus.NOT_FOUND,
+                    "this node has no such stream; post to the node that opened it, or open a new one at /v1/watch");
+        }
+        exchange.read(new WatchBody(
+                exchange,
+                stream,
+                lines -> exchange.answer(output -> {
+                    output.json.writeStartObject();
+                    output.json.writeNumberField("lines", lines);
+                    output.results.endLine();
+                })));
+    }
+
+    private void object(Exchange exchange, String encodedId) {
+        String id = decode(encodedId);
+        WriteRules.checkId(id);
+        ports.writes().get(id, exchange.reply(reply -> {
+            if (!reply.hasObject()) {
+                throw new Refusal(HttpResponseStatus.NOT_FOUND, "there is no object " + BadInput.quote(id));
+            }
+            exchange.answer(output -> output.results.object(reply));
+        }));
+    }
+
+    /** Netty gives each byte of a path as one char. A plus is a plus, and bad UTF-8 must not become another id. */
+    private static String decode(String encodedId) {
+        ByteString id;
+        try {
+            String bytes = URLDecoder.decode(encodedId.replace("+", "%2B"), StandardCharsets.ISO_8859_1);
+            id = ByteString.copyFrom(bytes, StandardCharsets.ISO_8859_1);
+        } catch (IllegalArgumentException broken) {
+            throw new BadInput("the id in the path has a broken escape; write a percent sign as %25");
+        }
+        if (!id.isValidUtf8()) {
+            throw new BadInput("the id in the path is not valid UTF-8");
+        }
+        return id.toStringUtf8();
+    }
+
+    private void status(Exchange exchange) {
+        ports.admin().status(exchange.reply(status -> exchange.answer(output -> output.results.status(status))));
+    }
+
+    private void drain(Exchange exchange) {
+        exchange.read(new WholeBody(exchange, json -> {
+            DrainRequest request = DrainReader.parse(json);
+            Drains.check(request);
+            ports.admin().drain(request, exchange.reply(status -> {
+                Drains.checkKnown(request, status);
+                exchange.answer(output -> output.results.status(status));
+            }));
+        }));
+    }
+
+    private void metrics(Exchange exchange) {
+        exchange.response
+                .type("text/plain; version=0.0.4; charset=utf-8")
+                .end(metricsText.get().getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void ready(Exchange exchange) {
+        checkReady();
+        exchange.response.end("{\"ready\":true}\n".getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void checkReady() {
+        ports.queries().unready().ifPresent(reason -> {
+            throw Refusal.unavailable(reason);
+        });
+    }
+}

@@ -1,0 +1,97 @@
+package io.starling.server.api.http;
+
+import io.starling.server.api.guard.Budget;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends a response without ever waiting for the client. Most HTTP libraries read nothing until they have sent all, so
+ * to wait for one would be a deadlock. What the socket has no room for goes to a temporary file.
+ */
+final class Spool {
+    private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+
+    private final Response response;
+    private final Budget.Account disk;
+    private @Nullable FileChannel file;
+    private long readAt;
+    private long writeAt;
+    private boolean overBudget;
+
+    Spool(Response response, Budget budget) {
+        this.response = response;
+        this.disk = budget.open();
+    }
+
+    void add(byte[] piece) throws IOException {
+        pump();
+        if (isEmpty() && response.hasRoom()) {
+            response.send(piece);
+            return;
+        }
+        overBudget |= !disk.add(piece.length);
+        try {
+            if (file == null) {
+                file = FileChannel.open(
+                        Files.createTempFile("starling-replies", null),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE);
+            }
+            for (ByteBuffer rest = ByteBuffer.wrap(piece); rest.hasRemaining(); ) {
+                writeAt += file.write(rest, writeAt);
+            }
+        } catch (IOException failure) {
+            LOG.warn("Hanging up on a writer: its unread replies do not fit in java.io.tmpdir: {}", failure.toString());
+            throw failure;
+        }
+    }
+
+    /** Sends as much of the file as the socket has room for. */
+    void pump() throws IOException {
+        while (file != null && !isEmpty() && response.hasRoom()) {
+            ByteBuffer piece = ByteBuffer.allocate((int) Math.min(LineOutput.PIECE_BYTES, writeAt - readAt));
+            while (piece.hasRemaining()) {
+                if (file.read(piece, readAt + piece.position()) < 0) {
+                    throw new EOFException("The file of unread replies was cut short");
+                }
+            }
+            readAt += piece.capacity();
+            response.send(piece.array());
+            if (isEmpty()) {
+                file.truncate(0);
+                disk.give(writeAt);
+                readAt = 0;
+                writeAt = 0;
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return readAt == writeAt;
+    }
+
+    /** Why the caller should stop adding, or null. Once set, it stays. */
+    @Nullable
+    String refusal() {
+        return overBudget ? disk.refusal() : null;
+    }
+
+    void close() {
+        disk.close();
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException failure) {
+            LOG.warn("Cannot close a temporary file: {}", failure.toString());
+        }
+    }
+}

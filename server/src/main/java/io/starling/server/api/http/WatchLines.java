@@ -1,0 +1,181 @@
+package io.starling.server.api.http;
+
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Result;
+import io.starling.api.v1.WatchFrame;
+import io.starling.server.api.guard.Budget;
+import io.starling.server.api.json.Line;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one stream's frames into lines. Frames that have queued up are merged, so a reader gets the newest state. */
+final class WatchLines {
+    /** About what the heap holds for a member, a query, and an operation that waits for its turn. */
+    private static final long MEMBER_BYTES = 300;
+
+    private static final long QUERY_BYTES = 500;
+    private static final long STEP_BYTES = 300;
+
+    /** What the reader asked for, in its order. The gateway answers only watches, and the rest wait behind them. */
+    sealed interface Step {}
+
+    record Watched(HeldResult.Wishes wishes) implements Step {}
+
+    record Dropped(String name) implements Step {}
+
+    record Failed(Line.Bad line) implements Step {}
+
+    final Pings pings = new Pings();
+    private final LineOutput output;
+    private final Budget.Account memory;
+    private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
+    private final Map<String, Integer> numbers = new HashMap<>();
+    private final Map<Integer, HeldResult> results = new HashMap<>();
+
+    /** Results that are whole, and may hold news. */
+    private Set<HeldResult> untold = new LinkedHashSet<>();
+
+    WatchLines(LineOutput output, Budget.Account memory) {
+        this.output = output;
+        this.memory = memory;
+    }
+
+    /** Notes a step before the gateway hears of it, from any thread. Returns false when the node has no room. */
+    boolean expect(Step step) {
+        steps.add(step);
+        return memory.add(STEP_BYTES);
+    }
+
+    /** Writes what the frames say. Throws a {@link Refusal}, between two lines, when the results do not fit. */
+    void write(List<WatchFrame> frames) throws IOException {
+        takeUnanswerableSteps();
+        int lastProgress = frames.size() - 1;
+        while (lastProgress >= 0 && !frames.get(lastProgress).hasProgress()) {
+            lastProgress--;
+        }
+        for (int i = 0; i < frames.size(); i++) {
+            WatchFrame frame = frames.get(i);
+            for (Receipt receipt : frame.getReceiptsList()) {
+                onReceipt(receipt);
+            }
+            for (Result result : frame.getResultsList()) {
+                onResult(result, frame);
+            }
+            if (i == lastProgress) {
+                tellResults();
+                tellProgress(frame.getProgress());
+            }
+        }
+        tellResults();
+    }
+
+    private void onReceipt(Receipt receipt) throws IOException {
+        takeUnanswerableSteps();
+        if (!(nextStep() instanceof Watched watched)) {
+            throw new IllegalStateException("The gateway sent a receipt for no watch");
+        }
+        HeldResult.Wishes wishes = watched.wishes();
+        if (receipt.getError().isEmpty()) {
+            drop(wishes.name());
+            numbers.put(wishes.name(), receipt.getNumber());
+            results.put(receipt.getNumber(), new HeldResult(wishes));
+            hold(QUERY_BYTES);
+            output.results.startQueryLine(wishes.name(), wishes.version());
+            output.json.writeBooleanField("accepted", true);
+            output.results.endLine();
+        } else {
+            tellError(wishes.name(), wishes.version(), receipt.getError());
+        }
+        takeUnanswerableSteps();
+    }
+
+    private void takeUnanswerableSteps() throws IOException {
+        for (Step step = steps.peek(); step != null && !(step instanceof Watched); step = steps.peek()) {
+            nextStep();
+            if (step instanceof Dropped dropped) {
+                drop(dropped.name());
+            } else if (step instanceof Failed failed) {
+                tellError(
+                        failed.line().query(),
+                        failed.line().version(),
+                        failed.line().error());
+            }
+        }
+    }
+
+    private @Nullable Step nextStep() {
+        memory.give(STEP_BYTES);
+        return steps.poll();
+    }
+
+    private void drop(String name) {
+        Integer number = numbers.remove(name);
+        HeldResult dropped = number == null ? null : results.remove(number);
+        if (dropped != null) {
+            untold.remove(dropped);
+            memory.give(QUERY_BYTES + MEMBER_BYTES * dropped.size());
+        }
+    }
+
+    private void onResult(Result result, WatchFrame frame) throws IOException {
+        HeldResult held = results.get(result.getNumber());
+        if (held == null) {
+            return; // The reader has dropped it, and the gateway had not heard yet.
+        }
+        if (!result.getMore()) {
+            untold.add(held);
+        } else if (untold.remove(held)) {
+            held.tell(output.results); // It will not be whole again for a while.
+        }
+        int before = held.size();
+        held.apply(result.getChange(), frame.getSnapshot(), frame.getStale());
+        hold(MEMBER_BYTES * (held.size() - before));
+    }
+
+    private void hold(long bytes) {
+        if (!memory.add(bytes)) {
+            throw Refusal.unavailable(memory.refusal());
+        }
+    }
+
+    private void tellResults() throws IOException {
+        for (HeldResult held : untold) {
+            held.tell(output.results);
+        }
+        untold = new LinkedHashSet<>();
+    }
+
+    private void tellProgress(Progress progress) throws IOException {
+        List<String> late = new ArrayList<>();
+        for (int number : progress.getExceptList()) {
+            HeldResult held = results.get(number);
+            if (held != null) {
+                late.add(held.wishes.name());
+            }
+        }
+        output.json.writeStartObject();
+        output.json.writeNumberField("progress", progress.getSnapshot());
+        output.json.writeBooleanField("stale", progress.getStale());
+        output.results.texts("except", late);
+        Long pong = pings.pong(progress.getPong());
+        if (pong != null) {
+            output.json.writeNumberField("pong", pong);
+        }
+        output.results.endLine();
+    }
+
+    private void tellError(@Nullable String name, @Nullable Long version, String error) throws IOException {
+        output.results.startQueryLine(name, version);
+        output.json.writeStringField("error", error);
+        output.results.endLine();
+    }
+}

@@ -1,0 +1,51 @@
+package io.starling.server.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.starling.model.Limits;
+import java.io.ByteArrayOutputStream;
+import java.util.function.Consumer;
+
+/** Gathers a body that is one JSON object. */
+final class WholeBody implements Body {
+    /** A growing array may be twice its contents, and is copied once more at the end. */
+    static final int COPIES = 3;
+
+    /** So much is allowed to every request, so that small ones go on while large ones have used up the budget. */
+    static final int FREE_BYTES = 4 << 10;
+
+    private final Exchange exchange;
+    private final Consumer<byte[]> reader;
+    private ByteArrayOutputStream gathered = new ByteArrayOutputStream();
+
+    WholeBody(Exchange exchange, Consumer<byte[]> reader) {
+        this.exchange = exchange;
+        this.reader = reader;
+        checkLength(HttpUtil.getContentLength(exchange.request, 0L));
+    }
+
+    @Override
+    public void chunk(byte[] bytes) {
+        int length = gathered.size() + bytes.length;
+        checkLength(length);
+        if (!exchange.memory.add((long) COPIES * bytes.length) && length > FREE_BYTES) {
+            throw Refusal.unavailable(exchange.memory.refusal());
+        }
+        gathered.writeBytes(bytes);
+    }
+
+    @Override
+    public void end() {
+        byte[] whole = gathered.toByteArray();
+        gathered = new ByteArrayOutputStream();
+        reader.accept(whole);
+    }
+
+    private static void checkLength(long bytes) {
+        if (bytes > Limits.MESSAGE_BYTES) {
+            throw new Refusal(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    "the body is over the limit of " + Limits.MESSAGE_BYTES + " bytes");
+        }
+    }
+}

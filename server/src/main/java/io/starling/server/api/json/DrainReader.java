@@ -1,0 +1,25 @@
+package io.starling.server.api.json;
+
+import io.starling.api.v1.DrainRequest;
+
+/** Reads the JSON form of a drain. */
+public final class DrainReader {
+    private static final Fields DRAIN = new Fields("node", "undo");
+
+    private DrainReader() {}
+
+    public static DrainRequest parse(byte[] json) {
+        return JsonInput.parse(json, 0, json.length, in -> {
+            DrainRequest.Builder drain = DrainRequest.newBuilder();
+            int seen = in.object(DRAIN, name -> {
+                if (name.equals("node")) {
+                    drain.setNode(in.text());
+                } else {
+                    drain.setUndo(in.flag());
+                }
+            });
+            in.require(DRAIN, seen, DRAIN.bit("node"));
+            return drain.build();
+        });
+    }
+}

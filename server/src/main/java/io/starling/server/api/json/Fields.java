@@ -1,0 +1,36 @@
+package io.starling.server.api.json;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The fields that one kind of JSON object may have. A set of them is an int with a bit for each. */
+final class Fields {
+    private final List<String> names;
+    private final Map<String, Integer> bits = new HashMap<>();
+
+    Fields(String... names) {
+        this.names = List.of(names);
+        for (int i = 0; i < names.length; i++) {
+            bits.put(names[i], 1 << i);
+        }
+    }
+
+    /** Returns 0 for an unknown name. */
+    int bit(String name) {
+        return bits.getOrDefault(name, 0);
+    }
+
+    int setOf(String... some) {
+        int set = 0;
+        for (String name : some) {
+            set |= bit(name);
+        }
+        return set;
+    }
+
+    String describe(int set) {
+        return names.stream().filter(name -> (set & bit(name)) != 0).collect(Collectors.joining(", "));
+    }
+}

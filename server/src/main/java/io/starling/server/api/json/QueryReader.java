@@ -1,0 +1,93 @@
+package io.starling.server.api.json;
+
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Nearest;
+import io.starling.api.v1.Query;
+import io.starling.model.BadInput;
+import io.starling.model.Limits;
+import io.starling.model.QueryRules;
+import java.io.IOException;
+import java.util.List;
+
+/** Reads the JSON form of a query. */
+public final class QueryReader {
+    static final String[] NAMES = {"nearest", "circle", "within", "filter", "exclude", "aheadSeconds", "sampleOneIn"};
+
+    private static final Fields QUERY = new Fields(NAMES);
+    private static final Fields NEAREST = new Fields("lon", "lat", "k", "maxMeters");
+    private static final Fields CIRCLE = new Fields("lon", "lat", "meters");
+    private static final Fields FILTER = new Fields("all", "any", "none");
+
+    private QueryReader() {}
+
+    /** Returns a valid query, or throws {@link BadInput}. */
+    public static Query parse(byte[] json) {
+        Query.Builder builder = Query.newBuilder();
+        JsonInput.parse(json, 0, json.length, in -> in.object(QUERY, name -> field(in, name, builder)));
+        Query query = builder.build();
+        QueryRules.check(query);
+        return query;
+    }
+
+    /** Reads the value of one of {@link #NAMES}. */
+    static void field(JsonInput in, String name, Query.Builder query) throws IOException {
+        switch (name) {
+            case "filter" -> query.setFilter(filter(in));
+            case "exclude" -> query.addAllExclude(in.texts(Limits.EXCLUDES));
+            case "aheadSeconds" -> query.setAheadSeconds(in.number());
+            case "sampleOneIn" -> query.setSampleOneIn((int) in.whole(1, Integer.MAX_VALUE));
+            default -> shape(in, name, query);
+        }
+    }
+
+    static Filter filter(JsonInput in) throws IOException {
+        Filter.Builder filter = Filter.newBuilder();
+        in.object(FILTER, name -> {
+            List<String> tags = in.texts(Limits.FILTER_TAGS);
+            switch (name) {
+                case "all" -> filter.addAllAll(tags);
+                case "any" -> filter.addAllAny(tags);
+                default -> filter.addAllNone(tags);
+            }
+        });
+        return filter.build();
+    }
+
+    private static void shape(JsonInput in, String name, Query.Builder query) throws IOException {
+        if (query.getShapeCase() != Query.ShapeCase.SHAPE_NOT_SET) {
+            throw in.bad("is a second shape; a query has one of nearest, circle and within");
+        }
+        switch (name) {
+            case "nearest" -> query.setNearest(nearest(in));
+            case "circle" -> query.setCircle(circle(in));
+            default -> query.setWithin(GeoJsonReader.read(in));
+        }
+    }
+
+    private static Nearest nearest(JsonInput in) throws IOException {
+        Nearest.Builder nearest = Nearest.newBuilder();
+        int seen = in.object(NEAREST, name -> {
+            switch (name) {
+                case "lon" -> nearest.setLon(in.number());
+                case "lat" -> nearest.setLat(in.number());
+                case "k" -> nearest.setK((int) in.whole(1, Limits.K));
+                default -> nearest.setMaxMeters(in.number());
+            }
+        });
+        in.require(NEAREST, seen, NEAREST.bit("k"));
+        return nearest.build();
+    }
+
+    private static Circle circle(JsonInput in) throws IOException {
+        Circle.Builder circle = Circle.newBuilder();
+        in.object(CIRCLE, name -> {
+            switch (name) {
+                case "lon" -> circle.setLon(in.number());
+                case "lat" -> circle.setLat(in.number());
+                default -> circle.setMeters(in.number());
+            }
+        });
+        return circle.build();
+    }
+}
