@@ -30,7 +30,7 @@ class MetricsPortTest {
         Access access = Access.fromFile(Files.writeString(folder.resolve("tokens"), "read " + TOKEN));
         EventLoopGroup loops = Sockets.newGroup("test", 1);
         try {
-            var any = new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0);
+            var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
             var bound = (InetSocketAddress)
                     MetricsPort.listen(any, loops, null, access, metrics::text).localAddress();
             assertThat(get(bound, "a-wrong-token-of-some-length").statusCode()).isEqualTo(401);
