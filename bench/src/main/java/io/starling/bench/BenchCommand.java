@@ -1,0 +1,152 @@
+package io.starling.bench;
+
+import io.starling.bench.city.City;
+import io.starling.bench.city.Plan;
+import io.starling.bench.load.Load;
+import io.starling.bench.load.Part;
+import io.starling.bench.measure.Figures;
+import io.starling.bench.oracle.BackgroundCheck;
+import io.starling.bench.oracle.Evidence;
+import io.starling.bench.oracle.Oracle;
+import io.starling.bench.record.Measurements;
+import io.starling.client.ClientOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the load, or one part of it. */
+@Command(
+        name = "bench",
+        sortOptions = false,
+        description = "Plays a city's traffic against a cluster, measures it, and checks the answers.")
+public final class BenchCommand implements Callable<Integer> {
+    /** Checking starts this late, so that it takes no CPU from a short run. */
+    private static final int CHECK_LAG_SECONDS = 90;
+
+    /** A second's line waits this long for its operations to end. */
+    private static final int TRACE_LAG_SECONDS = 1;
+
+    @Option(names = "--server", paramLabel = "HOST:PORT", split = ",", description = "Default: 127.0.0.1:9600.")
+    private List<String> servers = List.of("127.0.0.1:9600");
+
+    @Option(names = "--token", defaultValue = "${env:STARLING_TOKEN}", description = "Default: STARLING_TOKEN.")
+    private @Nullable String token;
+
+    @Option(names = "--ca", paramLabel = "FILE", description = "Use TLS, and trust this authority.")
+    private @Nullable Path authority;
+
+    @Mixin
+    private PlanOptions planOptions = new PlanOptions();
+
+    @Option(
+            names = "--retry",
+            paramLabel = "T",
+            description = "Retry refused and unknown reports for T seconds. Default: 0, since a newer one follows.")
+    private int retrySeconds;
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @ArgGroup(exclusive = false, heading = "To share one load between machines, and check it with bench-merge:%n")
+    private @Nullable Sharing sharing;
+
+    static final class Sharing {
+        @Option(names = "--part", paramLabel = "I/N", required = true, description = "This machine's share, from 0/N.")
+        String part = "";
+
+        @Option(
+                names = "--start-at",
+                paramLabel = "SECONDS",
+                required = true,
+                description = "When all parts begin, in seconds since 1970. Allow 10 s to get ready.")
+        long startSeconds;
+
+        @Option(names = "--record", paramLabel = "FILE", required = true, description = "Where to write the record.")
+        Path record = Path.of("");
+
+        Part part() {
+            if (!part.matches("\\d{1,4}/\\d{1,4}")) {
+                throw new IllegalArgumentException("--part is given as I/N, such as 0/4, not '" + part + "'");
+            }
+            int slash = part.indexOf('/');
+            return new Part(Integer.parseInt(part.substring(0, slash)), Integer.parseInt(part.substring(slash + 1)));
+        }
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        return sharing == null ? runWhole() : runPart(sharing);
+    }
+
+    private int runWhole() throws IOException {
+        City city = City.build(planOptions.toPlan(System.currentTimeMillis() / 1000));
+        Oracle oracle = new Oracle(city, System.err::println);
+        Measurements measurements;
+        try (var unused = new BackgroundCheck(oracle, city.fleet().size(), CHECK_LAG_SECONDS);
+                Load load = connect(city, Part.WHOLE, oracle)) {
+            load.prepare(System.err::println);
+            measurements = play(load, city.plan(), System.currentTimeMillis() + 100);
+        }
+        System.err.println("Checking the answers");
+        return output.print(new Figures(city.plan(), List.of(measurements)), oracle.finish());
+    }
+
+    private int runPart(Sharing share) throws IOException {
+        Part part = share.part();
+        City city = City.build(planOptions.toPlan(share.startSeconds));
+        try (var record = new RecordWriter(share.record, city.plan(), part);
+                Load load = connect(city, part, record)) {
+            if (part.index() == 0) {
+                load.prepare(System.err::println);
+            }
+            long lateMillis = System.currentTimeMillis() - 1000 * share.startSeconds;
+            if (lateMillis > 0) {
+                throw new IOException("This part was ready " + lateMillis + " ms after --start-at. Give a later time.");
+            }
+            record.finish(play(load, city.plan(), 1000 * share.startSeconds));
+        }
+        System.err.println("Wrote " + share.record + ". Give all the parts' records to bench-merge.");
+        return 0;
+    }
+
+    private Load connect(City city, Part part, Evidence evidence) {
+        ClientOptions options = ClientOptions.servers(servers).retryFor(Duration.ofSeconds(retrySeconds));
+        if (token != null) {
+            options.token(token);
+        }
+        if (authority != null) {
+            options.trustedCertificates(authority);
+        }
+        System.err.printf(
+                "The city has %,d objects and %,d standing queries%n",
+                city.fleet().size(), city.questions().seats());
+        return new Load(city, part, options, evidence);
+    }
+
+    private Measurements play(Load load, Plan plan, long startMillis) {
+        return load.run(startMillis, second -> {
+            int done = second + 1;
+            if (output.trace && second >= TRACE_LAG_SECONDS) {
+                System.err.println(load.timeline().describe(second - TRACE_LAG_SECONDS));
+            }
+            if (done == plan.endSecond()) {
+                System.err.println("Measured. Counting the fleet");
+            } else if (done == plan.warmupSeconds()) {
+                System.err.println("Measuring for " + plan.seconds() + " s");
+            } else if (!output.trace && done < plan.warmupSeconds() && done % 4 == 1) {
+                System.err.printf(
+                        "Warming up: %.0f%% of the fleet, %.0f%% of the queries%n",
+                        100 * plan.fleetShareAt(done), 100 * plan.queryShareAt(done));
+            } else if (!output.trace && done > plan.warmupSeconds() && (done - plan.warmupSeconds()) % 10 == 0) {
+                System.err.println(load.timeline().describe(second - TRACE_LAG_SECONDS));
+            }
+        });
+    }
+}

@@ -1,0 +1,110 @@
+package io.starling.bench.city;
+
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.util.SplittableRandom;
+
+/** Lays one route. At each junction it prefers large roads that lead towards its goal, and it needs no map search. */
+final class Driver {
+    private static final double ARRIVED_METERS = 80;
+
+    private final Roads roads;
+    private final SplittableRandom random;
+    private final FloatArrayList corners = new FloatArrayList();
+    private int junction;
+    private int cameFrom = -1;
+    private double meters;
+
+    Driver(Roads roads, int start, SplittableRandom random) {
+        this.roads = roads;
+        this.random = random;
+        junction = start;
+        startHere();
+    }
+
+    /** Forgets the way so far. */
+    void startHere() {
+        meters = 0;
+        corners.clear();
+        addCorner();
+    }
+
+    double meters() {
+        return meters;
+    }
+
+    /** Drives to a place that is drawn from a normal distribution around a junction. */
+    void driveNear(int center, double spreadMeters) {
+        driveTo(
+                mirror(roads.x[center] + spreadMeters * bell(), roads.halfWidth),
+                mirror(roads.y[center] + spreadMeters * bell(), roads.halfHeight));
+    }
+
+    /** Drives from place to place around a junction, for at least so far. */
+    void cruise(int center, double spreadMeters, double leastMeters) {
+        double until = meters + leastMeters;
+        while (meters < until) {
+            driveNear(center, spreadMeters);
+        }
+    }
+
+    /** Takes at least one road, and gives up after a detour as long as the way. */
+    void driveTo(double x, double y) {
+        double giveUpAt = meters + 2 * roads.meters(junction, x, y);
+        do {
+            int next = chooseExit(x, y);
+            double east = roads.x[next] - roads.x[junction];
+            double north = roads.y[next] - roads.y[junction];
+            corners.set(corners.size() - 1, Math.floorMod(Math.round(Math.toDegrees(StrictMath.atan2(east, north))), 360));
+            meters += roads.meters(junction, roads.x[next], roads.y[next]);
+            cameFrom = junction;
+            junction = next;
+            addCorner();
+        } while (meters < giveUpAt && roads.meters(junction, x, y) > ARRIVED_METERS);
+    }
+
+    /** The arguments are those of {@link Route#Route}. */
+    Route finish(double leaveMeters, double arriveMeters) {
+        return new Route(corners.toFloatArray(), leaveMeters, arriveMeters);
+    }
+
+    Route finish() {
+        return finish(Route.STAYS, Route.STAYS);
+    }
+
+    private void addCorner() {
+        corners.add((float) meters);
+        corners.add(roads.x[junction]);
+        corners.add(roads.y[junction]);
+        corners.add(0);
+    }
+
+    private int chooseExit(double x, double y) {
+        double remaining = roads.meters(junction, x, y);
+        int chosen = cameFrom; // Only a dead end makes a driver turn round.
+        double total = 0;
+        for (int exit = roads.firstExit[junction]; exit < roads.firstExit[junction + 1]; exit++) {
+            int to = roads.exitTo[exit];
+            if (to == cameFrom) {
+                continue;
+            }
+            double length = Math.max(0.01, roads.meters(junction, roads.x[to], roads.y[to]));
+            double gain = 1.1 + (remaining - roads.meters(to, x, y)) / length;
+            double weight = roads.exitKind[exit].appeal * gain * gain * gain * gain * gain * gain;
+            total += weight;
+            if (random.nextDouble() * total < weight) {
+                chosen = to;
+            }
+        }
+        return chosen;
+    }
+
+    /** Nearly normal, and unlike {@code nextGaussian} the same on every JDK. */
+    private double bell() {
+        return 2 * (random.nextDouble() + random.nextDouble() + random.nextDouble() - 1.5);
+    }
+
+    /** Reflects a coordinate at the city's edges, so that traffic does not gather there. */
+    private static double mirror(double value, double half) {
+        return Math.abs(Route.shuttle(Math.abs(value + half), 2 * half)) - half;
+    }
+}

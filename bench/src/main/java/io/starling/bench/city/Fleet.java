@@ -1,0 +1,112 @@
+package io.starling.bench.city;
+
+import java.util.List;
+
+/**
+ * What every object reports, and when. Each reports once a round, with the round's number as its sequence number. The
+ * fleet is cut into slices, which fall due in turn, each as one batch.
+ */
+public final class Fleet {
+    public static final String FREE = "free";
+    public static final String RARE = "wheelchair";
+    public static final List<List<String>> TAG_SETS =
+            List.of(List.of("busy"), List.of(FREE), List.of("busy", RARE), List.of(FREE, RARE));
+
+    /** Metres a second. */
+    public static final double TOP_SPEED = 30;
+
+    /** No fix is further than this from a road. */
+    public static final double LONGEST_JUMP_METERS = 5000;
+
+    static final int FULL_SIZE = 4_000_000;
+
+    /** Two changes in this time make 20,000 a second in the full fleet. */
+    private static final double FARE_CYCLE_SECONDS = 400;
+
+    /** The difference of two uniform numbers, times this, has a standard deviation of 3 m. */
+    private static final double NOISE_METERS = 3 * Math.sqrt(6);
+
+    private final Plan plan;
+    private final long seed;
+    private final Projection projection;
+    private final Traffic traffic;
+    private final Stadium stadium;
+    private final int residents;
+    private final int size;
+    private final int sliceSize;
+    private final int slices;
+
+    Fleet(Plan plan, long seed, Projection projection, Traffic traffic, Stadium stadium) {
+        this.plan = plan;
+        this.seed = seed;
+        this.projection = projection;
+        this.traffic = traffic;
+        this.stadium = stadium;
+        residents = plan.scaled(FULL_SIZE);
+        size = residents + Stadium.crowd(plan, 40_000);
+        sliceSize = Math.max(1, Math.min(1000, size / 400));
+        slices = (size + sliceSize - 1) / sliceSize;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public int slices() {
+        return slices;
+    }
+
+    public int sliceOf(int object) {
+        return object / sliceSize;
+    }
+
+    /** Also takes {@link #slices()}, and then gives the fleet's size. */
+    public int firstOf(int slice) {
+        return Math.min(size, slice * sliceSize);
+    }
+
+    public double dueTime(int slice, int round) {
+        return plan.timeOfRound(round + (double) slice / slices);
+    }
+
+    /** Whether the slice reports at this time of the warm-up. Once it does, it goes on. */
+    public boolean hasJoined(int slice, double time) {
+        return Dice.unit(Dice.roll(seed, -slice), 0) < plan.fleetShareAt(time);
+    }
+
+    /** Fills in the report that an object makes at one of its slice's due times. */
+    public void report(int object, double time, Fix fix) {
+        boolean piled = false;
+        if (object < residents) {
+            piled = traffic.place(object, time, fix);
+        } else {
+            stadium.place(object - residents, time, fix);
+        }
+        if (!piled) {
+            blur(Dice.roll(Dice.roll(seed, object), Double.doubleToLongBits(time)), fix);
+        }
+        fix.lonE7 = projection.lonE7(fix.x);
+        fix.latE7 = projection.latE7(fix.y);
+        fix.tagSet = tagSet(object, time);
+    }
+
+    public int tagSet(int object, double time) {
+        long roll = Dice.roll(seed, object);
+        double cycles = time / FARE_CYCLE_SECONDS + Dice.unit(roll, 3);
+        boolean free = cycles - (long) cycles < 0.3;
+        boolean rare = plan.scenario() == Scenario.AWKWARD && Dice.oneIn(roll, 10_000);
+        return (free ? 1 : 0) + (rare ? 2 : 0);
+    }
+
+    private static void blur(long roll, Fix fix) {
+        if (Dice.oneIn(roll, 10_000)) {
+            double meters = 1000 + (LONGEST_JUMP_METERS - 1000) * Dice.unit(roll, 2);
+            double angle = 2 * Math.PI * Dice.unit(roll, 3);
+            fix.x += meters * StrictMath.cos(angle);
+            fix.y += meters * StrictMath.sin(angle);
+        } else {
+            fix.x += NOISE_METERS * (Dice.unit(roll, 0) - Dice.unit(roll, 1));
+            fix.y += NOISE_METERS * (Dice.unit(roll, 2) - Dice.unit(roll, 3));
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.starling.bench.city;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** A graph of two-way roads on a flat map whose centre is (0, 0). */
+final class Roads {
+    /** A class of road, and how much drivers prefer it. */
+    enum Kind {
+        STREET(1),
+        MAIN_ROAD(2),
+        MOTORWAY(4);
+
+        final double appeal;
+
+        Kind(double appeal) {
+            this.appeal = appeal;
+        }
+    }
+
+    /** A straight piece of road between two junctions. */
+    record Link(int from, int to, Kind kind) {}
+
+    private static final double BLOCK_METERS = 120;
+
+    final Projection projection;
+    final float[] x;
+    final float[] y;
+    final double halfWidth;
+    final double halfHeight;
+
+    /** The exits of junction j are those from {@code firstExit[j]} up to {@code firstExit[j + 1]}. */
+    final int[] firstExit;
+
+    final int[] exitTo;
+    final Kind[] exitKind;
+
+    /** The junctions of the largest connected part, on which all traffic stays. */
+    private final IntArrayList connected;
+
+    Roads(Projection projection, float[] x, float[] y, List<Link> links) {
+        this.projection = projection;
+        this.x = x;
+        this.y = y;
+        firstExit = new int[x.length + 1];
+        for (Link link : links) {
+            firstExit[link.from + 1]++;
+            firstExit[link.to + 1]++;
+        }
+        double east = 0;
+        double north = 0;
+        for (int junction = 0; junction < x.length; junction++) {
+            firstExit[junction + 1] += firstExit[junction];
+            east = Math.max(east, Math.abs(x[junction]));
+            north = Math.max(north, Math.abs(y[junction]));
+        }
+        halfWidth = east;
+        halfHeight = north;
+        exitTo = new int[2 * links.size()];
+        exitKind = new Kind[exitTo.length];
+        int[] next = firstExit.clone();
+        for (Link link : links) {
+            exitKind[next[link.from]] = link.kind;
+            exitTo[next[link.from]++] = link.to;
+            exitKind[next[link.to]] = link.kind;
+            exitTo[next[link.to]++] = link.from;
+        }
+        connected = largestPart();
+    }
+
+    /** Makes a crooked grid around Berlin: streets with gaps, a main road every kilometre, a motorway every eight. */
+    static Roads generate(double sideMeters, SplittableRandom random) {
+        int side = Math.max(4, (int) Math.round(sideMeters / BLOCK_METERS));
+        float[] x = new float[side * side];
+        float[] y = new float[side * side];
+        List<Link> links = new ArrayList<>();
+        for (int row = 0; row < side; row++) {
+            for (int column = 0; column < side; column++) {
+                int junction = row * side + column;
+                x[junction] = (float) ((column - side / 2.0 + random.nextDouble(0.25, 0.75)) * BLOCK_METERS);
+                y[junction] = (float) ((row - side / 2.0 + random.nextDouble(0.25, 0.75)) * BLOCK_METERS);
+                if (column > 0 && (kindOfLine(row) != Kind.STREET || random.nextInt(10) > 0)) {
+                    links.add(new Link(junction - 1, junction, kindOfLine(row)));
+                }
+                if (row > 0 && (kindOfLine(column) != Kind.STREET || random.nextInt(10) > 0)) {
+                    links.add(new Link(junction - side, junction, kindOfLine(column)));
+                }
+            }
+        }
+        return new Roads(new Projection(13.4, 52.5), x, y, links);
+    }
+
+    private static Kind kindOfLine(int line) {
+        if (line % 64 == 26) {
+            return Kind.MOTORWAY;
+        }
+        return line % 8 == 2 ? Kind.MAIN_ROAD : Kind.STREET;
+    }
+
+    int anyJunction(SplittableRandom random) {
+        return connected.getInt(random.nextInt(connected.size()));
+    }
+
+    /** Draws a junction away from the city's edge, if a few tries find one. */
+    int innerJunction(SplittableRandom random) {
+        int junction = anyJunction(random);
+        for (int tries = 0; tries < 100 && isNearEdge(junction); tries++) {
+            junction = anyJunction(random);
+        }
+        return junction;
+    }
+
+    private boolean isNearEdge(int junction) {
+        return Math.abs(x[junction]) > 0.8 * halfWidth || Math.abs(y[junction]) > 0.8 * halfHeight;
+    }
+
+    double meters(int junction, double toX, double toY) {
+        double east = toX - x[junction];
+        double north = toY - y[junction];
+        return Math.sqrt(east * east + north * north);
+    }
+
+    private IntArrayList largestPart() {
+        boolean[] reached = new boolean[x.length];
+        IntArrayList largest = new IntArrayList();
+        for (int start = 0; start < x.length; start++) {
+            if (reached[start]) {
+                continue;
+            }
+            reached[start] = true;
+            IntArrayList part = IntArrayList.of(start);
+            for (int visited = 0; visited < part.size(); visited++) {
+                int junction = part.getInt(visited);
+                for (int exit = firstExit[junction]; exit < firstExit[junction + 1]; exit++) {
+                    if (!reached[exitTo[exit]]) {
+                        reached[exitTo[exit]] = true;
+                        part.add(exitTo[exit]);
+                    }
+                }
+            }
+            largest = part.size() > largest.size() ? part : largest;
+        }
+        return largest;
+    }
+}

@@ -1,0 +1,84 @@
+package io.starling.bench.load;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.util.Arrays;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.bench.measure.Count;
+import io.starling.bench.measure.Span;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Reads once a second what the servers and this process have spent. */
+final class Costs {
+    private static final String LIBRARY_THREADS = "starling-";
+
+    private final Stage stage;
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final OperatingSystemMXBean system =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final long[] libraryThreads;
+    private final Map<String, NodeStatus> nodes = new HashMap<>();
+    private long processNanos = system.getProcessCpuTime();
+    private long libraryNanos;
+    private int newestSecond = -1;
+    private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
+
+    /** The client has started all its threads by now. */
+    Costs(Stage stage) {
+        this.stage = stage;
+        libraryThreads = Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
+                .filter(thread -> thread != null && thread.getThreadName().startsWith(LIBRARY_THREADS))
+                .mapToLong(ThreadInfo::getThreadId)
+                .toArray();
+    }
+
+    /** Books what was spent in the second that has just ended. */
+    void book(int second) {
+        Span span = stage.timeline().at(second);
+        long process = system.getProcessCpuTime();
+        long library = 0;
+        for (long thread : libraryThreads) {
+            library += Math.max(0, threads.getThreadCpuTime(thread));
+        }
+        span.count(Count.CLIENT_CPU_MICROS, (process - processNanos) / 1000);
+        span.count(Count.LIBRARY_CPU_MICROS, (library - libraryNanos) / 1000);
+        processNanos = process;
+        libraryNanos = library;
+        if (stage.part().isFirst()) {
+            // If the call fails, the next one books this second's costs too.
+            var unused = stage.client().status().thenAccept(now -> onStatus(now, second));
+        }
+    }
+
+    ClusterStatus newestStatus() {
+        return status;
+    }
+
+    private synchronized void onStatus(ClusterStatus now, int second) {
+        if (second < newestSecond) {
+            return;
+        }
+        newestSecond = second;
+        status = now;
+        Span span = stage.timeline().at(second);
+        long residentBytes = 0;
+        for (NodeStatus node : now.getNodesList()) {
+            residentBytes += node.getResidentBytes();
+            NodeStatus before = node.getCpuMicros() == 0 ? null : nodes.put(node.getName(), node);
+            if (before != null) {
+                span.count(Count.SERVER_CPU_MICROS, growth(before.getCpuMicros(), node.getCpuMicros()));
+                span.count(Count.SERVER_MESSAGES, growth(before.getMessagesSent(), node.getMessagesSent()));
+            }
+        }
+        span.count(Count.RESIDENT_BYTES, residentBytes);
+    }
+
+    /** A counter that fell belongs to a process that has restarted. */
+    private static long growth(long before, long now) {
+        return now >= before ? now - before : now;
+    }
+}

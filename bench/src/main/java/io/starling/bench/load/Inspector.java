@@ -1,0 +1,94 @@
+package io.starling.bench.load;
+
+import io.starling.bench.city.Questions.Group;
+import io.starling.bench.oracle.Samples;
+import io.starling.bench.record.Sample;
+import io.starling.client.QueryResult;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Reads standing queries as a subscriber would, at random moments, and takes what it sees to the oracle. */
+final class Inspector {
+    private static final double TICK_SECONDS = 0.002;
+    private static final int MARKS_PER_TICK = 4;
+    private static final double BUSY_PLACE_SHARE = 0.3;
+
+    private final Stage stage;
+    private final Subscribers subscribers;
+    private final double checksPerSecond;
+
+    Inspector(Stage stage, Subscribers subscribers, double checksPerSecond) {
+        this.stage = stage;
+        this.subscribers = subscribers;
+        this.checksPerSecond = checksPerSecond;
+    }
+
+    /** Runs until the clock stops. */
+    void run() {
+        double owed = 0;
+        for (double last = 0; stage.clock().await(last + TICK_SECONDS); ) {
+            double now = stage.clock().now();
+            long acked = stage.promises().newestAcked();
+            stage.promises().tick(acked, System.nanoTime());
+            for (int i = 0; i < MARKS_PER_TICK; i++) {
+                checkMark(subscribers.any());
+            }
+            owed += Math.min(now - last, 0.05) * checksPerSecond / stage.part().count();
+            for (; owed >= 1; owed--) {
+                Subscriber subscriber = Math.random() < BUSY_PLACE_SHARE ? inBusyPlace() : subscribers.any();
+                if (subscriber != null && groupOf(subscriber) != Group.DISTRICT) {
+                    sample(subscriber);
+                }
+            }
+            last = now;
+        }
+    }
+
+    /** Reading a district's result holds up its client thread, so it is left until the measuring is over. */
+    void sampleDistricts() {
+        double giveUp = stage.clock().now() + 20;
+        for (Subscriber subscriber : subscribers.all()) {
+            while (groupOf(subscriber) == Group.DISTRICT && !sample(subscriber) && stage.clock().now() < giveUp) {
+                LockSupport.parkNanos(20_000_000);
+            }
+        }
+    }
+
+    private void checkMark(@Nullable Subscriber subscriber) {
+        if (subscriber != null) {
+            boolean stale = subscriber.query().isStale();
+            stage.promises().onHeld(subscriber.query().name(), stale, subscriber.query().exactThrough());
+        }
+    }
+
+    private @Nullable Subscriber inBusyPlace() {
+        Subscriber subscriber = subscribers.any();
+        for (int tries = 0; tries < 300 && subscriber != null && groupOf(subscriber) == Group.ORDINARY; tries++) {
+            subscriber = subscribers.any();
+        }
+        return subscriber;
+    }
+
+    /** Returns whether the query had a result that the oracle could use. */
+    private boolean sample(Subscriber subscriber) {
+        if (!stage.evidence().wants(subscriber.query().exactThrough())) {
+            return false;
+        }
+        Subscriber.Asked asked = subscriber.asked();
+        QueryResult result = subscriber.query().result();
+        if (result.version() != asked.version() || !stage.evidence().wants(result.snapshot())) {
+            return false;
+        }
+        Sample.Builder sample = Sample.newBuilder()
+                .setKind(result.snapshot() > subscriber.resultSnapshot() ? Sample.Kind.UNCHANGED : Sample.Kind.RESULT)
+                .setName(subscriber.query().name() + "/" + asked.version())
+                .setQuery(asked.question().query())
+                .setSnapshot(result.snapshot());
+        Samples.submit(sample, result.members(), stage.city(), stage.evidence());
+        return true;
+    }
+
+    private static Group groupOf(Subscriber subscriber) {
+        return subscriber.asked().question().group();
+    }
+}

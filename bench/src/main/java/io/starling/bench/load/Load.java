@@ -1,0 +1,168 @@
+package io.starling.bench.load;
+
+import io.starling.bench.city.City;
+import io.starling.bench.city.Plan;
+import io.starling.bench.city.Scenario;
+import io.starling.bench.measure.Timeline;
+import io.starling.bench.oracle.Evidence;
+import io.starling.bench.oracle.Promises;
+import io.starling.bench.record.Measurements;
+import io.starling.client.ClientOptions;
+import io.starling.client.StarlingClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Plays one part of a city's load against a cluster, once: it warms up, measures, and counts the fleet. */
+public final class Load implements AutoCloseable {
+    private static final int REPORTS_PER_THREAD = 700_000;
+    private static final int QUERIES_PER_THREAD = 80_000;
+    private static final int MOST_BYTES_PER_REPORT = 130;
+    private static final double CHECKS_PER_SECOND = 700;
+
+    /** The parts' clocks may be this far apart. */
+    private static final int SKEW_SECONDS = 5;
+
+    private static final int SETTLE_SECONDS = 10;
+
+    private final City city;
+    private final Plan plan;
+    private final Part part;
+    private final Evidence evidence;
+    private final ProbeLanes lanes = new ProbeLanes();
+    private final Timeline timeline = new Timeline();
+    private final StarlingClient client;
+    private final List<CompletableFuture<Void>> players = new ArrayList<>();
+    private volatile @Nullable Clock clock;
+    private volatile boolean cutShort;
+
+    /** Adds what the load needs to the options, and connects. */
+    public Load(City city, Part part, ClientOptions options, Evidence evidence) {
+        this.city = city;
+        this.plan = city.plan();
+        this.part = part;
+        this.evidence = evidence;
+        client = StarlingClient.connect(options.executor(Runnable::run)
+                .maxPendingBytes(2 * Reporters.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
+                .watchThreads(1 + city.questions().seats() / part.count() / QUERIES_PER_THREAD)
+                .progressListener(progress -> lanes.observeOwn()));
+    }
+
+    /** Waits until the cluster answers and holds nothing in the city. */
+    public void prepare(Consumer<String> progress) throws IOException {
+        RollCall.awaitEmptyCity(client, city, progress);
+    }
+
+    /** The measures so far. */
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    /**
+     * Calls the stadium's crowd, or sends it home, in a plan whose crowd is on call.
+     *
+     * @return whether it now heads for the stadium
+     */
+    public boolean turnCrowd() {
+        Clock running = clock;
+        // Reports are derived when they are due, so none exists yet for a second from now.
+        return city.stadium().turn((running == null ? 0 : running.now()) + 1);
+    }
+
+    /** Ends the measured time with this second. */
+    public void cutShort() {
+        cutShort = true;
+    }
+
+    /**
+     * Plays the load.
+     *
+     * @param startMillis when the warm-up begins, on this machine's clock
+     * @param eachSecond hears of each second that has ended
+     */
+    public Measurements run(long startMillis, IntConsumer eachSecond) {
+        Clock time = new Clock(startMillis);
+        clock = time;
+        Stage stage = new Stage(city, part, client, time, timeline, evidence, new Promises(evidence));
+        Subscribers subscribers = new Subscribers(stage, lanes);
+        Reporters reporters = new Reporters(stage, new FreshnessProbes(stage, subscribers, lanes));
+        OneShots oneShots = new OneShots(stage, 0.25 * CHECKS_PER_SECOND);
+        Inspector inspector = new Inspector(stage, subscribers, 0.75 * CHECKS_PER_SECOND);
+        double peakRate = stage.reportsPerSecond() * (plan.scenario() == Scenario.OVERLOAD ? plan.burst() : 1);
+        int reporterThreads = 1 + (int) (peakRate / REPORTS_PER_THREAD);
+        for (int i = 0; i < reporterThreads; i++) {
+            int lane = i;
+            start("reports-" + i, () -> reporters.run(lane, reporterThreads));
+        }
+        start("watches", subscribers::run);
+        start("one-shots", oneShots::run);
+        start("inspector", inspector::run);
+        start("bookkeeper", () -> keepBooks(time, subscribers));
+
+        Measurements.Builder measurements = Measurements.newBuilder().setStartMillis(startMillis);
+        int seconds = 0;
+        try {
+            Costs costs = new Costs(stage);
+            while (seconds < plan.endSecond() && !cutShort && time.await(seconds + 1)) {
+                costs.book(seconds);
+                eachSecond.accept(seconds++);
+            }
+            // The last operations must not have an idle cluster to themselves.
+            time.await(seconds + (part.count() > 1 ? SKEW_SECONDS : 0.5));
+            measurements.setStatus(costs.newestStatus());
+            reporters.endAckGap();
+        } finally {
+            time.stop();
+            players.forEach(CompletableFuture::join);
+        }
+        settle(time, () -> reporters.isSettled() && oneShots.isSettled() && lanes.isSettled(), SETTLE_SECONDS);
+        List<Subscriber> remaining = subscribers.all();
+        remaining.forEach(subscriber -> subscriber.onStale(subscriber.query(), false));
+        measurements.addAllSeconds(timeline.encode(seconds));
+        inspector.sampleDistricts();
+        remaining.forEach(Subscriber::end);
+        if (part.isFirst()) {
+            settle(time, () -> part.count() == 1, SKEW_SECONDS);
+            RollCall.countFleet(client, city, evidence);
+        }
+        return measurements.build();
+    }
+
+    private void keepBooks(Clock time, Subscribers subscribers) {
+        for (double last = 0; time.await(last + 0.002); ) {
+            double now = time.now();
+            subscribers.book(last, now);
+            lanes.observeStrays();
+            last = now;
+        }
+    }
+
+    private void settle(Clock time, BooleanSupplier isSettled, int mostSeconds) {
+        double giveUp = time.now() + mostSeconds;
+        while (!isSettled.getAsBoolean() && time.now() < giveUp) {
+            lanes.observeStrays();
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    /** A player that fails ends the run, which then throws its failure. */
+    private void start(String name, Runnable player) {
+        players.add(CompletableFuture.runAsync(player, task -> new Thread(task, "bench-" + name).start())
+                .whenComplete((done, failure) -> {
+ if (failure != null) {
+ cutShort();
+ }
+ }));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

@@ -1,0 +1,70 @@
+package io.starling.bench.load;
+
+import io.starling.api.v1.Answer;
+import io.starling.bench.city.Questions;
+import io.starling.bench.measure.Wait;
+import io.starling.bench.oracle.Samples;
+import io.starling.bench.record.Sample;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Asks this part's one-shot queries on time. One that fails is late for ever. */
+final class OneShots {
+    /** Queries fall due together at this pace, which saves waking up for each. */
+    private static final double TICK_SECONDS = 0.001;
+
+    private final Stage stage;
+    private final Questions questions;
+    private final double checkedShare;
+    private final AtomicInteger unanswered = new AtomicInteger();
+
+    OneShots(Stage stage, double checksPerSecond) {
+        this.stage = stage;
+        questions = stage.city().questions();
+        checkedShare = checksPerSecond / questions.oneShotsPerSecond();
+    }
+
+    /** Runs until the clock stops. */
+    void run() {
+        for (long number = stage.part().index(); ; number += stage.part().count()) {
+            double due = TICK_SECONDS * Math.ceil(number / questions.oneShotsPerSecond() / TICK_SECONDS);
+            if (!stage.clock().await(due)) {
+                return;
+            }
+            if (Math.random() < stage.city().plan().queryShareAt(due)) {
+                ask(number, due);
+            }
+        }
+    }
+
+    boolean isSettled() {
+        return unanswered.get() == 0;
+    }
+
+    private void ask(long number, double due) {
+        Questions.Question question = questions.oneShot(number, due);
+        Wait wait = question.group() == Questions.Group.STADIUM ? Wait.STADIUM_ONE_SHOT : Wait.ONE_SHOT;
+        stage.timeline().at(due).begin(wait, 1);
+        long ackedBefore = stage.promises().newestAcked();
+        unanswered.incrementAndGet();
+        var unused = stage.client().query(question.query()).whenComplete((answer, failure) -> {
+            if (failure == null) {
+                stage.timeline().at(due).end(wait, stage.clock().nanosSince(due), 1);
+                check("one-shot-" + number, question, answer, ackedBefore);
+            }
+            unanswered.decrementAndGet();
+        });
+    }
+
+    private void check(String name, Questions.Question question, Answer answer, long ackedBefore) {
+        stage.promises().onFirstAnswer(name, answer.getSnapshot(), ackedBefore);
+        double chance = checkedShare * (question.group() == Questions.Group.ORDINARY ? 1 : 5);
+        if (Math.random() < chance && stage.evidence().wants(answer.getSnapshot())) {
+            Sample.Builder sample = Sample.newBuilder()
+                    .setKind(Sample.Kind.ONE_SHOT)
+                    .setName(name)
+                    .setQuery(question.query())
+                    .setSnapshot(answer.getSnapshot());
+            Samples.submit(sample, answer.getMembersList(), stage.city(), stage.evidence());
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.starling.bench.load;
+
+/** One of the equal shares of a load that several machines play together. They count from 0. */
+public record Part(int index, int count) {
+    public static final Part WHOLE = new Part(0, 1);
+
+    public Part {
+        if (index < 0 || index >= count) {
+            throw new IllegalArgumentException("There is no part " + index + " of " + count + ". They count from 0.");
+        }
+    }
+
+    /** The first part also watches the cluster and counts the fleet. */
+    boolean isFirst() {
+        return index == 0;
+    }
+}

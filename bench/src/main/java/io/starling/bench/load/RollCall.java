@@ -1,0 +1,81 @@
+package io.starling.bench.load;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Query;
+import io.starling.bench.city.City;
+import io.starling.bench.city.Plan;
+import io.starling.bench.oracle.Evidence;
+import io.starling.bench.oracle.Headcount;
+import io.starling.bench.record.Finding;
+import io.starling.client.Queries;
+import io.starling.client.StarlingClient;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Asks who is in the city: nobody before a run, and the whole fleet after it. */
+final class RollCall {
+    private static final int TILES_AT_ONCE = 8;
+    private static final int ATTEMPTS = 4;
+
+    private RollCall() {}
+
+    /** Waits for the objects of an earlier run to expire. The oracle could not account for them. */
+    static void awaitEmptyCity(StarlingClient client, City city, Consumer<String> progress) throws IOException {
+        City.Bounds bounds = city.bounds();
+        Query.Builder anyone = Queries.nearest(bounds.west() / 1e7, bounds.south() / 1e7, 1);
+        anyone.getNearestBuilder().setMaxMeters(500_000);
+        for (int waited = 0; ; waited++) {
+            Answer answer;
+            try {
+                answer = client.query(anyone.build()).join();
+            } catch (CompletionException e) {
+                throw new IOException("The cluster does not answer. " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+            }
+            if (answer.getMembersCount() == 0) {
+                return;
+            }
+            if (waited > Plan.TTL_SECONDS + 2) {
+                throw new IOException("The city already holds objects that do not expire, such as '"
+                        + answer.getMembers(0).getId() + "'. Stop what writes them, or use a fresh cluster.");
+            }
+            if (waited == 0) {
+                progress.accept("Waiting up to " + Plan.TTL_SECONDS + " s for the objects of an earlier run to expire");
+            }
+            LockSupport.parkNanos(1_000_000_000);
+        }
+    }
+
+    static void countFleet(StarlingClient client, City city, Evidence evidence) {
+        Headcount count = new Headcount(city, evidence);
+        ExecutorService pool = Executors.newFixedThreadPool(TILES_AT_ONCE);
+        try {
+            count.tiles().stream()
+                    .map(tile -> CompletableFuture.runAsync(() -> count.add(ask(client, Headcount.queryOf(tile))), pool))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            count.submit();
+        } catch (CompletionException e) {
+            evidence.found(Finding.Kind.NO_CENSUS, "The fleet could not be counted: " + e.getMessage());
+        } finally {
+            pool.shutdownNow();
+        }
+    }
+
+    private static Answer ask(StarlingClient client, Query query) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return client.query(query).join();
+            } catch (CompletionException e) {
+                if (attempt == ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.starling.bench.load;
+
+import io.starling.bench.city.Questions;
+import io.starling.bench.measure.Count;
+import io.starling.bench.measure.Span;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** This part's standing queries. Starts, moves and ends them on time, and counts how long they are stale. */
+final class Subscribers {
+    private static final double TICK_SECONDS = 0.002;
+
+    /** Seats are visited this often in one step, for the sake of a crowd in a hurry. */
+    private static final int VISITS_PER_STEP = 4;
+
+    /** A prime stride, which mixes riders and areas as the seats fill. */
+    private static final long FILLING_STRIDE = 1_000_000_007;
+
+    final ProbeLanes lanes;
+    final LongAdder results = new LongAdder();
+    private final Stage stage;
+    private final Questions questions;
+
+    /** By the seat's number divided by the number of parts. */
+    private final AtomicReferenceArray<@Nullable Subscriber> seated;
+
+    private final AtomicInteger stale = new AtomicInteger();
+    private volatile int filled;
+
+    Subscribers(Stage stage, ProbeLanes lanes) {
+        this.stage = stage;
+        this.lanes = lanes;
+        questions = stage.city().questions();
+        Part part = stage.part();
+        seated = new AtomicReferenceArray<>((questions.seats() - part.index() + part.count() - 1) / part.count());
+    }
+
+    /** Runs until the clock stops. What falls within one tick is due at its end. */
+    void run() {
+        long visits = 0;
+        for (long tick = 1; stage.clock().await(tick * TICK_SECONDS); tick++) {
+            double due = tick * TICK_SECONDS;
+            while (filled < (int) (seated.length() * stage.city().plan().queryShareAt(due))) {
+                seat(placeOf(filled), 0, due);
+                filled++;
+            }
+            boolean hurrying = questions.areVisitorsHurrying(due);
+            for (; visits < (long) (due / Questions.STEP_SECONDS * VISITS_PER_STEP * seated.length()); visits++) {
+                int order = (int) (visits % seated.length());
+                if (order < filled) {
+                    visit(placeOf(order), visits / seated.length() + order, hurrying, due);
+                }
+            }
+        }
+    }
+
+    private void visit(int place, long visit, boolean hurrying, double due) {
+        int seat = seatOf(place);
+        boolean steps = visit % VISITS_PER_STEP == 0;
+        if (questions.isVisitor(seat) && (steps || hurrying)) {
+            at(place).move(due);
+        } else if (questions.isRider(seat) && steps) {
+            Subscriber rider = at(place);
+            if (visit / VISITS_PER_STEP % Questions.STEPS_PER_RIDER == 0) {
+                seat(place, rider.occupant + 1, due);
+                rider.end();
+            } else {
+                rider.move(due);
+            }
+        }
+    }
+
+    private void seat(int place, int occupant, double due) {
+        Subscriber subscriber = new Subscriber(this, stage, seatOf(place), occupant, due);
+        subscriber.start();
+        seated.set(place, subscriber);
+    }
+
+    /** Draws a subscriber evenly, or returns null before the first. */
+    @Nullable
+    Subscriber any() {
+        int present = filled;
+        return present == 0 ? null : at(placeOf(ThreadLocalRandom.current().nextInt(present)));
+    }
+
+    List<Subscriber> all() {
+        return IntStream.range(0, filled).mapToObj(order -> at(placeOf(order))).toList();
+    }
+
+    long exactThrough(int seat) {
+        return at(seat / stage.part().count()).query().exactThrough();
+    }
+
+    void onStale() {
+        stale.incrementAndGet();
+    }
+
+    void onFresh(double staleSince) {
+        stale.decrementAndGet();
+        double now = stage.clock().now();
+        stage.timeline()
+                .at(stage.bookingTime(staleSince, now))
+                .count(Count.LONGEST_STALE_MICROS, stage.stretchMicros(staleSince, now));
+    }
+
+    /** Books the query-seconds of a short stretch of time. */
+    void book(double since, double now) {
+        Span second = stage.timeline().at(since);
+        long micros = Math.round((now - since) * 1e6);
+        int staleNow = stale.get();
+        second.count(Count.QUERY_MICROS, filled * micros);
+        second.count(Count.STALE_QUERY_MICROS, staleNow * micros);
+        second.count(Count.LAST_TROUBLE_MICROS, staleNow > 0 ? (long) (now * 1e6) : 0);
+        second.count(Count.RESULTS, results.sumThenReset());
+    }
+
+    private Subscriber at(int place) {
+        return Objects.requireNonNull(seated.get(place));
+    }
+
+    private int placeOf(int order) {
+        return (int) (order * FILLING_STRIDE % seated.length());
+    }
+
+    private int seatOf(int place) {
+        return place * stage.part().count() + stage.part().index();
+    }
+}

@@ -1,0 +1,39 @@
+package io.starling.bench.measure;
+
+/** What is counted each second. Record files depend on this order. */
+public enum Count {
+    APPLIED,
+    REFUSED,
+    UNKNOWN,
+    SUPERSEDED,
+    /** Reports that the bench dropped, because too many were unanswered or it was itself a second late. */
+    UNSENT,
+    RESULTS,
+    QUERY_MICROS,
+    STALE_QUERY_MICROS,
+    SERVER_CPU_MICROS,
+    SERVER_MESSAGES,
+    CLIENT_CPU_MICROS,
+    LIBRARY_CPU_MICROS,
+    RESIDENT_BYTES(true),
+    LONGEST_STALE_MICROS(true),
+    LONGEST_ACK_GAP_MICROS(true),
+    /** How long after it was due a batch was handed to the client library. */
+    GENERATOR_LAG_MICROS(true),
+    /** The last time, from the start of the run, at which a query was stale or a report that was not applied was due. */
+    LAST_TROUBLE_MICROS(true);
+
+    private final boolean peak;
+
+    Count() {
+        this(false);
+    }
+
+    Count(boolean peak) {
+        this.peak = peak;
+    }
+
+    long combine(long a, long b) {
+        return peak ? Math.max(a, b) : a + b;
+    }
+}

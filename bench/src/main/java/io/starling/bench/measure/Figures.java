@@ -1,0 +1,196 @@
+package io.starling.bench.measure;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.HostStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.RegionStatus;
+import io.starling.bench.city.Plan;
+import io.starling.bench.city.Scenario;
+import io.starling.bench.oracle.Verdict;
+import io.starling.bench.record.Measurements;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalDouble;
+
+/** Works out a run's figures, as the JSON object that the bench prints. */
+public final class Figures {
+    private static final int WINDOW_SECONDS = 10;
+
+    private final Plan plan;
+    private final Timeline timeline = new Timeline();
+    private final Measurements first;
+    private final int from;
+    private final int to;
+    private final int seconds;
+    private final Span all;
+
+    /** The first of the parts is the one that watched the cluster. */
+    public Figures(Plan plan, List<Measurements> parts) {
+        this.plan = plan;
+        parts.forEach(part -> timeline.add(part.getSecondsList()));
+        first = parts.get(0);
+        from = plan.warmupSeconds();
+        to = Math.max(from + 1, first.getSecondsCount());
+        seconds = to - from;
+        all = timeline.between(from, to);
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    public ObjectNode toJson(Verdict verdict) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        json.putArray("window").add(first.getStartMillis() + from * 1000L).add(first.getStartMillis() + to * 1000L);
+        json.put("scenario", plan.scenario().name().toLowerCase(Locale.ROOT))
+                .put("scale", plan.scale())
+                .put("density", plan.density())
+                .put("seed", plan.seed())
+                .put("updatesPerSecond", all.get(Count.APPLIED) / seconds)
+                .put("standingQueries", Math.round(all.get(Count.QUERY_MICROS) / 1e6 / seconds))
+                .put("resultsPerSecond", all.get(Count.RESULTS) / seconds);
+        putWaits(json);
+        json.put("staleShare", staleShare(all))
+                .put("longestStaleMs", all.get(Count.LONGEST_STALE_MICROS) / 1000)
+                .put("longestAckGapMs", all.get(Count.LONGEST_ACK_GAP_MICROS) / 1000)
+                .put("checked", verdict.checked())
+                .put("wrong", verdict.wrong());
+        ObjectNode oracle = json.putObject("oracle").put("fleetCounted", verdict.counted());
+        ObjectNode checked = oracle.putObject("checked");
+        verdict.checkedByKind().forEach((kind, count) -> checked.put(kind.name(), count));
+        ObjectNode wrong = oracle.putObject("wrong");
+        verdict.wrongByKind().forEach((kind, count) -> wrong.put(kind.name(), count));
+        putWrites(json.putObject("writes"), all);
+        putCosts(json);
+        putRegions(json.putObject("regions"), first.getStatus());
+        if (plan.scenario() == Scenario.OVERLOAD) {
+            putOverload(json.putObject("overload"));
+        }
+        return json;
+    }
+
+    private void putWaits(ObjectNode json) {
+        ObjectNode freshness = percentiles(json.putObject("freshnessMs"), Wait.FRESHNESS);
+        put(freshness, "worstWindowP99", worstWindowP99());
+        put(freshness, "hottestP99", all.percentileMs(Wait.HOTTEST_FRESHNESS, 99));
+        percentiles(json.putObject("ackMs"), Wait.ACK);
+        percentiles(json.putObject("firstAnswerMs"), Wait.FIRST_ANSWER);
+        percentiles(json.putObject("oneShotMs"), Wait.ONE_SHOT);
+        if (plan.scenario() == Scenario.STADIUM) {
+            ObjectNode stadium = json.putObject("stadium");
+            percentiles(stadium.putObject("freshnessMs"), Wait.STADIUM_FRESHNESS);
+            percentiles(stadium.putObject("firstAnswerMs"), Wait.STADIUM_FIRST_ANSWER);
+            percentiles(stadium.putObject("oneShotMs"), Wait.STADIUM_ONE_SHOT);
+        }
+        if (plan.scenario() == Scenario.AWKWARD) {
+            put(json, "slowestDistrictMs", timeline.between(0, to).percentileMs(Wait.DISTRICT_FIRST_ANSWER, 100));
+        }
+    }
+
+    /** Tries the windows that start at every second. */
+    private OptionalDouble worstWindowP99() {
+        double worst = 0;
+        for (int start = from; start <= Math.max(from, to - WINDOW_SECONDS); start++) {
+            Span window = timeline.between(start, Math.min(to, start + WINDOW_SECONDS));
+            worst = Math.max(worst, window.percentileMs(Wait.FRESHNESS, 99).orElse(Double.POSITIVE_INFINITY));
+        }
+        return Double.isFinite(worst) ? OptionalDouble.of(worst) : OptionalDouble.empty();
+    }
+
+    private static void putWrites(ObjectNode json, Span span) {
+        json.put("due", span.begun(Wait.ACK))
+                .put("applied", span.get(Count.APPLIED))
+                .put("refused", span.get(Count.REFUSED))
+                .put("unknown", span.get(Count.UNKNOWN))
+                .put("superseded", span.get(Count.SUPERSEDED))
+                .put("unsent", span.get(Count.UNSENT));
+    }
+
+    private void putCosts(ObjectNode json) {
+        json.put("serverCores", cores(Count.SERVER_CPU_MICROS))
+                .put("serverResidentMb", all.get(Count.RESIDENT_BYTES) / 1_000_000)
+                .put("messagesPerSecond", all.get(Count.SERVER_MESSAGES) / seconds)
+                .put("clientCores", cores(Count.CLIENT_CPU_MICROS))
+                .put("clientLibraryCores", cores(Count.LIBRARY_CPU_MICROS))
+                .put("longestGeneratorLagMs", all.get(Count.GENERATOR_LAG_MICROS) / 1000);
+    }
+
+    private static void putRegions(ObjectNode json, ClusterStatus status) {
+        List<NodeStatus> nodes = status.getNodesList();
+        List<RegionStatus> serving = status.getRegionsList().stream()
+                .filter(region -> region.getPhase().equals("serving"))
+                .toList();
+        var busy = nodes.stream()
+                .flatMap(node -> node.getHostsList().stream())
+                .mapToDouble(HostStatus::getBusy)
+                .summaryStatistics();
+        json.put("count", serving.size())
+                .put("nodes", nodes.size())
+                .put("loadedNodes", serving.stream().filter(region -> region.getObjects() > 0).map(RegionStatus::getOwner).distinct().count())
+                .put("borderQueries", nodes.stream().mapToLong(node -> node.getGateway().getBorderQueries()).sum())
+                .put("meanHostBusy", round(busy.getAverage()))
+                .put("busiestHostOverMean", busy.getAverage() > 0 ? round(busy.getMax() / busy.getAverage()) : 0)
+                .put("paceMs", status.getPaceMicros() / 1000.0);
+        if (nodes.size() > 20) {
+            return; // The list would bury the other figures.
+        }
+        var byNode = json.putArray("byNode");
+        for (NodeStatus node : nodes) {
+            List<RegionStatus> owned = serving.stream()
+                    .filter(region -> region.getOwner().equals(node.getName()))
+                    .toList();
+            byNode.addObject()
+                    .put("regions", owned.size())
+                    .put("objects", owned.stream().mapToLong(RegionStatus::getObjects).sum())
+                    .put("busy", round(node.getHostsList().stream().mapToDouble(HostStatus::getBusy).sum()));
+        }
+    }
+
+    private void putOverload(ObjectNode json) {
+        json.put("burst", plan.burst());
+        putPhase(json.putObject("before"), from, plan.burstStartSecond());
+        putPhase(json.putObject("during"), plan.burstStartSecond(), plan.burstEndSecond());
+        putPhase(json.putObject("after"), plan.burstEndSecond(), to);
+        double lastTrouble = all.get(Count.LAST_TROUBLE_MICROS) / 1e6;
+        put(
+                json,
+                "freshAgainMs",
+                lastTrouble >= to - 1
+                        ? OptionalDouble.empty()
+                        : OptionalDouble.of(1000 * Math.max(0, lastTrouble - plan.burstEndSecond())));
+    }
+
+    private void putPhase(ObjectNode json, int start, int end) {
+        Span phase = timeline.between(start, end);
+        json.put("updatesPerSecond", phase.get(Count.APPLIED) / Math.max(1, end - start))
+                .put("staleShare", staleShare(phase))
+                .put("serverResidentMb", phase.get(Count.RESIDENT_BYTES) / 1_000_000);
+        put(json, "freshnessP99", phase.percentileMs(Wait.FRESHNESS, 99));
+        putWrites(json, phase);
+    }
+
+    private ObjectNode percentiles(ObjectNode json, Wait wait) {
+        put(json, "p50", all.percentileMs(wait, 50));
+        put(json, "p99", all.percentileMs(wait, 99));
+        put(json, "p999", all.percentileMs(wait, 99.9));
+        return json.put("samples", all.begun(wait));
+    }
+
+    private static void put(ObjectNode json, String name, OptionalDouble millis) {
+        millis.ifPresentOrElse(value -> json.put(name, round(value)), () -> json.putNull(name));
+    }
+
+    private static double staleShare(Span span) {
+        return (double) span.get(Count.STALE_QUERY_MICROS) / Math.max(1, span.get(Count.QUERY_MICROS));
+    }
+
+    private double cores(Count cpuMicros) {
+        return round(all.get(cpuMicros) / 1e6 / seconds);
+    }
+
+    private static double round(double value) {
+        return Math.round(value * 100) / 100.0;
+    }
+}

@@ -1,0 +1,100 @@
+package io.starling.bench.measure;
+
+import com.google.protobuf.ByteString;
+import io.starling.bench.record.Tally;
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.OptionalDouble;
+import org.HdrHistogram.Histogram;
+
+/** The measures of the operations that were due in some stretch of time. Safe for any thread. */
+public final class Span {
+    /** Histograms count in this unit, to two digits, which keeps those of a long run small. */
+    private static final long UNIT_NANOS = 50_000;
+
+    private final long[] counts = new long[Count.values().length];
+    private final long[] begun = new long[Wait.values().length];
+    private final Map<Wait, Histogram> ended = new EnumMap<>(Wait.class);
+
+    @SuppressWarnings("EnumOrdinal")
+    private static int at(Enum<?> measure) {
+        return measure.ordinal();
+    }
+
+    public synchronized void count(Count count, long value) {
+        counts[at(count)] = count.combine(counts[at(count)], value);
+    }
+
+    public synchronized long get(Count count) {
+        return counts[at(count)];
+    }
+
+    /** Waits that begin and never end are late for ever. */
+    public synchronized void begin(Wait wait, int operations) {
+        begun[at(wait)] += operations;
+    }
+
+    public synchronized void end(Wait wait, long nanos, int operations) {
+        histogram(wait).recordValueWithCount((Math.max(0, nanos) + UNIT_NANOS - 1) / UNIT_NANOS, operations);
+    }
+
+    public synchronized long begun(Wait wait) {
+        return begun[at(wait)];
+    }
+
+    /** Returns nothing if that share of the waits did not end, and 0 if none began. */
+    public synchronized OptionalDouble percentileMs(Wait wait, double percent) {
+        Histogram histogram = histogram(wait);
+        double rank = Math.ceil(begun(wait) * percent / 100 - 1e-9);
+        if (rank > histogram.getTotalCount()) {
+            return OptionalDouble.empty();
+        }
+        long units = rank == 0 ? 0 : histogram.getValueAtPercentile(100 * (rank - 0.5) / histogram.getTotalCount());
+        return OptionalDouble.of(units * UNIT_NANOS / 1e6);
+    }
+
+    /** Adds these measures to a span that no other thread uses. */
+    synchronized void addTo(Span total) {
+        for (Count count : Count.values()) {
+            total.count(count, get(count));
+        }
+        for (Wait wait : Wait.values()) {
+            total.begun[at(wait)] += begun(wait);
+        }
+        ended.forEach((wait, histogram) -> total.histogram(wait).add(histogram));
+    }
+
+    synchronized Tally encode() {
+        Tally.Builder tally = Tally.newBuilder();
+        for (Count count : Count.values()) {
+            tally.addCounts(get(count));
+        }
+        for (Wait wait : Wait.values()) {
+            Histogram histogram = histogram(wait);
+            ByteBuffer bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            int length = histogram.getTotalCount() == 0 ? 0 : histogram.encodeIntoByteBuffer(bytes);
+            tally.addBegun(begun(wait)).addEnded(ByteString.copyFrom(bytes.array(), 0, length));
+        }
+        return tally.build();
+    }
+
+    static Span decode(Tally tally) {
+        Span span = new Span();
+        for (Count count : Count.values()) {
+            span.count(count, tally.getCounts(at(count)));
+        }
+        for (Wait wait : Wait.values()) {
+            span.begun[at(wait)] = tally.getBegun(at(wait));
+            ByteString bytes = tally.getEnded(at(wait));
+            if (!bytes.isEmpty()) {
+                span.histogram(wait).add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes.toByteArray()), 0));
+            }
+        }
+        return span;
+    }
+
+    private Histogram histogram(Wait wait) {
+        return ended.computeIfAbsent(wait, unused -> new Histogram(2));
+    }
+}

@@ -1,0 +1,55 @@
+package io.starling.bench.measure;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Puts a run's {@link Figures} into words. */
+public final class Summary {
+    /** A JSON pointer in braces. */
+    private static final Pattern FIGURE = Pattern.compile("\\{(/[^}]+)}");
+
+    private static final String EVERY_RUN = """
+            Load          {/updatesPerSecond} updates/s, {/standingQueries} standing queries, {/resultsPerSecond} results/s
+            Not applied   {/writes/refused} refused, {/writes/unknown} unknown, {/writes/superseded} superseded, \
+            {/writes/unsent} unsent
+            Freshness ms  p50 {/freshnessMs/p50}, p99 {/freshnessMs/p99}, p99.9 {/freshnessMs/p999}; \
+            p99 of the worst 10 s {/freshnessMs/worstWindowP99}, of the hottest 1% {/freshnessMs/hottestP99}
+            Other p99 ms  ack {/ackMs/p99}, first answer {/firstAnswerMs/p99}, one-shot {/oneShotMs/p99}
+            Stale         share {/staleShare}, longest {/longestStaleMs} ms; longest gap in acks {/longestAckGapMs} ms
+            Servers       {/serverCores} cores, {/serverResidentMb} MB, {/messagesPerSecond} messages/s
+            Regions       {/regions/count} on {/regions/loadedNodes} of {/regions/nodes} nodes, \
+            busiest thread {/regions/busiestHostOverMean} times the mean, {/regions/borderQueries} queries on borders
+            Client        {/clientCores} cores, {/clientLibraryCores} of them in the library; \
+            at most {/longestGeneratorLagMs} ms behind
+            """;
+    private static final String STADIUM = """
+            Stadium p99   freshness {/stadium/freshnessMs/p99} ms, first answer {/stadium/firstAnswerMs/p99} ms, \
+            one-shot {/stadium/oneShotMs/p99} ms
+            """;
+    private static final String OVERLOAD = """
+            Overload      {/overload/before/updatesPerSecond} updates/s before, {/overload/during/updatesPerSecond} \
+            during, {/overload/after/updatesPerSecond} after; fresh again after {/overload/freshAgainMs} ms
+            """;
+    private static final String VERDICT =
+            "Oracle        {/checked} answers checked, {/oracle/fleetCounted} objects counted, {/wrong} wrong";
+
+    private Summary() {}
+
+    public static String of(JsonNode figures) {
+        String template =
+                EVERY_RUN + (figures.has("stadium") ? STADIUM : "") + (figures.has("overload") ? OVERLOAD : "") + VERDICT;
+        return FIGURE.matcher(template)
+                .replaceAll(match -> Matcher.quoteReplacement(inWords(figures.at(match.group(1)))));
+    }
+
+    private static String inWords(JsonNode figure) {
+        if (figure.isNull()) {
+            return "never";
+        }
+        if (figure.isIntegralNumber()) {
+            return "%,d".formatted(figure.asLong());
+        }
+        return figure.asDouble() > 0 && figure.asDouble() < 1 ? "%.2g".formatted(figure.asDouble()) : figure.asText();
+    }
+}

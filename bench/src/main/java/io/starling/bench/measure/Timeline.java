@@ -1,0 +1,63 @@
+package io.starling.bench.measure;
+
+import io.starling.bench.record.Tally;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** A run's measures, by the second in which each operation was due. Safe for any thread. */
+public final class Timeline {
+    private final Map<Integer, Span> seconds = new ConcurrentHashMap<>();
+
+    /** Returns the second that holds this time. */
+    public Span at(double time) {
+        return seconds.computeIfAbsent((int) time, unused -> new Span());
+    }
+
+    public Span between(int fromSecond, int toSecond) {
+        Span total = new Span();
+        for (int second = fromSecond; second < toSecond; second++) {
+            at(second).addTo(total);
+        }
+        return total;
+    }
+
+    public List<Tally> encode(int endSecond) {
+        return IntStream.range(0, endSecond).mapToObj(second -> at(second).encode()).toList();
+    }
+
+    /** Adds the measures of one part of a load. */
+    public void add(List<Tally> tallies) {
+        for (int second = 0; second < tallies.size(); second++) {
+            Span.decode(tallies.get(second)).addTo(at(second));
+        }
+    }
+
+    /** Returns one line on one second. Waits that have not ended yet show as late for ever. */
+    public String describe(int second) {
+        Span span = at(second);
+        return ("%4d s %9d applied %7d not  fresh %s/%s  ack %s  first %s  one-shot %s ms  %6.0f queries %5.1f%% stale"
+                        + " %8d results  cores %.1f client %.1f  lag %d ms")
+                .formatted(
+                        second,
+                        span.get(Count.APPLIED),
+                        span.begun(Wait.ACK) - span.get(Count.APPLIED),
+                        millis(span, Wait.FRESHNESS, 50),
+                        millis(span, Wait.FRESHNESS, 99),
+                        millis(span, Wait.ACK, 99),
+                        millis(span, Wait.FIRST_ANSWER, 99),
+                        millis(span, Wait.ONE_SHOT, 99),
+                        span.get(Count.QUERY_MICROS) / 1e6,
+                        100.0 * span.get(Count.STALE_QUERY_MICROS) / Math.max(1, span.get(Count.QUERY_MICROS)),
+                        span.get(Count.RESULTS),
+                        span.get(Count.SERVER_CPU_MICROS) / 1e6,
+                        span.get(Count.CLIENT_CPU_MICROS) / 1e6,
+                        span.get(Count.GENERATOR_LAG_MICROS) / 1000);
+    }
+
+    private static String millis(Span span, Wait wait, double percent) {
+        var millis = span.percentileMs(wait, percent);
+        return millis.isPresent() ? "%4.0f".formatted(millis.getAsDouble()) : "   -";
+    }
+}

@@ -1,0 +1,133 @@
+package io.starling.bench.oracle;
+
+import io.starling.bench.city.City;
+import io.starling.bench.record.Acks;
+import io.starling.bench.record.Census;
+import io.starling.bench.record.Finding;
+import io.starling.bench.record.Sample;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects evidence, and checks it a few seconds of snapshots at a time. Checking is sound at any moment, because a
+ * report that is still on its way counts as unknown. Only one thread may check at a time.
+ */
+public final class Oracle implements Evidence {
+    private static final long SWEEP_MICROS = 4_000_000;
+
+    /** How much older than those already checked an answer may be, as a stale one is. */
+    private static final long HINDSIGHT_MICROS = 20_000_000;
+
+    /** Beyond this many unchecked answers the oracle wants no more. */
+    private static final int MOST_WAITING = 500_000;
+
+    private static final int SHOWN_OF_EACH_KIND = 5;
+
+    private final City city;
+    private final Consumer<String> complaints;
+    private final AckLog log;
+    private final Doubts doubts = new Doubts();
+    private final PriorityQueue<Sample> waiting = new PriorityQueue<>(Comparator.comparingLong(Sample::getSnapshot));
+    private final Map<Sample.Kind, Long> checked = new EnumMap<>(Sample.Kind.class);
+    private final Map<Finding.Kind, Long> wrong = new EnumMap<>(Finding.Kind.class);
+    private long newest;
+    private long forgottenBefore;
+    private @Nullable Census census;
+    private int counted = -1;
+
+    /** {@code complaints} gets the first few findings of each kind, in words. */
+    public Oracle(City city, Consumer<String> complaints) {
+        this.city = city;
+        this.complaints = complaints;
+        log = new AckLog(city.fleet());
+    }
+
+    @Override
+    public void sending(Acks unknown) {
+        log.put(unknown);
+    }
+
+    @Override
+    public void settled(Acks acks) {
+        log.put(acks);
+    }
+
+    @Override
+    public synchronized boolean wants(long snapshot) {
+        return snapshot >= forgottenBefore && waiting.size() < MOST_WAITING;
+    }
+
+    @Override
+    public synchronized void answered(Sample sample) {
+        if (wants(sample.getSnapshot())) {
+            waiting.add(sample);
+            newest = Math.max(newest, sample.getSnapshot());
+        }
+    }
+
+    @Override
+    public synchronized void counted(Census count) {
+        census = count;
+    }
+
+    @Override
+    public synchronized void found(Finding finding) {
+        if (wrong.merge(finding.getKind(), 1L, Long::sum) <= SHOWN_OF_EACH_KIND) {
+            complaints.accept(finding.getKind() + ": " + finding.getDetail());
+        }
+    }
+
+    public synchronized Verdict verdict() {
+        return new Verdict(new EnumMap<>(checked), new EnumMap<>(wrong), counted);
+    }
+
+    /** Checks the answers that are at least so much older than the newest, on the caller's fork-join pool. */
+    public void checkOlderThan(int seconds) {
+        for (List<Trial> trials = nextTrials(seconds); !trials.isEmpty(); trials = nextTrials(seconds)) {
+            long from = trials.get(0).sample.getSnapshot();
+            History history = log.between(from, trials.get(trials.size() - 1).sample.getSnapshot());
+            new Sweep(city, trials).run(history);
+            trials.parallelStream().forEach(trial -> trial.judge(history, doubts).ifPresent(this::found));
+            long horizon = finishSweep(trials, from - HINDSIGHT_MICROS);
+            log.forgetBefore(horizon);
+            doubts.forgetBefore(horizon - HINDSIGHT_MICROS);
+        }
+    }
+
+    /** Checks all that is left. Call it when the load has ended. */
+    public Verdict finish() {
+        checkOlderThan(Integer.MIN_VALUE);
+        if (census != null) {
+            int found = Headcount.judge(census, log, detail -> found(Finding.Kind.LOST_WRITE, detail));
+            synchronized (this) {
+                counted = found;
+            }
+        }
+        return verdict();
+    }
+
+    private synchronized List<Trial> nextTrials(int ageSeconds) {
+        List<Trial> trials = new ArrayList<>();
+        long until = waiting.isEmpty() ? 0 : waiting.element().getSnapshot() + SWEEP_MICROS;
+        if (until <= newest - ageSeconds * 1_000_000L) {
+            while (!waiting.isEmpty() && waiting.element().getSnapshot() < until) {
+                trials.add(new Trial(waiting.remove()));
+            }
+        }
+        return trials;
+    }
+
+    /** Returns the snapshot before which nothing more will be checked. */
+    private synchronized long finishSweep(List<Trial> trials, long horizon) {
+        trials.forEach(trial -> checked.merge(trial.sample.getKind(), 1L, Long::sum));
+        long oldest = waiting.isEmpty() ? horizon : waiting.element().getSnapshot();
+        forgottenBefore = Math.max(forgottenBefore, Math.min(horizon, oldest));
+        return forgottenBefore;
+    }
+}

@@ -1,0 +1,45 @@
+package io.starling.bench.oracle;
+
+import io.starling.api.v1.Member;
+import io.starling.bench.city.City;
+import io.starling.bench.city.Ids;
+import io.starling.bench.record.Finding;
+import io.starling.bench.record.Sample;
+import java.util.List;
+
+/** Turns answers into evidence. */
+public final class Samples {
+    private Samples() {}
+
+    /** Adds the members to a sample that has its kind, name, query and snapshot, and hands it in. */
+    public static void submit(Sample.Builder sample, List<Member> members, City city, Evidence evidence) {
+        for (Member member : members) {
+            int object = objectOf(member, city, evidence);
+            if (object < 0) {
+                return;
+            }
+            sample.addObjects(object);
+            if (sample.getQuery().hasNearest()) {
+                sample.addRounds((int) member.getSeq())
+                        .addLonE7(member.getLonE7())
+                        .addLatE7(member.getLatE7())
+                        .addMeters(member.getMeters())
+                        .addReported(member.getReported());
+            }
+        }
+        evidence.answered(sample.build());
+    }
+
+    /** Returns the member's number in the fleet. If this run never sent it, reports that and returns -1. */
+    static int objectOf(Member member, City city, Evidence evidence) {
+        int object = Ids.objectOf(member.getIdBytes());
+        if (object >= 0 && object < city.fleet().size() && member.getEpoch() == city.plan().epoch()) {
+            return object;
+        }
+        evidence.found(
+                Finding.Kind.WRONG_ANSWER,
+                "An answer holds '%s' with epoch %d, which this run (epoch %d) never sent. Does another client write here?"
+                        .formatted(member.getId(), member.getEpoch(), city.plan().epoch()));
+        return -1;
+    }
+}

@@ -1,0 +1,20 @@
+package io.starling.bench.oracle;
+
+import io.starling.bench.record.Finding;
+import io.starling.bench.record.Sample;
+import java.util.Map;
+
+/**
+ * What the oracle has found so far.
+ *
+ * @param counted how many objects the final count found, or -1 before it
+ */
+public record Verdict(Map<Sample.Kind, Long> checkedByKind, Map<Finding.Kind, Long> wrongByKind, int counted) {
+    public long checked() {
+        return checkedByKind.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public long wrong() {
+        return wrongByKind.values().stream().mapToLong(Long::longValue).sum();
+    }
+}
