@@ -33,8 +33,8 @@ public final class BenchCommand implements Callable<Integer> {
     /** A second's line waits this long for its operations to end. */
     private static final int TRACE_LAG_SECONDS = 1;
 
-    @Option(names = "--server", paramLabel = "HOST:PORT", split = ",", description = "Default: 127.0.0.1:9600.")
-    private List<String> servers = List.of("127.0.0.1:9600");
+    @Option(names = "--server", paramLabel = "HOST:PORT", split = ",", description = "Default: 127.0.0.1:7000.")
+    private List<String> servers = List.of("127.0.0.1:7000");
 
     @Option(names = "--token", defaultValue = "${env:STARLING_TOKEN}", description = "Default: STARLING_TOKEN.")
     private @Nullable String token;

@@ -7,7 +7,10 @@ import picocli.CommandLine.Option;
 
 /** The options that decide a load. */
 final class PlanOptions {
-    @Option(names = "--scale", paramLabel = "S", description = "1 is 4,000,000 objects and 300,000 queries. Default: 1.")
+    @Option(
+            names = "--scale",
+            paramLabel = "S",
+            description = "1 is 4,000,000 objects and 300,000 queries. Default: 1.")
     private double scale = 1;
 
     @Option(names = "--density", paramLabel = "D", description = "Multiplies the counts but not the area. Default: 1.")
@@ -19,7 +22,8 @@ final class PlanOptions {
     @Option(
             names = "--warmup",
             paramLabel = "T",
-            description = "Seconds in which first the fleet and then the queries join. Default: 20, or 8 below scale 0.05.")
+            description =
+                    "Seconds in which first the fleet and then the queries join. Default: 20, or 8 below scale 0.05.")
     private @Nullable Integer warmupSeconds;
 
     @Option(names = "--seed", paramLabel = "N", description = "Decides the city and its traffic. Default: 1.")
@@ -50,7 +54,9 @@ final class PlanOptions {
         int warmup = warmupSeconds != null ? warmupSeconds : (scale * density < 0.05 ? 8 : 20);
         double travelSeconds = crowdSeconds != null ? crowdSeconds : seconds * (crowdLeaves ? 0.4 : 0.9);
         require(scale > 0 && scale <= 25, "--scale must be above 0 and at most 25, not " + scale);
-        require(density > 0 && scale * density <= 25, "--density must be above 0 and at most 25 / scale, not " + density);
+        require(
+                density > 0 && scale * density <= 25,
+                "--density must be above 0 and at most 25 / scale, not " + density);
         require(seconds > 0, "--seconds must be at least 1, not " + seconds);
         require(warmup >= 4, "--warmup must be at least 4, so that the whole fleet has reported, not " + warmup);
         require(burst >= 1 && burst <= 100, "--burst must be from 1 to 100, not " + burst);

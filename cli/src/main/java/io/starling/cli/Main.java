@@ -1,5 +1,7 @@
 package io.starling.cli;
 
+import io.starling.bench.BenchCommand;
+import io.starling.bench.MergeCommand;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -34,6 +36,8 @@ public final class Main {
                 DownCommand.class,
                 NodeCommand.class,
                 CertsCommand.class,
+                BenchCommand.class,
+                MergeCommand.class,
                 CommandLine.HelpCommand.class);
     }
 

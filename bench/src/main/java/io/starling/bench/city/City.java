@@ -32,6 +32,9 @@ public record City(Plan plan, Fleet fleet, Questions questions, Stadium stadium,
                 new Questions(plan, random.nextLong(), roads, traffic, stadium),
                 stadium,
                 new Bounds(
-                        projection.lonE7(-east), projection.latE7(-north), projection.lonE7(east), projection.latE7(north)));
+                        projection.lonE7(-east),
+                        projection.latE7(-north),
+                        projection.lonE7(east),
+                        projection.latE7(north)));
     }
 }

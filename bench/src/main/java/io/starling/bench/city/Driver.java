@@ -54,7 +54,8 @@ final class Driver {
             int next = chooseExit(x, y);
             double east = roads.x[next] - roads.x[junction];
             double north = roads.y[next] - roads.y[junction];
-            corners.set(corners.size() - 1, Math.floorMod(Math.round(Math.toDegrees(StrictMath.atan2(east, north))), 360));
+            corners.set(
+                    corners.size() - 1, Math.floorMod(Math.round(Math.toDegrees(StrictMath.atan2(east, north))), 360));
             meters += roads.meters(junction, roads.x[next], roads.y[next]);
             cameFrom = junction;
             junction = next;

@@ -21,6 +21,7 @@ public final class Fix {
 
     @Override
     public String toString() {
-        return "(%d, %d) at %.1f m/s heading %d with %s".formatted(lonE7, latE7, speed, heading, Fleet.TAG_SETS.get(tagSet));
+        return "(%d, %d) at %.1f m/s heading %d with %s"
+                .formatted(lonE7, latE7, speed, heading, Fleet.TAG_SETS.get(tagSet));
     }
 }

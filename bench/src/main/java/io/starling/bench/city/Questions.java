@@ -33,7 +33,8 @@ public final class Questions {
 
     private static final Filter FREE = Filter.newBuilder().addAll(Fleet.FREE).build();
     private static final Filter RARE = Filter.newBuilder().addAll(Fleet.RARE).build();
-    private static final Filter NOBODY = Filter.newBuilder().addAll("hovercraft").build();
+    private static final Filter NOBODY =
+            Filter.newBuilder().addAll("hovercraft").build();
 
     private final Plan plan;
     private final long seed;

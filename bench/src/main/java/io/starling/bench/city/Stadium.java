@@ -68,7 +68,8 @@ public final class Stadium {
 
     /** Whether the crowd travels so fast at this time that riders must move their queries more often than usual. */
     boolean isHurrying(double time) {
-        return travelSeconds < 60 && Arrays.stream(departures).anyMatch(at -> time > at && time < at + travelSeconds + 2);
+        return travelSeconds < 60
+                && Arrays.stream(departures).anyMatch(at -> time > at && time < at + travelSeconds + 2);
     }
 
     void place(long visitor, double time, Fix fix) {
@@ -87,7 +88,10 @@ public final class Stadium {
         Route route = routes[(int) (visitor % routes.length)];
         double way = route.meters() - MILLING_METERS;
         double milling = Route.shuttle(Traffic.drive(character, time, fix), MILLING_METERS);
-        route.locate(Math.max(0, 1 - arrived) * way + Math.abs(milling), travelling == 0 ? milling >= 0 : travelling < 0, fix);
+        route.locate(
+                Math.max(0, 1 - arrived) * way + Math.abs(milling),
+                travelling == 0 ? milling >= 0 : travelling < 0,
+                fix);
         if (travelling != 0) {
             fix.speed = Math.min(Fleet.TOP_SPEED, Math.rint(way / ownSeconds));
         }

@@ -1,7 +1,6 @@
 package io.starling.bench.load;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.util.Arrays;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.bench.measure.Count;
@@ -9,6 +8,7 @@ import io.starling.bench.measure.Span;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -18,8 +18,7 @@ final class Costs {
 
     private final Stage stage;
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    private final OperatingSystemMXBean system =
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final long[] libraryThreads;
     private final Map<String, NodeStatus> nodes = new HashMap<>();
     private long processNanos = system.getProcessCpuTime();

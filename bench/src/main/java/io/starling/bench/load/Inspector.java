@@ -48,7 +48,9 @@ final class Inspector {
     void sampleDistricts() {
         double giveUp = stage.clock().now() + 20;
         for (Subscriber subscriber : subscribers.all()) {
-            while (groupOf(subscriber) == Group.DISTRICT && !sample(subscriber) && stage.clock().now() < giveUp) {
+            while (groupOf(subscriber) == Group.DISTRICT
+                    && !sample(subscriber)
+                    && stage.clock().now() < giveUp) {
                 LockSupport.parkNanos(20_000_000);
             }
         }
@@ -57,7 +59,8 @@ final class Inspector {
     private void checkMark(@Nullable Subscriber subscriber) {
         if (subscriber != null) {
             boolean stale = subscriber.query().isStale();
-            stage.promises().onHeld(subscriber.query().name(), stale, subscriber.query().exactThrough());
+            stage.promises()
+                    .onHeld(subscriber.query().name(), stale, subscriber.query().exactThrough());
         }
     }
 

@@ -155,10 +155,10 @@ public final class Load implements AutoCloseable {
     private void start(String name, Runnable player) {
         players.add(CompletableFuture.runAsync(player, task -> new Thread(task, "bench-" + name).start())
                 .whenComplete((done, failure) -> {
- if (failure != null) {
- cutShort();
- }
- }));
+                    if (failure != null) {
+                        cutShort();
+                    }
+                }));
     }
 
     @Override

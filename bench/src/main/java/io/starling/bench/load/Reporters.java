@@ -54,7 +54,9 @@ final class Reporters {
         int first = stage.part().index() + lane * stage.part().count();
         List<Write> batch = new ArrayList<>();
         for (int round = 0; first < fleet.slices(); round++) {
-            for (int slice = first; slice < fleet.slices(); slice += lanes * stage.part().count()) {
+            for (int slice = first;
+                    slice < fleet.slices();
+                    slice += lanes * stage.part().count()) {
                 double due = fleet.dueTime(slice, round);
                 if (!stage.clock().await(due)) {
                     return;
@@ -171,7 +173,8 @@ final class Reporters {
             superseded += outcome == Outcome.SUPERSEDED ? 1 : 0;
             if (outcome == Outcome.INVALID || outcome == Outcome.CONFLICT) {
                 stage.evidence().found(Finding.Kind.REJECTED, "A valid report got " + results.get(index));
-            } else if (outcome == Outcome.SUPERSEDED && results.get(index).epoch() > stage.city().plan().epoch()) {
+            } else if (outcome == Outcome.SUPERSEDED
+                    && results.get(index).epoch() > stage.city().plan().epoch()) {
                 reportRival(results.get(index).epoch());
             }
         }

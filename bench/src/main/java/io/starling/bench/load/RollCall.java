@@ -11,8 +11,8 @@ import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -35,7 +35,10 @@ final class RollCall {
             try {
                 answer = client.query(anyone.build()).join();
             } catch (CompletionException e) {
-                throw new IOException("The cluster does not answer. " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+                throw new IOException(
+                        "The cluster does not answer. "
+                                + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                        e);
             }
             if (answer.getMembersCount() == 0) {
                 return;
@@ -56,7 +59,8 @@ final class RollCall {
         ExecutorService pool = Executors.newFixedThreadPool(TILES_AT_ONCE);
         try {
             count.tiles().stream()
-                    .map(tile -> CompletableFuture.runAsync(() -> count.add(ask(client, Headcount.queryOf(tile))), pool))
+                    .map(tile ->
+                            CompletableFuture.runAsync(() -> count.add(ask(client, Headcount.queryOf(tile))), pool))
                     .toList()
                     .forEach(CompletableFuture::join);
             count.submit();

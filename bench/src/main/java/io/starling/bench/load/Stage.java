@@ -9,7 +9,13 @@ import io.starling.client.StarlingClient;
 
 /** What all the players of one load share. */
 record Stage(
-        City city, Part part, StarlingClient client, Clock clock, Timeline timeline, Evidence evidence, Promises promises) {
+        City city,
+        Part part,
+        StarlingClient client,
+        Clock clock,
+        Timeline timeline,
+        Evidence evidence,
+        Promises promises) {
     /** How many reports this part sends in a usual second. */
     double reportsPerSecond() {
         return city.fleet().size() / Plan.REPORT_EVERY_SECONDS / part.count();

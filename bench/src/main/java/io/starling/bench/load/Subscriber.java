@@ -94,7 +94,9 @@ final class Subscriber implements WatchListener {
             lane = all.lanes.ofThisThread();
             Asked answered = asked;
             if (standing.version() == answered.version) {
-                stage.timeline().at(answered.due).end(answered.firstAnswer(), stage.clock().nanosSince(answered.due), 1);
+                stage.timeline()
+                        .at(answered.due)
+                        .end(answered.firstAnswer(), stage.clock().nanosSince(answered.due), 1);
                 stage.promises().onFirstAnswer(standing.name(), snapshot, answered.ackedBefore);
             }
         }

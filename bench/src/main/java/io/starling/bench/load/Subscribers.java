@@ -46,9 +46,10 @@ final class Subscribers {
         long visits = 0;
         for (long tick = 1; stage.clock().await(tick * TICK_SECONDS); tick++) {
             double due = tick * TICK_SECONDS;
-            while (filled < (int) (seated.length() * stage.city().plan().queryShareAt(due))) {
-                seat(placeOf(filled), 0, due);
-                filled++;
+            int wanted = (int) (seated.length() * stage.city().plan().queryShareAt(due));
+            for (int order = filled; order < wanted; order++) {
+                seat(placeOf(order), 0, due);
+                filled = order + 1;
             }
             boolean hurrying = questions.areVisitorsHurrying(due);
             for (; visits < (long) (due / Questions.STEP_SECONDS * VISITS_PER_STEP * seated.length()); visits++) {

@@ -128,8 +128,18 @@ public final class Figures {
                 .summaryStatistics();
         json.put("count", serving.size())
                 .put("nodes", nodes.size())
-                .put("loadedNodes", serving.stream().filter(region -> region.getObjects() > 0).map(RegionStatus::getOwner).distinct().count())
-                .put("borderQueries", nodes.stream().mapToLong(node -> node.getGateway().getBorderQueries()).sum())
+                .put(
+                        "loadedNodes",
+                        serving.stream()
+                                .filter(region -> region.getObjects() > 0)
+                                .map(RegionStatus::getOwner)
+                                .distinct()
+                                .count())
+                .put(
+                        "borderQueries",
+                        nodes.stream()
+                                .mapToLong(node -> node.getGateway().getBorderQueries())
+                                .sum())
                 .put("meanHostBusy", round(busy.getAverage()))
                 .put("busiestHostOverMean", busy.getAverage() > 0 ? round(busy.getMax() / busy.getAverage()) : 0)
                 .put("paceMs", status.getPaceMicros() / 1000.0);
@@ -143,8 +153,14 @@ public final class Figures {
                     .toList();
             byNode.addObject()
                     .put("regions", owned.size())
-                    .put("objects", owned.stream().mapToLong(RegionStatus::getObjects).sum())
-                    .put("busy", round(node.getHostsList().stream().mapToDouble(HostStatus::getBusy).sum()));
+                    .put(
+                            "objects",
+                            owned.stream().mapToLong(RegionStatus::getObjects).sum())
+                    .put(
+                            "busy",
+                            round(node.getHostsList().stream()
+                                    .mapToDouble(HostStatus::getBusy)
+                                    .sum()));
         }
     }
 

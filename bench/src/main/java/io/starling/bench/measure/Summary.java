@@ -37,8 +37,10 @@ public final class Summary {
     private Summary() {}
 
     public static String of(JsonNode figures) {
-        String template =
-                EVERY_RUN + (figures.has("stadium") ? STADIUM : "") + (figures.has("overload") ? OVERLOAD : "") + VERDICT;
+        String template = EVERY_RUN
+                + (figures.has("stadium") ? STADIUM : "")
+                + (figures.has("overload") ? OVERLOAD : "")
+                + VERDICT;
         return FIGURE.matcher(template)
                 .replaceAll(match -> Matcher.quoteReplacement(inWords(figures.at(match.group(1)))));
     }

@@ -24,7 +24,9 @@ public final class Timeline {
     }
 
     public List<Tally> encode(int endSecond) {
-        return IntStream.range(0, endSecond).mapToObj(second -> at(second).encode()).toList();
+        return IntStream.range(0, endSecond)
+                .mapToObj(second -> at(second).encode())
+                .toList();
     }
 
     /** Adds the measures of one part of a load. */

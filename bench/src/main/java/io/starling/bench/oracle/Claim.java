@@ -13,8 +13,8 @@ interface Claim {
     static Claim of(Sample sample) {
         return sample.getQuery().hasNearest()
                 ? new NearestClaim(sample)
-                : new AreaClaim(new Outline(
-                        sample.getQuery().getWithin().getPolygons(0).getRings(0)));
+                : new AreaClaim(
+                        new Outline(sample.getQuery().getWithin().getPolygons(0).getRings(0)));
     }
 
     /** Holds the reported place of every object that {@link #mayCover} accepts. */

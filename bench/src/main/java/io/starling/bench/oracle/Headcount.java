@@ -76,7 +76,13 @@ public final class Headcount {
                 evidence.found(
                         Finding.Kind.WRONG_ANSWER,
                         "The final count has %s seq %d at (%d, %d) with %s, but it reported %s."
-                                .formatted(member.getId(), round, member.getLonE7(), member.getLatE7(), member.getTagsList(), fix));
+                                .formatted(
+                                        member.getId(),
+                                        round,
+                                        member.getLonE7(),
+                                        member.getLatE7(),
+                                        member.getTagsList(),
+                                        fix));
             }
             mark(object, markOf(round), answer.getSnapshot());
         }
@@ -89,7 +95,8 @@ public final class Headcount {
         } else if (marks[object] == (byte) mark) {
             evidence.found(
                     Finding.Kind.WRONG_ANSWER,
-                    "The final count has %s twice, at snapshot %d.".formatted(Ids.of(object).toStringUtf8(), snapshot));
+                    "The final count has %s twice, at snapshot %d."
+                            .formatted(Ids.of(object).toStringUtf8(), snapshot));
         } else {
             census.addAgainObjects(object).addAgainMarks(mark);
         }

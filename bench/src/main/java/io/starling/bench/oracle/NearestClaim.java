@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The claim of a nearest query: these members at these distances, and nobody else nearer than the last. */
 final class NearestClaim implements Claim {
     private static final double TOLERANCE_METERS = 0.001;
-    private static final double[] SINES =
-            IntStream.range(0, 450).mapToDouble(degrees -> Math.sin(Math.toRadians(degrees))).toArray();
+    private static final double[] SINES = IntStream.range(0, 450)
+            .mapToDouble(degrees -> Math.sin(Math.toRadians(degrees)))
+            .toArray();
 
     private final Sample sample;
     private final int lonE7;
@@ -45,7 +46,8 @@ final class NearestClaim implements Claim {
         double meters = roughMeters + Fleet.TOP_SPEED * aheadSeconds;
         double east = meters / metersPerLonE7;
         double north = meters / Globe.METERS_PER_E7;
-        return new City.Bounds((int) (lonE7 - east), (int) (latE7 - north), (int) (lonE7 + east), (int) (latE7 + north));
+        return new City.Bounds(
+                (int) (lonE7 - east), (int) (latE7 - north), (int) (lonE7 + east), (int) (latE7 + north));
     }
 
     @Override

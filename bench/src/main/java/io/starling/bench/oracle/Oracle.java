@@ -91,9 +91,11 @@ public final class Oracle implements Evidence {
     public void checkOlderThan(int seconds) {
         for (List<Trial> trials = nextTrials(seconds); !trials.isEmpty(); trials = nextTrials(seconds)) {
             long from = trials.get(0).sample.getSnapshot();
-            History history = log.between(from, trials.get(trials.size() - 1).sample.getSnapshot());
+            History history =
+                    log.between(from, trials.get(trials.size() - 1).sample.getSnapshot());
             new Sweep(city, trials).run(history);
-            trials.parallelStream().forEach(trial -> trial.judge(history, doubts).ifPresent(this::found));
+            trials.parallelStream()
+                    .forEach(trial -> trial.judge(history, doubts).ifPresent(this::found));
             long horizon = finishSweep(trials, from - HINDSIGHT_MICROS);
             log.forgetBefore(horizon);
             doubts.forgetBefore(horizon - HINDSIGHT_MICROS);

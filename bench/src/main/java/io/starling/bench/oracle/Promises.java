@@ -62,7 +62,8 @@ public final class Promises {
     public void onNextResult(String query, long snapshot, long previous) {
         if (snapshot < previous) {
             evidence.found(
-                    Finding.Kind.TIME_WENT_BACK, "%s went from snapshot %d back to %d.".formatted(query, previous, snapshot));
+                    Finding.Kind.TIME_WENT_BACK,
+                    "%s went from snapshot %d back to %d.".formatted(query, previous, snapshot));
         }
     }
 

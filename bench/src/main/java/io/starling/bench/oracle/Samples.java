@@ -33,13 +33,16 @@ public final class Samples {
     /** Returns the member's number in the fleet. If this run never sent it, reports that and returns -1. */
     static int objectOf(Member member, City city, Evidence evidence) {
         int object = Ids.objectOf(member.getIdBytes());
-        if (object >= 0 && object < city.fleet().size() && member.getEpoch() == city.plan().epoch()) {
+        if (object >= 0
+                && object < city.fleet().size()
+                && member.getEpoch() == city.plan().epoch()) {
             return object;
         }
         evidence.found(
                 Finding.Kind.WRONG_ANSWER,
                 "An answer holds '%s' with epoch %d, which this run (epoch %d) never sent. Does another client write here?"
-                        .formatted(member.getId(), member.getEpoch(), city.plan().epoch()));
+                        .formatted(
+                                member.getId(), member.getEpoch(), city.plan().epoch()));
         return -1;
     }
 }

@@ -30,7 +30,9 @@ final class Trial {
 
     /** The city's filters use nothing but {@code all}. */
     boolean passesFilter(int tagSet) {
-        return Fleet.TAG_SETS.get(tagSet).containsAll(sample.getQuery().getFilter().getAllList());
+        return Fleet.TAG_SETS
+                .get(tagSet)
+                .containsAll(sample.getQuery().getFilter().getAllList());
     }
 
     /** May be called from several threads. */
@@ -97,7 +99,13 @@ final class Trial {
     private Optional<Finding> finding(Finding.Kind kind, String fault) {
         String query = TextFormat.printer().emittingSingleLine(true).printToString(sample.getQuery());
         StringBuilder detail = new StringBuilder("%s %s at snapshot %d: %s\n    The query: %.400s\n    Its %d members:"
-                .formatted(sample.getKind(), sample.getName(), sample.getSnapshot(), fault, query, sample.getObjectsCount()));
+                .formatted(
+                        sample.getKind(),
+                        sample.getName(),
+                        sample.getSnapshot(),
+                        fault,
+                        query,
+                        sample.getObjectsCount()));
         for (int index = 0; index < Math.min(sample.getMetersCount(), MOST_SHOWN); index++) {
             detail.append("\n      %s seq %d at (%d, %d), %.4f m, reported %d"
                     .formatted(
