@@ -1,0 +1,89 @@
+package io.starling.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Query;
+import io.starling.model.geo.Box;
+import io.starling.model.geo.Footprint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** {@code -Dseed=N} starts at another seed, and {@code -Dseeds=N} runs more of them. */
+class RandomRegionTest {
+    static LongStream seeds() {
+        long first = Long.getLong("seed", 0);
+        return LongStream.range(first, first + Long.getLong("seeds", 48));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void standingResultsMatchAFullScan(long seed) {
+        RandomWorld world = new RandomWorld(seed);
+        Random random = world.random;
+        CheckedRegion region = new CheckedRegion(world.box);
+        int keys = List.of(10, 150, 600, 1_500).get(random.nextInt(4));
+        int queries = keys < 200 ? 200 : 40;
+        long snapshot = 1_799_000_000_000_000L;
+        long seq = 0;
+        for (int step = 0; step < 24; step++) {
+            snapshot += random.nextInt(3) * 1_000_000L;
+            // Now and then a step stands for many merged snapshots, or most of the fleet leaves.
+            int writes = step == 0 || random.nextInt(6) == 0 ? 2 * keys : random.nextInt(keys / 4);
+            int removePercent = step % 12 == 11 ? 90 : 5;
+            for (int i = 0; i < writes; i++) {
+                int key = random.nextInt(keys) * 2_654_435;
+                if (random.nextInt(100) < removePercent) {
+                    region.remove(key);
+                } else {
+                    region.put(world.report(key, region.fleet.get(key), seq++, snapshot), random.nextInt(20) > 0);
+                }
+            }
+            renewQueries(world, region, step % 10 == 9 ? queries / 8 : queries);
+            region.settle(snapshot);
+            checkSplit(region, world.box);
+        }
+        region.subscribers.values().forEach(subscriber -> checkFootprint(region, subscriber));
+        List.copyOf(region.subscribers.keySet()).forEach(region::unwatch);
+        List.copyOf(region.fleet.keySet()).forEach(region::remove);
+        region.settle(snapshot);
+        assertThat(region.index.labels()).as("labels that outlive their users").isZero();
+    }
+
+    private static void renewQueries(RandomWorld world, CheckedRegion region, int queries) {
+        Random random = world.random;
+        List<Report> fleet = new ArrayList<>(region.fleet.values());
+        while (region.subscribers.size() < queries + queries / 10) {
+            double reachMeters = random.nextInt(4) == 0 ? world.meters() : Double.POSITIVE_INFINITY;
+            region.watch(world.query(fleet), reachMeters, random.nextBoolean());
+        }
+        List<Long> tags = new ArrayList<>(region.subscribers.keySet());
+        while (tags.size() > queries) {
+            region.unwatch(tags.remove(random.nextInt(tags.size())));
+        }
+    }
+
+    private static void checkSplit(CheckedRegion region, Box box) {
+        Split split = region.index.suggestSplit();
+        if (split != null) {
+            assertThat(split.firstE7())
+                    .isGreaterThan(split.byLongitude() ? box.west() : box.south())
+                    .isLessThanOrEqualTo(split.byLongitude() ? box.east() : box.north());
+        }
+    }
+
+    private static void checkFootprint(CheckedRegion region, CheckedRegion.Subscriber subscriber) {
+        Query query = subscriber.query;
+        Footprint footprint = Footprint.of(query);
+        for (Member member : FullScan.answer(query, subscriber.reachMeters, region.fleet.values())) {
+            Box spot = new Box(member.getLonE7(), member.getLatE7(), member.getLonE7(), member.getLatE7());
+            assertThat(footprint.touches(spot, member.getMeters()))
+                    .as("%s reaches %s", query, spot)
+                    .isTrue();
+        }
+    }
+}
