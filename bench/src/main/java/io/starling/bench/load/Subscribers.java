@@ -64,6 +64,9 @@ final class Subscribers {
     private void visit(int place, long visit, boolean hurrying, double due) {
         int seat = seatOf(place);
         boolean steps = visit % VISITS_PER_STEP == 0;
+        if (steps && due - at(place).asked().due() < 1) {
+            return; // It has only just joined, in the warm-up, and might not get its first answer.
+        }
         if (questions.isVisitor(seat) && (steps || hurrying)) {
             at(place).move(due);
         } else if (questions.isRider(seat) && steps) {
