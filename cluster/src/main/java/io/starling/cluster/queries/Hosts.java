@@ -1,8 +1,8 @@
 package io.starling.cluster.queries;
 
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.wire.Bounds;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
@@ -118,8 +118,6 @@ final class Hosts {
         if (link == null || link.incarnation != incarnation) {
             link = new HostLink(env, address, incarnation, ++linksMade << 32, unsent::add);
         }
-        Bounds bounds = region.getBounds();
-        Box box = new Box(bounds.getWest(), bounds.getSouth(), bounds.getEast(), bounds.getNorth());
-        return new Route(region.getId(), box, link);
+        return new Route(region.getId(), Boxes.of(region.getBounds()), link);
     }
 }

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Folds a plan's held pieces into one change, without knowing its members. The parts stood at one snapshot before the
- * pieces and stand at one after them, so an object was in one part at most, and is in one at most.
+ * pieces and stand at one after them, so an object was in one part at most, and is in one at most. A key
+ * names one object throughout, since the ledger uses a key again only weeks after its object has gone.
  */
 final class NetChange {
     private static final int NO_PART = -1;

@@ -19,6 +19,7 @@ final class Publisher {
     /** Held pieces keep whole frames alive. */
     private static final int MOST_HELD_PIECES_PER_PART = 256;
 
+    private static final int MOST_HELD_MEMBERS = 8192;
     private static final int KEPT_CHANGE_BYTES = 1 << 20;
     private static final long NARROWING_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -96,17 +97,17 @@ final class Publisher {
     private void publish(Plan plan, long frontier) {
         boolean aligned = true;
         boolean complete = true;
-        boolean gathering = false;
+        long members = 0;
         for (Part part : plan.parts) {
             aligned &= !part.begun || part.route.link.applied == frontier;
             complete &= part.complete;
-            gathering |= part.begun && !part.complete;
+            members += part.count;
         }
         if (plan.stream.slow()) {
             plans.abandon(plan);
         } else if (aligned && complete && (plan.k == 0 || certify(plan))) {
             send(plan, false);
-        } else if (aligned && plan.k == 0 && (gathering || plan.published)) {
+        } else if (aligned && plan.k == 0 && (members > MOST_HELD_MEMBERS || plan.published)) {
             send(plan, true); // Too large to hold until it is whole.
         } else if (!plan.ended) {
             hold(plan);

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import io.starling.cluster.env.Boxes;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -101,12 +102,8 @@ final class RegionMap {
             return new Node(
                     box, null, null, inside.size() == 1 ? mirrors.getOrDefault(inside.get(0), List.of()) : List.of());
         }
-        Box low = line.byLongitude
-                ? new Box(box.west(), box.south(), line.firstE7 - 1, box.north())
-                : new Box(box.west(), box.south(), box.east(), line.firstE7 - 1);
-        Box high = line.byLongitude
-                ? new Box(line.firstE7, box.south(), box.east(), box.north())
-                : new Box(box.west(), line.firstE7, box.east(), box.north());
+        Box low = Boxes.below(box, line.byLongitude, line.firstE7);
+        Box high = Boxes.from(box, line.byLongitude, line.firstE7);
         return new Node(box, build(low, overlapping(low, inside)), build(high, overlapping(high, inside)), List.of());
     }
 

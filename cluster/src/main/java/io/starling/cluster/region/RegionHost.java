@@ -2,9 +2,9 @@ package io.starling.cluster.region;
 
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.FeedReader;
-import io.starling.cluster.wire.Bounds;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.Region;
@@ -93,8 +93,7 @@ public final class RegionHost implements Actor {
     }
 
     private void open(Region region) {
-        Bounds bounds = region.getBounds();
-        Box box = new Box(bounds.getWest(), bounds.getSouth(), bounds.getEast(), bounds.getNorth());
+        Box box = Boxes.of(region.getBounds());
         HostedRegion hosted = new HostedRegion(env, region.getId(), box, this::onReadyOrLost);
         regions.put(hosted.id, hosted);
         feeds.open(hosted.id, box, hosted);

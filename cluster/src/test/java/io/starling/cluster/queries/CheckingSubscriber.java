@@ -1,0 +1,184 @@
+package io.starling.cluster.queries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.Members;
+import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Result;
+import io.starling.api.v1.Watch;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
+import io.starling.cluster.port.QueryPort;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Reads a stream as a client would, and checks each result and each claim of no change against a full scan. */
+final class CheckingSubscriber implements QueryPort.Subscriber {
+    private static final class Watched {
+        final Watch watch;
+        final long floor;
+        final Members members = new Members();
+        boolean begun;
+        boolean answered;
+        boolean partial;
+        boolean dropped;
+
+        Watched(Watch watch, long floor) {
+            this.watch = watch;
+            this.floor = floor;
+        }
+    }
+
+    final QueryPort.Stream stream;
+    final List<String> errors = new ArrayList<>();
+    Progress progress = Progress.getDefaultInstance();
+    long backlogBytes;
+    String ending = "";
+    int frames;
+    int pieces;
+    int progressesWithStaleness;
+    long longestSilenceNanos;
+
+    private final Rig rig;
+    private final ArrayDeque<Watched> unreceipted = new ArrayDeque<>();
+    private final Map<Integer, Watched> byNumber = new LinkedHashMap<>();
+    private long snapshot;
+    private long progressNanos;
+
+    CheckingSubscriber(Rig rig) {
+        this.rig = rig;
+        snapshot = rig.snapshot;
+        progressNanos = rig.world.nanos();
+        stream = rig.gateway.open(this);
+    }
+
+    void watch(String name, Query query, boolean moves, long version) {
+        Watch watch = Watch.newBuilder()
+                .setName(name)
+                .setQuery(query)
+                .setMoves(moves)
+                .setVersion(version)
+                .build();
+        unreceipted.add(new Watched(watch, rig.snapshot));
+        submit(WatchOp.newBuilder().setWatch(watch));
+    }
+
+    void unwatch(String name) {
+        Stream.concat(unreceipted.stream(), byNumber.values().stream())
+                .filter(watched -> watched.watch.getName().equals(name))
+                .forEach(watched -> watched.dropped = true);
+        submit(WatchOp.newBuilder().setUnwatch(name));
+    }
+
+    void submit(WatchOp.Builder op) {
+        stream.submit(WatchRequest.newBuilder().addOps(op).build());
+    }
+
+    /** Whether every query has a result, and the last progress vouches for all of them. */
+    boolean allFresh() {
+        return unreceipted.isEmpty()
+                && !progress.getStale()
+                && progress.getExceptCount() == 0
+                && byNumber.values().stream().allMatch(watched -> watched.answered || watched.dropped);
+    }
+
+    @Override
+    public void frame(ByteString bytes) {
+        WatchFrame frame;
+        try {
+            frame = WatchFrame.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+        frames++;
+        frame.getReceiptsList().forEach(this::onReceipt);
+        frame.getResultsList().forEach(result -> onResult(result, frame.getSnapshot()));
+        if (frame.hasProgress()) {
+            onProgress(frame.getProgress());
+        }
+    }
+
+    @Override
+    public long backlogBytes() {
+        return backlogBytes;
+    }
+
+    @Override
+    public void ended(String reason) {
+        ending = reason;
+    }
+
+    private void onReceipt(Receipt receipt) {
+        Watched watched = unreceipted.removeFirst();
+        assertThat(receipt.getName()).isEqualTo(watched.watch.getName());
+        if (receipt.getError().isEmpty()) {
+            byNumber.put(receipt.getNumber(), watched);
+        } else {
+            errors.add(receipt.getError());
+        }
+    }
+
+    private void onResult(Result result, long at) {
+        Watched watched = Objects.requireNonNull(byNumber.get(result.getNumber()));
+        Change change = result.getChange();
+        assertThat(at).isGreaterThanOrEqualTo(snapshot).isGreaterThanOrEqualTo(watched.floor);
+        assertThat(watched.begun || change.getReset()).as("first is a reset").isTrue();
+        List<Integer> keys = new ArrayList<>(change.getLeftList());
+        Stream.concat(change.getEnteredList().stream(), change.getMovedList().stream())
+                .forEach(member -> keys.add(member.getKey()));
+        assertThat(keys.stream().distinct().count()).as("a key occurs once").isEqualTo(keys.size());
+        int expectedSize =
+                (change.getReset() ? 0 : watched.members.size()) + change.getEnteredCount() - change.getLeftCount();
+        watched.members.apply(change);
+        assertThat(watched.members.size())
+                .as("only members leave, only others enter")
+                .isEqualTo(expectedSize);
+        snapshot = at;
+        watched.begun = true;
+        watched.partial = result.getMore();
+        if (result.getMore()) {
+            pieces++;
+        } else {
+            watched.answered = true;
+            check(watched);
+        }
+    }
+
+    private void onProgress(Progress next) {
+        assertThat(next.getSnapshot()).isGreaterThanOrEqualTo(snapshot);
+        longestSilenceNanos = Math.max(longestSilenceNanos, rig.world.nanos() - progressNanos);
+        progressNanos = rig.world.nanos();
+        progress = next;
+        snapshot = next.getSnapshot();
+        progressesWithStaleness += next.getStale() || next.getExceptCount() > 0 ? 1 : 0;
+        byNumber.forEach((number, watched) -> {
+            if (watched.answered && !watched.dropped && !next.getExceptList().contains(number)) {
+                assertThat(watched.partial).as("a partial result is excepted").isFalse();
+                if (rig.random.nextInt(8) == 0) {
+                    check(watched);
+                }
+            }
+        });
+    }
+
+    private void check(Watched watched) {
+        Query query = watched.watch.getQuery();
+        boolean withReports = query.hasNearest() || watched.watch.getMoves();
+        List<Member> members = watched.members.ranked();
+        assertThat(Town.describe(members, withReports))
+                .as(() -> "at " + snapshot + ": " + watched.watch)
+                .isEqualTo(rig.town.answer(query, snapshot, withReports));
+    }
+}

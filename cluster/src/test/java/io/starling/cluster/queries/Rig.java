@@ -1,0 +1,266 @@
+package io.starling.cluster.queries;
+
+import static io.starling.cluster.sim.World.millis;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Boxes;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.env.Snapshots;
+import io.starling.cluster.feed.FeedPublisher;
+import io.starling.cluster.region.RegionHost;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.Region.Phase;
+import io.starling.cluster.wire.RegionReport;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.View;
+import io.starling.model.geo.Box;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** A real gateway, real hosts and real feeds, with a scripted ledger and sequencer. Nodes get views at their own pace. */
+final class Rig {
+    static final List<String> HOSTS = List.of("h0", "h1", "h2", "h3");
+    static final String GATEWAY = "gateway";
+    private static final String LEDGER = "ledger";
+
+    /** New regions that take over from old ones, if any, once all are ready. */
+    private record Swap(List<Long> from, List<Long> to) {}
+
+    final World world;
+    final SplittableRandom random;
+    final Town town;
+    final QueryGateway gateway;
+    long snapshot = SimNode.EPOCH_MICROS;
+    boolean cutsReachGateway = true;
+
+    private final Map<Long, Region> regions = new LinkedHashMap<>();
+    private final Map<Long, RegionReport> reports = new HashMap<>();
+    private final Map<Long, Long> retiredNanos = new HashMap<>();
+    private final Map<String, Long> viewDueNanos = new HashMap<>();
+    private final List<Swap> swaps = new ArrayList<>();
+    private long regionsMade;
+    private long version;
+
+    /** Starts with four regions that meet in the middle of the town, one on each host. */
+    Rig(long seed, int objects) {
+        world = new World(seed);
+        random = world.random();
+        town = new Town(random, objects, snapshot);
+        FeedPublisher[] publisher = new FeedPublisher[1];
+        world.node(LEDGER).boot().spawn(Address.LEDGER, env -> {
+            publisher[0] = new FeedPublisher(env);
+            return (from, message) -> publisher[0].onMessage(from, message.getFeed());
+        });
+        town.open(publisher[0], snapshot);
+        gateway = boot(GATEWAY).spawn(Address.QUERIES, QueryGateway::new);
+        int middle = Town.STEP_E7 * Town.STEPS / 2;
+        for (int i = 0; i < HOSTS.size(); i++) {
+            boot(HOSTS.get(i)).spawn(Address.FIRST_HOST, RegionHost::new);
+            Box half = i < 2 ? Boxes.below(Box.GLOBE, true, middle) : Boxes.from(Box.GLOBE, true, middle);
+            Box box = i % 2 == 0 ? Boxes.below(half, false, middle) : Boxes.from(half, false, middle);
+            swaps.add(new Swap(List.of(), List.of(build(box, HOSTS.get(i)))));
+        }
+        publishView();
+        world.node(LEDGER).env(Address.LEDGER).repeat(millis(10), () -> cut(publisher[0]));
+        world.runUntil(swaps::isEmpty, millis(2000));
+        world.runFor(millis(100));
+    }
+
+    boolean settled() {
+        return swaps.isEmpty() && regions.values().stream().allMatch(region -> region.getPhase() == Phase.SERVING);
+    }
+
+    /** The parts in each serving region, by the last reports. */
+    List<Integer> parts() {
+        return serving().stream()
+                .map(region -> reports.getOrDefault(region.getId(), RegionReport.getDefaultInstance())
+                        .getQueries())
+                .toList();
+    }
+
+    /** Splits, moves or mirrors some region, unless a change is under way. */
+    void changeMap() {
+        if (!swaps.isEmpty()) {
+            return;
+        }
+        Box box = Boxes.of(serving().get(random.nextInt(serving().size())).getBounds());
+        boolean byLongitude = random.nextBoolean();
+        int line = town.place();
+        boolean cuts =
+                byLongitude ? line > box.west() && line <= box.east() : line > box.south() && line <= box.north();
+        if (cuts) {
+            replace(box, Boxes.below(box, byLongitude, line), Boxes.from(box, byLongitude, line));
+        } else if (random.nextBoolean()) {
+            replace(box, box);
+        } else {
+            mirror(box);
+        }
+    }
+
+    void mirror(Box box) {
+        swaps.add(new Swap(List.of(), List.of(build(box, anyHost()))));
+        publishView();
+    }
+
+    Box firstBox() {
+        return Boxes.of(serving().get(0).getBounds());
+    }
+
+    /** Restarts a host. Some time later the view shows holes, and then new regions in them. */
+    void restart(String host) {
+        world.node(host).crash();
+        boot(host).spawn(Address.FIRST_HOST, RegionHost::new);
+        world.runFor(millis(random.nextInt(400)));
+        for (Region region : List.copyOf(regions.values())) {
+            if (region.getOwner().getNode().equals(host)) {
+                lose(region);
+            }
+        }
+        publishView();
+    }
+
+    private void lose(Region region) {
+        regions.remove(region.getId());
+        for (Swap swap : List.copyOf(swaps)) {
+            if (swap.to.contains(region.getId())) {
+                swaps.remove(swap);
+                List<Long> to = new ArrayList<>(swap.to);
+                to.set(to.indexOf(region.getId()), build(Boxes.of(region.getBounds()), anyHost()));
+                swaps.add(new Swap(swap.from, to));
+            }
+        }
+        if (region.getPhase() == Phase.SERVING
+                && swaps.stream().noneMatch(swap -> swap.from.contains(region.getId()))) {
+            swaps.add(new Swap(List.of(), List.of(build(Boxes.of(region.getBounds()), anyHost()))));
+        }
+    }
+
+    private void replace(Box box, Box... pieces) {
+        List<Long> from = serving().stream()
+                .filter(region -> Boxes.of(region.getBounds()).equals(box))
+                .map(Region::getId)
+                .toList();
+        List<Long> to = new ArrayList<>();
+        for (Box piece : pieces) {
+            to.add(build(piece, anyHost()));
+        }
+        swaps.add(new Swap(from, to));
+        publishView();
+    }
+
+    String anyHost() {
+        return HOSTS.get(random.nextInt(HOSTS.size()));
+    }
+
+    private List<Region> serving() {
+        return regions.values().stream()
+                .filter(region -> region.getPhase() == Phase.SERVING)
+                .toList();
+    }
+
+    private long build(Box box, String host) {
+        Region.Builder region = Region.newBuilder().setId(++regionsMade).setBounds(Boxes.toWire(box));
+        regions.put(regionsMade, region.setOwner(peer(host, Address.AGENT)).build());
+        return regionsMade;
+    }
+
+    private SimNode boot(String name) {
+        SimNode node = world.node(name).boot();
+        node.spawn(
+                Address.AGENT,
+                env -> (from, message) ->
+                        message.getReport().getHost().getRegionsList().forEach(this::onReport));
+        return node;
+    }
+
+    private void onReport(RegionReport report) {
+        reports.put(report.getId(), report);
+        Region region = regions.get(report.getId());
+        if (region == null) {
+            return;
+        }
+        if (report.getLost()) {
+            lose(region);
+            publishView();
+        } else if (region.getPhase() == Phase.RETIRING
+                && report.getQueries() == 0
+                && world.nanos() - retiredNanos.getOrDefault(region.getId(), 0L) > millis(100)) {
+            regions.remove(region.getId());
+            publishView();
+        }
+        for (Swap swap : List.copyOf(swaps)) {
+            if (swap.to.stream().map(reports::get).allMatch(built -> built != null && built.getReady())) {
+                swaps.remove(swap);
+                swap.to.forEach(id -> setPhase(id, Phase.SERVING));
+                swap.from.forEach(id -> setPhase(id, Phase.RETIRING));
+                swap.from.forEach(id -> retiredNanos.put(id, world.nanos()));
+                publishView();
+            }
+        }
+    }
+
+    private void setPhase(long id, Phase phase) {
+        regions.computeIfPresent(
+                id, (unused, region) -> region.toBuilder().setPhase(phase).build());
+    }
+
+    private void publishView() {
+        Shard shard = Shard.newBuilder()
+                .setEpoch(1)
+                .setPrimary(peer(LEDGER, Address.LEDGER))
+                .addReplicas(LEDGER)
+                .build();
+        Envelope view = Envelope.newBuilder()
+                .setView(View.newBuilder()
+                        .setVersion(++version)
+                        .addAllShards(Collections.nCopies(Shards.COUNT, shard))
+                        .addAllRegions(regions.values())
+                        .addGateways(peer(GATEWAY, Address.AGENT)))
+                .build();
+        deliverLater(GATEWAY, Address.QUERIES, view);
+        HOSTS.forEach(host -> deliverLater(host, Address.FIRST_HOST, view));
+    }
+
+    private void deliverLater(String node, int slot, Envelope view) {
+        long due = viewDueNanos.merge(node, world.nanos() + random.nextLong(millis(40)), Math::max);
+        world.after(due - world.nanos(), () -> agent(node).send(new Address(node, slot), view));
+    }
+
+    private void cut(FeedPublisher publisher) {
+        snapshot = Snapshots.next(snapshot, SimNode.EPOCH_MICROS + world.nanos() / 1000);
+        town.cut(snapshot, 12, publisher);
+        if (cutsReachGateway) {
+            Env agent = agent(GATEWAY);
+            Cut.Builder cut = Cut.newBuilder()
+                    .setSnapshot(snapshot)
+                    .setFloor(snapshot)
+                    .setAskedNanos(agent.nanos())
+                    .setCoveredNanos(agent.nanos());
+            agent.send(
+                    new Address(GATEWAY, Address.QUERIES),
+                    Envelope.newBuilder().setCut(cut).build());
+        }
+    }
+
+    private Env agent(String node) {
+        return world.node(node).env(Address.AGENT);
+    }
+
+    private Peer peer(String node, int slot) {
+        return Peer.newBuilder()
+                .setNode(node)
+                .setIncarnation(world.node(node).env(slot).incarnation())
+                .build();
+    }
+}
