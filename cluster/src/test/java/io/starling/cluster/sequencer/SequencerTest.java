@@ -1,0 +1,170 @@
+package io.starling.cluster.sequencer;
+
+import static io.starling.cluster.sequencer.TestCluster.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.RegionStatus;
+import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.sim.World;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class SequencerTest {
+    @Test
+    void copiesSpreadOverMachinesAndZones() {
+        var cluster = new TestCluster(12, node -> "machine" + node / 2, node -> "zone" + node / 4);
+        cluster.place(500, 10);
+
+        ClusterStatus status = cluster.await(s -> s.getShardsList().stream()
+                .allMatch(shard -> shard.getReplicasCount() == 3 && zones(s, shard.getReplicasList()) == 3));
+
+        assertThat(status.getShardsList().stream()
+                        .flatMap(shard -> shard.getReplicasList().stream())
+                        .distinct())
+                .hasSize(6);
+        cluster.await(s -> zones(s, voters(s)) == 3 && voters(s).size() == 5);
+    }
+
+    @Test
+    void everyNodeGetsRegionsAndTheyMergeWhenTheFleetLeaves() {
+        var cluster = new TestCluster(6);
+        cluster.place(1200, 10);
+        ClusterStatus spread = cluster.await(s -> isEven(s, 1200));
+
+        cluster.place(1200, -100);
+        cluster.world.runFor(World.millis(25_000));
+        ClusterStatus later = cluster.await(s -> isEven(s, 1200));
+
+        assertThat(later.getRegionsCount()).isLessThanOrEqualTo(2 * spread.getRegionsCount());
+        cluster.world.runFor(World.millis(10_000));
+        List<RegionStatus> settled = cluster.await(s -> true).getRegionsList();
+        cluster.world.runFor(World.millis(10_000));
+        assertThat(cluster.await(s -> true).getRegionsList()).isEqualTo(settled);
+    }
+
+    @Test
+    void aLostNodesCopiesAndVoteAreReplaced() {
+        var cluster = new TestCluster(5);
+        cluster.place(500, 10);
+
+        cluster.world.node(name(1)).crash();
+
+        ClusterStatus status =
+                cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0 && !mentions(s, name(1)));
+        assertThat(voters(status)).hasSize(3);
+        assertThat(cluster.place(500, 11)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void aDrainedNodeHoldsNothing() {
+        var cluster = new TestCluster(5);
+        cluster.place(500, 10);
+
+        cluster.drain(2);
+
+        ClusterStatus status = cluster.await(s -> s.getNodes(2).getDrained());
+        assertThat(mentions(status, name(2))).isFalse();
+        assertThat(voters(status)).hasSize(3).doesNotContain(name(2));
+    }
+
+    @Test
+    void aClusterOfOneGrowsToThreeCopies() {
+        var cluster = new TestCluster(1);
+        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+
+        cluster.start(1);
+        cluster.start(2);
+
+        cluster.await(
+                s -> voters(s).size() == 3 && s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 3));
+        assertThat(cluster.place(500, 11)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void votersThatAreCutOffFromMostNodesRefuse() {
+        var cluster = new TestCluster(13);
+        List<String> voters = voters(cluster.await(s -> voters(s).size() == 5));
+        assertThat(voters).contains(name(0));
+
+        cluster.world.network().isolate(voters);
+        cluster.world.runFor(World.millis(10_000));
+
+        assertThat(cluster.status(0)).isEmpty();
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+        cluster.world.network().heal();
+        cluster.await(s -> s.getNodesCount() == 13);
+    }
+
+    @Test
+    void aClusterThatLostEveryCopySaysSo() {
+        var cluster = new TestCluster(12);
+        cluster.place(2000, 10);
+        cluster.world.runFor(World.millis(30_000));
+        ClusterStatus before = cluster.await(s -> s.getProblemsCount() == 0);
+        List<String> keepers = before.getShardsList().stream()
+                .map(ShardStatus::getReplicasList)
+                .filter(replicas -> !replicas.contains(name(0))
+                        && replicas.stream().filter(voters(before)::contains).count() < 3)
+                .findFirst()
+                .orElseThrow();
+
+        cluster.world.network().isolate(keepers);
+
+        cluster.await(s ->
+                s.getProblemsList().stream().anyMatch(problem -> problem.contains("No member has the committed data")));
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+        cluster.world.network().heal();
+        cluster.await(s -> s.getProblemsCount() == 0);
+        assertThat(cluster.place(2000, 11)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void oneClockThatJumpsDoesNotMoveSnapshots() {
+        var cluster = new TestCluster(3);
+        ClusterStatus before = cluster.await(s -> true);
+
+        cluster.world.node(before.getLeader()).jumpClock(3_600_000_000L);
+        cluster.world.runFor(World.millis(5_000));
+
+        assertThat(cluster.await(s -> true).getSnapshot() - before.getSnapshot())
+                .isBetween(4_500_000L, 5_600_000L);
+    }
+
+    private static boolean isEven(ClusterStatus status, int objects) {
+        Map<String, Long> byOwner = status.getRegionsList().stream()
+                .collect(Collectors.groupingBy(
+                        RegionStatus::getOwner, Collectors.summingLong(RegionStatus::getObjects)));
+        long mean = objects / status.getNodesCount();
+        return status.getRegionsList().stream()
+                        .allMatch(region -> region.getPhase().equals("serving"))
+                && byOwner.size() == status.getNodesCount()
+                && byOwner.values().stream().allMatch(held -> held > 0 && held <= 1.6 * mean);
+    }
+
+    private static boolean mentions(ClusterStatus status, String node) {
+        return status.getRegionsList().stream()
+                        .anyMatch(region -> region.getOwner().equals(node))
+                || status.getShardsList().stream()
+                        .anyMatch(shard -> shard.getReplicasList().contains(node));
+    }
+
+    private static List<String> voters(ClusterStatus status) {
+        return status.getNodesList().stream()
+                .filter(NodeStatus::getVoter)
+                .map(NodeStatus::getName)
+                .toList();
+    }
+
+    private static long zones(ClusterStatus status, List<String> nodes) {
+        return status.getNodesList().stream()
+                .filter(node -> nodes.contains(node.getName()))
+                .map(NodeStatus::getZone)
+                .distinct()
+                .count();
+    }
+}

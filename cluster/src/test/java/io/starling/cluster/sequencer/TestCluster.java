@@ -1,0 +1,116 @@
+package io.starling.cluster.sequencer;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.Node;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Whole nodes in a simulated world, seen through their admin ports. The first three are seeds and gateways. */
+final class TestCluster {
+    final World world = new World(7);
+
+    private final Map<String, Node> nodes = new TreeMap<>();
+    private final IntFunction<String> machineOf;
+    private final IntFunction<String> zoneOf;
+    private final List<String> seeds;
+    private long seq;
+
+    TestCluster(int size, IntFunction<String> machineOf, IntFunction<String> zoneOf) {
+        this.machineOf = machineOf;
+        this.zoneOf = zoneOf;
+        seeds = IntStream.range(0, Math.min(3, size))
+                .mapToObj(TestCluster::name)
+                .toList();
+        IntStream.range(0, size).forEach(this::start);
+        await(status -> status.getNodesCount() == size && status.getProblemsCount() == 0);
+    }
+
+    TestCluster(int size) {
+        this(size, TestCluster::name, node -> "");
+    }
+
+    static String name(int node) {
+        return "n" + node;
+    }
+
+    void start(int node) {
+        var settings = new NodeSettings(
+                name(node),
+                seeds,
+                node < 3 ? "api" + node : "",
+                machineOf.apply(node),
+                zoneOf.apply(node),
+                1,
+                EnumSet.allOf(NodeSettings.Role.class));
+        nodes.put(name(node), Node.start(settings, world.node(name(node)).boot()));
+    }
+
+    /** Places objects along a diagonal, through node 0, and returns the outcomes. */
+    List<Outcome> place(int objects, double westLon) {
+        var request = WriteRequest.newBuilder();
+        seq++;
+        for (int i = 0; i < objects; i++) {
+            request.addWrites(Write.newBuilder()
+                    .setId("o" + i)
+                    .setSeq(seq)
+                    .setLon(westLon + i * 1e-4)
+                    .setLat(50 + i % 37 * 1e-4));
+        }
+        List<WriteReply> replies = new ArrayList<>();
+        nodes.get(name(0)).ports().orElseThrow().writes().write(request.build(), replies::add);
+        world.runUntil(() -> !replies.isEmpty(), World.millis(10_000));
+        return replies.get(0).getOutcomesList();
+    }
+
+    void drain(int node) {
+        ask(name(0), DrainRequest.newBuilder().setNode(name(node)).build());
+    }
+
+    Optional<ClusterStatus> status(int node) {
+        return ask(name(node), DrainRequest.getDefaultInstance());
+    }
+
+    /** Runs until node 0 gives a status that passes the test, for a minute at most. */
+    ClusterStatus await(Predicate<ClusterStatus> test) {
+        Optional<ClusterStatus> status = Optional.empty();
+        for (long end = world.nanos() + World.millis(60_000); world.nanos() < end; world.runFor(World.millis(200))) {
+            status = status(0);
+            if (status.filter(test).isPresent()) {
+                return status.get();
+            }
+        }
+        throw new AssertionError("The cluster never got there: " + status);
+    }
+
+    private Optional<ClusterStatus> ask(String node, DrainRequest request) {
+        List<Optional<ClusterStatus>> answers = new ArrayList<>();
+        nodes.get(node).admin().drain(request, new Reply<>() {
+            @Override
+            public void done(ClusterStatus status) {
+                answers.add(Optional.of(status));
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                answers.add(Optional.empty());
+            }
+        });
+        world.runUntil(() -> !answers.isEmpty(), World.millis(10_000));
+        return answers.get(0);
+    }
+}
