@@ -1,0 +1,226 @@
+package io.starling.cluster.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.WritePort;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.writes.WriteRouter;
+import io.starling.model.ObjectState;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Four ledgers and a gateway under a steady load, with a record of all that was sent, answered and applied. */
+final class LedgerCluster {
+    static final List<String> LEDGERS = List.of("a", "b", "c", "d");
+
+    final World world;
+    final FakeSequencer sequencer;
+    final WriteRouter router;
+    final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
+    int objects = 300;
+    int writesPerRequest = 10;
+    boolean loaded = true;
+
+    private final Map<Report, Applied> applied = new HashMap<>();
+    private final Map<Report, Sent> sent = new HashMap<>();
+    private final ArrayDeque<Sent> unsettled = new ArrayDeque<>();
+    private long nextSeq;
+
+    private record Report(String id, long seq) {}
+
+    private record Applied(long snapshot, int key) {}
+
+    private static final class Sent {
+        long afterSnapshot;
+        long settledSnapshot = Long.MAX_VALUE;
+        Outcome outcome = Outcome.UNRECOGNIZED;
+        long snapshot;
+    }
+
+    LedgerCluster(long seed) {
+        world = new World(seed);
+        sequencer = new FakeSequencer(world, LEDGERS);
+        LEDGERS.forEach(this::boot);
+        SimNode gateway = world.node("gateway").boot();
+        router = gateway.spawn(Address.WRITES, WriteRouter::new);
+        sequencer.join(gateway, true);
+        run(100);
+        load();
+    }
+
+    void boot(String name) {
+        SimNode node = world.node(name).boot();
+        sequencer.join(node, false);
+        node.spawn(Address.LEDGER, env -> new Ledger(env, new Recorder()));
+    }
+
+    void run(long millis) {
+        world.runFor(World.millis(millis));
+    }
+
+    void awaitHealth() {
+        for (int i = 0; i < 400 && !sequencer.healthy(); i++) {
+            run(50);
+        }
+        assertThat(sequencer.healthy()).as("three copies again").isTrue();
+    }
+
+    WriteReply write(Write... writes) {
+        var reply = new CompletableFuture<WriteReply>();
+        router.write(WriteRequest.newBuilder().addAllWrites(List.of(writes)).build(), reply::complete);
+        return await(reply);
+    }
+
+    <T> T call(Consumer<Reply<T>> request) {
+        var future = new CompletableFuture<T>();
+        request.accept(new Reply<>() {
+            @Override
+            public void done(T value) {
+                future.complete(value);
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                future.completeExceptionally(new IllegalStateException(reason));
+            }
+        });
+        return await(future);
+    }
+
+    /** Exports, and compares with the newest report of each id that was applied by the export's snapshot. */
+    void checkExport() {
+        WritePort.Export export = router.export();
+        Map<String, Long> exported = new HashMap<>();
+        ExportPart part = call(export::next);
+        long snapshot = part.getSnapshot();
+        for (; part.getObjectsCount() > 0; part = call(export::next)) {
+            assertThat(part.getSnapshot()).isEqualTo(snapshot);
+            for (StoredObject object : part.getObjectsList()) {
+                assertThat(exported.put(object.getId(), object.getSeq())).isNull();
+            }
+        }
+        export.close();
+        Map<String, Long> expected = new HashMap<>();
+        applied.forEach((report, at) -> {
+            if (at.snapshot() <= snapshot) {
+                expected.merge(report.id(), report.seq(), Math::max);
+            }
+        });
+        assertThat(exported).isEqualTo(expected);
+    }
+
+    /** Lets the load drain, and checks every outcome against what the copies applied. */
+    void finish() {
+        loaded = false;
+        run(1000);
+        awaitHealth();
+        checkExport();
+        assertThat(unsettled).isEmpty();
+        sent.forEach((report, write) -> {
+            Applied at = applied.get(report);
+            switch (write.outcome) {
+                case APPLIED -> assertThat(at != null && at.snapshot() == write.snapshot)
+                        .as("%s, acknowledged at %d and applied as %s", report, write.snapshot, at)
+                        .isTrue();
+                case REFUSED -> assertThat(at).as("refused %s", report).isNull();
+                // Sequence numbers rise, so any other outcome means a write out of order or sent twice.
+                default -> assertThat(write.outcome).as("%s", report).isEqualTo(Outcome.UNKNOWN);
+            }
+            assertThat(at == null || at.snapshot() <= write.settledSnapshot)
+                    .as("%s applied before it was called settled", report)
+                    .isTrue();
+        });
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        assertThat(world.runUntil(future::isDone, World.millis(20_000))).isTrue();
+        return future.join();
+    }
+
+    private void load() {
+        world.after(World.millis(world.random().nextInt(1, 10)), this::load);
+        while (!unsettled.isEmpty() && unsettled.getFirst().afterSnapshot < sequencer.writes.getSettled()) {
+            unsettled.removeFirst().settledSnapshot = sequencer.snapshot;
+        }
+        if (!loaded) {
+            return;
+        }
+        var request = WriteRequest.newBuilder();
+        List<Sent> writes = new ArrayList<>();
+        for (int i = 0; i < writesPerRequest; i++) {
+            var report = new Report("object-" + world.random().nextInt(objects), ++nextSeq);
+            request.addWrites(Write.newBuilder()
+                    .setId(report.id())
+                    .setSeq(report.seq())
+                    .setLon(1)
+                    .setLat(2));
+            var write = new Sent();
+            write.afterSnapshot = sequencer.snapshot;
+            sent.put(report, write);
+            writes.add(write);
+        }
+        unsettled.addAll(writes);
+        router.write(request.build(), reply -> {
+            for (int i = 0; i < writes.size(); i++) {
+                assertThat(writes.get(i).outcome).isEqualTo(Outcome.UNRECOGNIZED);
+                writes.get(i).outcome = reply.getOutcomes(i);
+                writes.get(i).snapshot = reply.getSnapshots(i);
+                outcomes.merge(reply.getOutcomes(i), 1, Integer::sum);
+            }
+        });
+    }
+
+    /** Checks that all copies apply each report at one snapshot and in one slot, and none behind what they reached. */
+    private final class Recorder implements ShardWatcher {
+        private final Map<Integer, Long> reached = new HashMap<>();
+
+        @Override
+        public void opened(int shard, Contents contents, long snapshot) {
+            reached.put(shard, snapshot);
+        }
+
+        @Override
+        public void closed(int shard) {
+            reached.remove(shard);
+        }
+
+        @Override
+        public void placed(
+                long snapshot, ObjectState now, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
+            assertThat(snapshot > reached.get(now.key % 64)).isTrue();
+            var report = new Report(new String(now.idBytes, now.idOffset, now.idLength, StandardCharsets.UTF_8), now.seq);
+            var at = new Applied(snapshot, now.key);
+            if (!labelsChanged) {
+                assertThat(applied.computeIfAbsent(report, first -> at)).isEqualTo(at);
+            }
+        }
+
+        @Override
+        public void removed(long snapshot, int key, int oldLonE7, int oldLatE7) {}
+
+        @Override
+        public void reached(int shard, long snapshot) {
+            assertThat(snapshot > reached.put(shard, snapshot)).isTrue();
+        }
+
+        @Override
+        public void flush() {}
+    }
+}

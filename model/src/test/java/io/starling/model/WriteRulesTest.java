@@ -1,0 +1,41 @@
+package io.starling.model;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Write;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WriteRulesTest {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            textBlock =
+                    """
+            seq:1 lon:1 lat:2                                  | id must have 1 to 64 bytes
+            id:'a' lon:1 lat:2                                 | seq is missing
+            id:'a' seq:1 lon:1                                 | lat is missing
+            id:'a' seq:1 lon:nan lat:2                         | lon must be from -180 to 180
+            id:'a' seq:1 lon:52 lat:130                        | swapped
+            id:'a' seq:9223372036854775808 lon:1 lat:2         | but is 9223372036854775808
+            id:'a' seq:1 lon:1 lat:2 speed:-1                  | speed must be
+            id:'a' seq:1 lon:1 lat:2 heading:nan               | heading must be
+            id:'a' seq:1 lon:1 lat:2 ttl_seconds:0             | ttlSeconds must be above 0
+            id:'a' seq:1 lon:1 lat:2 tags{values:''}           | each entry of tags
+            id:'a' op:REMOVE seq:1 lon:1                       | lon does not belong to the op remove
+            id:'a' op:MARK mark{add:'x'}                       | key is missing
+            id:'a' op:MARK mark{add:'x' drop:'x' key:'k'}      | in both add and drop
+            id:'a' op:MARK seq:1 mark{key:'k'}                 | seq does not belong to the op mark
+            id:'a' op:RESTORE stored{id:'b'}                   | stored.id is 'b'
+            id:'a' op:RESTORE stored{seq:1 lat_e7:900000001}   | stored.latE7 must be
+            id:'a' op:9                                        | op 9 is not known
+            """)
+    void namesTheFieldAndTheCause(String text, String error) throws TextFormat.ParseException {
+        Write write = TextFormat.parse(text, Write.class);
+        assertThatThrownBy(() -> WriteRules.check(write))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining(error);
+    }
+}
