@@ -9,11 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteRulesTest {
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            quoteCharacter = '`',
-            textBlock =
-                    """
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             seq:1 lon:1 lat:2                                  | id must have 1 to 64 bytes
             id:'a' lon:1 lat:2                                 | seq is missing
             id:'a' seq:1 lon:1                                 | lat is missing

@@ -148,7 +148,9 @@ final class FakeSequencer {
         }
         agent.env.send(
                 to,
-                Envelope.newBuilder().setCut(cut.setAskedNanos(agent.env.nanos())).build());
+                Envelope.newBuilder()
+                        .setCut(cut.setAskedNanos(agent.env.nanos()))
+                        .build());
     }
 
     private void elect(int shard) {

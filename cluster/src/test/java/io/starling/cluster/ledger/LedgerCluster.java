@@ -136,9 +136,10 @@ final class LedgerCluster {
         sent.forEach((report, write) -> {
             Applied at = applied.get(report);
             switch (write.outcome) {
-                case APPLIED -> assertThat(at != null && at.snapshot() == write.snapshot)
-                        .as("%s, acknowledged at %d and applied as %s", report, write.snapshot, at)
-                        .isTrue();
+                case APPLIED ->
+                    assertThat(at != null && at.snapshot() == write.snapshot)
+                            .as("%s, acknowledged at %d and applied as %s", report, write.snapshot, at)
+                            .isTrue();
                 case REFUSED -> assertThat(at).as("refused %s", report).isNull();
                 // Sequence numbers rise, so any other outcome means a write out of order or sent twice.
                 default -> assertThat(write.outcome).as("%s", report).isEqualTo(Outcome.UNKNOWN);
@@ -205,7 +206,8 @@ final class LedgerCluster {
         public void placed(
                 long snapshot, ObjectState now, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
             assertThat(snapshot > reached.get(now.key % 64)).isTrue();
-            var report = new Report(new String(now.idBytes, now.idOffset, now.idLength, StandardCharsets.UTF_8), now.seq);
+            var report =
+                    new Report(new String(now.idBytes, now.idOffset, now.idLength, StandardCharsets.UTF_8), now.seq);
             var at = new Applied(snapshot, now.key);
             if (!labelsChanged) {
                 assertThat(applied.computeIfAbsent(report, first -> at)).isEqualTo(at);

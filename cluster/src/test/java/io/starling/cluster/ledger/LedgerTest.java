@@ -117,7 +117,8 @@ class LedgerTest {
         var cluster = new LedgerCluster(3);
         Write update =
                 Write.newBuilder().setId("car").setSeq(4).setLon(1).setLat(2).build();
-        WriteReply first = cluster.write(update, claim("ride-1"), update.toBuilder().setLat(Double.NaN).build(), claim("ride-2"));
+        WriteReply first = cluster.write(
+                update, claim("ride-1"), update.toBuilder().setLat(Double.NaN).build(), claim("ride-2"));
         assertThat(first.getOutcomesList())
                 .containsExactly(Outcome.APPLIED, Outcome.APPLIED, Outcome.INVALID, Outcome.CONFLICT);
         assertThat(first.getDetailsList()).extracting(WriteDetail::getIndex).containsExactly(2);
@@ -134,7 +135,9 @@ class LedgerTest {
         GetReply found = cluster.call(reply -> cluster.router.get("car", reply));
         assertThat(found.getObject().getMarksList()).containsExactly("claimed");
         assertThat(found.getSnapshot()).isGreaterThan(first.getSnapshots(0));
-        assertThat(cluster.<GetReply>call(reply -> cluster.router.get("van", reply)).hasObject()).isFalse();
+        assertThat(cluster.<GetReply>call(reply -> cluster.router.get("van", reply))
+                        .hasObject())
+                .isFalse();
     }
 
     @Test
@@ -145,7 +148,12 @@ class LedgerTest {
         Write[] writes = IntStream.range(0, 800_000)
                 .mapToObj(i -> "id-" + i)
                 .filter(id -> Ids.shard(id.getBytes(StandardCharsets.UTF_8)) == shard)
-                .map(id -> Write.newBuilder().setId(id).setSeq(1).setLon(1).setLat(2).build())
+                .map(id -> Write.newBuilder()
+                        .setId(id)
+                        .setSeq(1)
+                        .setLon(1)
+                        .setLat(2)
+                        .build())
                 .toArray(Write[]::new);
         assertThat(cluster.write(writes).getOutcomesList()).containsOnly(Outcome.APPLIED);
         cluster.run(2500);

@@ -40,7 +40,8 @@ class TableTest {
 
         RowResult apply(Write write, long snapshot) {
             StoredObject before = objects.getOrDefault(
-                    write.getId(), StoredObject.newBuilder().setId(write.getId()).build());
+                    write.getId(),
+                    StoredObject.newBuilder().setId(write.getId()).build());
             if (write.hasMark()) {
                 return mark(before, write.getMark(), snapshot);
             }
@@ -65,7 +66,8 @@ class TableTest {
                         .setLonE7((int) write.getLon() * 10_000_000)
                         .setLatE7((int) write.getLat() * 10_000_000)
                         .setExpires(write.hasTtlSeconds() ? snapshot + (long) write.getTtlSeconds() * SECOND : 0)
-                        .addAllTags(new TreeSet<>(write.hasTags() ? write.getTags().getValuesList() : before.getTagsList()))
+                        .addAllTags(
+                                new TreeSet<>(write.hasTags() ? write.getTags().getValuesList() : before.getTagsList()))
                         .addAllMarks(before.getMarksList());
                 if (write.hasSpeed()) {
                     after.setSpeedMicros((int) Math.min(write.getSpeed(), 70) * 1_000_000);
@@ -85,13 +87,16 @@ class TableTest {
                 Filter filter = mark.getCondition();
                 if (!labels.containsAll(filter.getAllList())
                         || filter.getNoneList().stream().anyMatch(labels::contains)
-                        || (filter.getAnyCount() > 0 && filter.getAnyList().stream().noneMatch(labels::contains))) {
+                        || (filter.getAnyCount() > 0
+                                && filter.getAnyList().stream().noneMatch(labels::contains))) {
                     return result(Outcome.CONFLICT, snapshot);
                 }
                 var marks = new TreeSet<>(before.getMarksList());
                 marks.addAll(mark.getAddList());
                 mark.getDropList().forEach(marks::remove);
-                objects.put(before.getId(), before.toBuilder().clearMarks().addAllMarks(marks).build());
+                objects.put(
+                        before.getId(),
+                        before.toBuilder().clearMarks().addAllMarks(marks).build());
                 return result(Outcome.APPLIED, snapshot);
             });
         }
@@ -163,14 +168,16 @@ class TableTest {
         assertThat(table.claims.size()).isZero();
         List<RowResult> again = apply(table, table.snapshot() + 1, reports);
         for (int i = 0; i < reports.size(); i++) {
-            assertThat(again.get(i).getOutcome()).isEqualTo(i % 10 == 0 || i == 1 ? Outcome.DUPLICATE : Outcome.APPLIED);
+            assertThat(again.get(i).getOutcome())
+                    .isEqualTo(i % 10 == 0 || i == 1 ? Outcome.DUPLICATE : Outcome.APPLIED);
         }
         assertThat(table.slots()).isEqualTo(1001);
     }
 
     @Test
     void anObjectTakesNoMoreMarksThanTheLimit() {
-        List<String> full = IntStream.range(0, Limits.TAGS).mapToObj(i -> "m" + i).toList();
+        List<String> full =
+                IntStream.range(0, Limits.TAGS).mapToObj(i -> "m" + i).toList();
         List<RowResult> results =
                 apply(new Table(0, 1), 1, List.of(mark("a", "1", full), mark("a", "2", List.of("one more"))));
         assertThat(results).extracting(RowResult::getOutcome).containsExactly(Outcome.APPLIED, Outcome.INVALID);
@@ -198,7 +205,8 @@ class TableTest {
             counts[Ids.shard((i % 2 == 0 ? "" + i : "vehicle-00000000-" + i).getBytes(StandardCharsets.UTF_8))]++;
         }
         assertThat(IntStream.of(counts)).allMatch(count -> count > 850 && count < 1150);
-        assertThat(Stream.of("a", "car-1", "0123456789abcdefghij").map(id -> Ids.shard(id.getBytes(StandardCharsets.UTF_8))))
+        assertThat(Stream.of("a", "car-1", "0123456789abcdefghij")
+                        .map(id -> Ids.shard(id.getBytes(StandardCharsets.UTF_8))))
                 .containsExactly(63, 14, 33);
     }
 
@@ -206,7 +214,9 @@ class TableTest {
         assertThat(applier.apply(table, pack(writes), snapshot)).isEqualTo(writes.size());
         List<RowResult> results = new ArrayList<>(
                 writes.stream().map(write -> result(Outcome.APPLIED, snapshot)).toList());
-        applier.exceptions().forEach(row -> results.set(row.getRow(), row.toBuilder().clearRow().build()));
+        applier.exceptions()
+                .forEach(row ->
+                        results.set(row.getRow(), row.toBuilder().clearRow().build()));
         return results;
     }
 
@@ -220,7 +230,9 @@ class TableTest {
     }
 
     private static List<Write> randomWrites(SplittableRandom random, int step) {
-        return Stream.generate(() -> randomWrite(random, step)).limit(random.nextInt(1, 80)).toList();
+        return Stream.generate(() -> randomWrite(random, step))
+                .limit(random.nextInt(1, 80))
+                .toList();
     }
 
     private static Write randomWrite(SplittableRandom random, int step) {
@@ -233,7 +245,9 @@ class TableTest {
                     .setMark(Mark.newBuilder()
                             .setKey("key-" + random.nextInt(20))
                             .addAllAdd(add)
-                            .addAllDrop(labels(random).stream().filter(label -> !add.contains(label)).toList())
+                            .addAllDrop(labels(random).stream()
+                                    .filter(label -> !add.contains(label))
+                                    .toList())
                             .setCondition(Filter.newBuilder()
                                     .addAllAll(labels(random))
                                     .addAllAny(labels(random))
@@ -281,7 +295,10 @@ class TableTest {
     }
 
     private static List<StoredObject> objects(Table table) {
-        return slots(table).stream().flatMap(Optional::stream).filter(object -> !isBlank(object)).toList();
+        return slots(table).stream()
+                .flatMap(Optional::stream)
+                .filter(object -> !isBlank(object))
+                .toList();
     }
 
     /** Such an id is freed whenever the sweep comes by. */
