@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +64,8 @@ class ProcessesIT {
         run("up --nodes 3 --dir cluster --port " + port);
         assertHoldsAll("http://127.0.0.1:" + (port + 2), "");
 
+        assertDeployFilesUseRealMetrics();
+
         assertThat(run("down --dir cluster")).contains("Stopped 3 nodes");
         assertThat(cluster.process(0)).isEmpty();
     }
@@ -96,6 +100,26 @@ class ProcessesIT {
         }
     }
 
+    private void assertDeployFilesUseRealMetrics() throws Exception {
+        var served = new StringBuilder();
+        for (int node = 0; node < 3; node++) {
+            served.append(get("http://127.0.0.1:" + (port + node) + "/metrics").body());
+        }
+        for (String file : List.of("alerts.yaml", "grafana-dashboard.json")) {
+            String text = Files.readString(Path.of(System.getProperty("starling.home"), "deploy", file));
+            List<String> used = Pattern.compile("starling_\\w+")
+                    .matcher(text)
+                    .results()
+                    .map(MatchResult::group)
+                    .toList();
+            assertThat(served).as(file).contains(used);
+        }
+    }
+
+    private HttpResponse<String> get(String url) throws Exception {
+        return http.send(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofString());
+    }
+
     private void write(String server, String token) throws Exception {
         String lines = IntStream.range(0, OBJECTS)
                 .mapToObj(i ->
@@ -121,9 +145,7 @@ class ProcessesIT {
 
     private boolean isReady(String server) throws Exception {
         try {
-            HttpRequest request =
-                    HttpRequest.newBuilder(URI.create(server + "/readyz")).build();
-            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+            return get(server + "/readyz").statusCode() == 200;
         } catch (ConnectException e) {
             return false;
         }

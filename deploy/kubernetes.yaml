@@ -1,0 +1,118 @@
+# Five nodes, all gateways, in the namespace "starling". First make the secret, as in docs/operations.md.
+apiVersion: v1
+kind: Service
+metadata:
+  name: nodes
+  namespace: starling
+spec:
+  clusterIP: None
+  # Nodes must find each other before any of them can be ready.
+  publishNotReadyAddresses: true
+  selector: {app: starling}
+  ports:
+    - {name: nodes, port: 7100}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: api
+  namespace: starling
+spec:
+  selector: {app: starling}
+  # Changes to an HTTP watch stream must reach the node that holds it.
+  sessionAffinity: ClientIP
+  ports:
+    - {name: api, port: 7000}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: starling
+  namespace: starling
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: starling}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: starling
+  namespace: starling
+spec:
+  serviceName: nodes
+  replicas: 5
+  # The first node is not ready until the other seeds are up.
+  podManagementPolicy: Parallel
+  # Gives a restarted node time to catch up before the next one stops.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {app: starling}
+  template:
+    metadata:
+      labels: {app: starling}
+    spec:
+      terminationGracePeriodSeconds: 15
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: starling}
+      containers:
+        - name: node
+          image: starling:0.1.0
+          args:
+            - node
+            - --dir=/var/lib/starling
+            - --name=$(POD).nodes.starling.svc:7100
+            - --api=$(POD).nodes.starling.svc:7000
+            - --bind=0.0.0.0
+            - --seeds=starling-0.nodes.starling.svc:7100,starling-1.nodes.starling.svc:7100,starling-2.nodes.starling.svc:7100
+            - --machine=$(MACHINE)
+            - --tls=/etc/starling/tls
+            - --tokens=/etc/starling/tls/tokens
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: MACHINE
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # With no CPU limit, which would pause the node, the JVM would count all the machine's cores.
+            - name: STARLING_JAVA_OPTS
+              value: -XX:ActiveProcessorCount=4
+          ports:
+            - {name: api, containerPort: 7000}
+            - {name: nodes, containerPort: 7100}
+          readinessProbe:
+            httpGet: {path: /readyz, port: api, scheme: HTTPS}
+            periodSeconds: 2
+          resources:
+            requests: {cpu: "4", memory: 4Gi}
+            limits: {memory: 4Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/starling}
+            - {name: tls, mountPath: /etc/starling/tls, readOnly: true}
+            # Netty unpacks its native library here.
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: tls
+          secret: {secretName: starling-tls, defaultMode: 0440}
+        - name: tmp
+          emptyDir: {}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 20Gi}
