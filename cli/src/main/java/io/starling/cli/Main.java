@@ -2,6 +2,14 @@ package io.starling.cli;
 
 import io.starling.bench.BenchCommand;
 import io.starling.bench.MergeCommand;
+import io.starling.cli.remote.BackupCommand;
+import io.starling.cli.remote.DrainCommand;
+import io.starling.cli.remote.GetCommand;
+import io.starling.cli.remote.QueryCommand;
+import io.starling.cli.remote.ReplayCommand;
+import io.starling.cli.remote.RestoreCommand;
+import io.starling.cli.remote.StatusCommand;
+import io.starling.cli.remote.WatchCommand;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -38,6 +46,14 @@ public final class Main {
                 CertsCommand.class,
                 BenchCommand.class,
                 MergeCommand.class,
+                StatusCommand.class,
+                QueryCommand.class,
+                WatchCommand.class,
+                GetCommand.class,
+                ReplayCommand.class,
+                DrainCommand.class,
+                BackupCommand.class,
+                RestoreCommand.class,
                 CommandLine.HelpCommand.class);
     }
 

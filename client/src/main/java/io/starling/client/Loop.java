@@ -53,7 +53,7 @@ final class Loop {
         this.options = options;
         this.credentials = credentials;
         this.originNanos = options.time.nanos();
-        ThreadFactory factory = body -> new ClientThread(body, "starling-" + name);
+        ThreadFactory factory = body -> new ClientThread(body, "starling-client-" + name);
         this.thread = new MultiThreadIoEventLoopGroup(1, factory, NioIoHandler.newFactory()).next();
     }
 

@@ -1,0 +1,116 @@
+package io.starling.cli.backup;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.v1.ExportPart;
+import io.starling.cli.trace.InputFile;
+import io.starling.model.BadInput;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * The backup format, in big-endian numbers: the magic line, a version, and then records. A record is a length, an
+ * {@link ExportPart}, and the CRC32C of the whole file so far, so that a lost or swapped record shows too. The last
+ * record, and only it, has no objects.
+ */
+public final class BackupFile {
+    private static final byte[] MAGIC = "starling backup\n".getBytes(StandardCharsets.US_ASCII);
+    private static final int VERSION = 1;
+    private static final int MAX_PART_BYTES = 128 << 20;
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** What a whole backup holds. Removed and expired ids count as objects. */
+    public record Summary(long snapshot, long objects) {}
+
+    private final CRC32C checksum = new CRC32C();
+    private final DataOutputStream out;
+    private long snapshot;
+    private long objects;
+
+    /** Starts a backup on this stream. */
+    BackupFile(OutputStream target) throws IOException {
+        out = new DataOutputStream(new CheckedOutputStream(new BufferedOutputStream(target, BUFFER_BYTES), checksum));
+        out.write(MAGIC);
+        out.writeInt(VERSION);
+    }
+
+    /** Returns the number of objects so far. */
+    long add(ExportPart part) throws IOException {
+        if (snapshot != 0 && part.getSnapshot() != snapshot) {
+            throw new IOException("The export went from snapshot " + snapshot + " to " + part.getSnapshot());
+        }
+        snapshot = part.getSnapshot();
+        objects += part.getObjectsCount();
+        if (part.getObjectsCount() > 0) {
+            write(part);
+        }
+        return objects;
+    }
+
+    Summary finish() throws IOException {
+        write(ExportPart.newBuilder().setSnapshot(snapshot).build());
+        out.flush();
+        return new Summary(snapshot, objects);
+    }
+
+    /** Passes on each part once its checksum holds. Only a return shows that the file is whole. */
+    public static Summary read(Path file, Consumer<ExportPart> parts) throws IOException {
+        var checksum = new CRC32C();
+        long objects = 0;
+        try (var in = new DataInputStream(
+                new CheckedInputStream(new BufferedInputStream(InputFile.open(file), BUFFER_BYTES), checksum))) {
+            if (!Arrays.equals(in.readNBytes(MAGIC.length), MAGIC)) {
+                throw BadInput.of("%s is not a Starling backup", file);
+            }
+            int version = in.readInt();
+            if (version != VERSION) {
+                throw BadInput.of(
+                        "%s has format %d, and this program reads format %d. Use a newer one", file, version, VERSION);
+            }
+            while (true) {
+                int length = in.readInt();
+                if (length < 0 || length > MAX_PART_BYTES) {
+                    throw broken(file, "damaged", objects);
+                }
+                byte[] encoded = in.readNBytes(length);
+                if ((int) checksum.getValue() != in.readInt()) {
+                    throw broken(file, "damaged", objects);
+                }
+                ExportPart part = ExportPart.parseFrom(encoded);
+                if (part.getObjectsCount() == 0) {
+                    if (in.read() >= 0) {
+                        throw broken(file, "longer than its end mark says", objects);
+                    }
+                    return new Summary(part.getSnapshot(), objects);
+                }
+                objects += part.getObjectsCount();
+                parts.accept(part);
+            }
+        } catch (EOFException e) {
+            throw broken(file, "cut off", objects);
+        } catch (InvalidProtocolBufferException e) {
+            throw broken(file, "damaged", objects);
+        }
+    }
+
+    private void write(ExportPart part) throws IOException {
+        out.writeInt(part.getSerializedSize());
+        part.writeTo(out);
+        out.writeInt((int) checksum.getValue());
+    }
+
+    private static BadInput broken(Path file, String how, long objects) {
+        return BadInput.of("%s is %s, after %d objects. Copy it again, or use another backup", file, how, objects);
+    }
+}

@@ -1,0 +1,65 @@
+package io.starling.cli.remote;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.model.BadInput;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "drain", description = "Moves all work off a node, and returns when it can be stopped.")
+public final class DrainCommand implements Callable<Integer> {
+    private static final long POLL_MILLIS = 250;
+
+    @Mixin
+    ServerOptions server = new ServerOptions();
+
+    @Parameters(paramLabel = "NODE", description = "The node's name or gateway address, as status shows them.")
+    String node = "";
+
+    @Option(names = "--undo", description = "Let the node take work again.")
+    boolean undo;
+
+    @Option(names = "--wait", paramLabel = "SECONDS", description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+    long waitSeconds = 600;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        try (var client = server.connect()) {
+            ClusterStatus cluster = ServerOptions.await(undo ? client.undoDrain(node) : client.drain(node));
+            NodeStatus state = find(cluster);
+            if (undo) {
+                System.out.println(state.getName() + " takes work again.");
+                return 0;
+            }
+            long startNanos = System.nanoTime();
+            Consumer<String> progress = Output.progress();
+            while (!state.getDrained()) {
+                String holds = state.getName() + " still has " + StatusReport.holdings(cluster, state);
+                if (System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(waitSeconds)) {
+                    throw new IllegalStateException("After " + waitSeconds + " s " + holds
+                            + ". It goes on draining; see status, add a node to take its work, or use --undo");
+                }
+                progress.accept(holds);
+                Thread.sleep(POLL_MILLIS);
+                cluster = ServerOptions.await(client.status());
+                state = find(cluster);
+            }
+            System.out.println(state.getName() + " is drained, and can be stopped.");
+        }
+        return 0;
+    }
+
+    private NodeStatus find(ClusterStatus cluster) {
+        return cluster.getNodesList().stream()
+                .filter(other -> other.getName().equals(node)
+                        || (!node.isEmpty() && other.getApi().equals(node)))
+                .findFirst()
+                .orElseThrow(() ->
+                        BadInput.of("%s is not a member of the cluster. Status lists the nodes", BadInput.quote(node)));
+    }
+}

@@ -1,0 +1,120 @@
+package io.starling.cli.remote;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Doubles;
+import io.starling.api.v1.Query;
+import io.starling.cli.trace.InputFile;
+import io.starling.client.Queries;
+import io.starling.model.BadInput;
+import io.starling.model.QueryRules;
+import io.starling.server.api.json.QueryReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A query, given as the JSON of the HTTP interface or as options. */
+final class QueryOptions {
+    private static final int DEFAULT_K = 5;
+
+    @Parameters(arity = "0..1", paramLabel = "JSON", description = "The query as for POST /v1/query.")
+    @Nullable
+    String json;
+
+    @Option(names = "--nearest", paramLabel = "LON,LAT", description = "The objects nearest to this place.")
+    @Nullable
+    String nearest;
+
+    @Option(
+            names = {"-k", "--k"},
+            paramLabel = "K",
+            description = "How many nearest. Default: " + DEFAULT_K + ".")
+    @Nullable
+    Integer k;
+
+    @Option(names = "--max-meters", paramLabel = "METERS", description = "How far the nearest may be.")
+    @Nullable
+    Double maxMeters;
+
+    @Option(names = "--circle", paramLabel = "LON,LAT,METERS", description = "The objects in this circle.")
+    @Nullable
+    String circle;
+
+    @Option(names = "--within", paramLabel = "FILE", description = "The objects in the area of this GeoJSON file.")
+    @Nullable
+    Path within;
+
+    @Option(names = "--all", paramLabel = "TAG", split = ",", description = "Only objects with each of these.")
+    List<String> all = new ArrayList<>();
+
+    @Option(names = "--any", paramLabel = "TAG", split = ",", description = "Only objects with one of these.")
+    List<String> any = new ArrayList<>();
+
+    @Option(names = "--none", paramLabel = "TAG", split = ",", description = "Only objects with none of these.")
+    List<String> none = new ArrayList<>();
+
+    @Option(names = "--exclude", paramLabel = "ID", description = "Leave this object out. May be repeated.")
+    List<String> exclude = new ArrayList<>();
+
+    @Option(names = "--ahead", paramLabel = "SECONDS", description = "Where objects will be this much later.")
+    @Nullable
+    Double aheadSeconds;
+
+    Query query() throws IOException {
+        if (Stream.of(json, nearest, circle, within).filter(Objects::nonNull).count() != 1) {
+            throw new BadInput("Give one of --nearest, --circle, --within, or the query as JSON");
+        }
+        Query.Builder query = shape().addAllExclude(exclude);
+        if ((k != null || maxMeters != null) && !query.hasNearest()) {
+            throw new BadInput("-k and --max-meters belong to a nearest query");
+        }
+        if (k != null) {
+            query.getNearestBuilder().setK(Math.max(0, k));
+        }
+        if (maxMeters != null) {
+            query.getNearestBuilder().setMaxMeters(maxMeters);
+        }
+        if (aheadSeconds != null) {
+            query.setAheadSeconds(aheadSeconds);
+        }
+        query.getFilterBuilder().addAllAll(all).addAllAny(any).addAllNone(none);
+        QueryRules.check(query.build());
+        return query.build();
+    }
+
+    private Query.Builder shape() throws IOException {
+        if (nearest != null) {
+            double[] place = numbers(nearest, "--nearest LON,LAT", 2);
+            return Queries.nearest(place[0], place[1], DEFAULT_K);
+        }
+        if (circle != null) {
+            double[] values = numbers(circle, "--circle LON,LAT,METERS", 3);
+            return Queries.circle(values[0], values[1], values[2]);
+        }
+        byte[] text = within != null
+                ? Bytes.concat(utf8("{\"within\":"), InputFile.read(within).content(), utf8("}"))
+                : utf8(Objects.requireNonNull(json));
+        return QueryReader.parse(text).toBuilder();
+    }
+
+    private static double[] numbers(String text, String form, int count) {
+        List<Double> numbers = Arrays.stream(text.split(",", -1))
+                .map(number -> Doubles.tryParse(number.strip()))
+                .toList();
+        if (numbers.size() != count || numbers.stream().anyMatch(Objects::isNull)) {
+            throw BadInput.of("%s takes %d numbers with commas between, not %s", form, count, BadInput.quote(text));
+        }
+        return Doubles.toArray(numbers);
+    }
+
+    private static byte[] utf8(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+}

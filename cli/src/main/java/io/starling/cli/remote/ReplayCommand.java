@@ -1,0 +1,65 @@
+package io.starling.cli.remote;
+
+import com.google.common.primitives.Doubles;
+import io.starling.cli.trace.CsvOptions;
+import io.starling.cli.trace.Player;
+import io.starling.cli.trace.Step;
+import io.starling.cli.trace.Traces;
+import io.starling.model.BadInput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "replay",
+        sortOptions = false,
+        description = {
+            "Plays a trace on time: JSON Lines of operations, or a CSV of fixes with id, time, latitude and longitude.",
+            "The whole file is checked before anything is sent."
+        })
+public final class ReplayCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "The trace, in any order of time.")
+    Path file = Path.of("");
+
+    @Mixin
+    ServerOptions server = new ServerOptions();
+
+    @Option(names = "--speed", paramLabel = "X", description = "Play X times as fast; max does not wait at all.")
+    String speed = "1";
+
+    @Option(names = "--dry-run", description = "Print the operations as JSON Lines instead. This needs no cluster.")
+    boolean dryRun;
+
+    @Option(names = "--skip-bad-lines", description = "Report and skip lines that cannot be read, instead of stopping.")
+    boolean skipBadLines;
+
+    @ArgGroup(validate = false, heading = "For a CSV file:%n")
+    CsvOptions csv = new CsvOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Double factor = speed.equals("max") ? Double.valueOf(Double.POSITIVE_INFINITY) : Doubles.tryParse(speed);
+        if (factor == null || !(factor > 0)) {
+            throw BadInput.of("--speed takes a number above 0, or max, not %s", BadInput.quote(speed));
+        }
+        List<Step> steps = Traces.read(file, csv, skipBadLines, System.err::println);
+        if (dryRun) {
+            try (var json = Output.json()) {
+                for (Step step : steps) {
+                    step.print(json);
+                }
+            }
+            return 0;
+        }
+        try (var client = server.connect()) {
+            System.out.println(new Player(client, factor, Output.progress()).play(steps));
+        }
+        return 0;
+    }
+}

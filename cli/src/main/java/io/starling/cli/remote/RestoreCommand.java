@@ -1,0 +1,40 @@
+package io.starling.cli.remote;
+
+import io.starling.cli.backup.BackupFile;
+import io.starling.cli.backup.Backups;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "restore",
+        description = {
+            "Checks a backup, and then writes it into a cluster of any size.",
+            "An object with a newer report stays as it is, so it is safe to run again."
+        })
+public final class RestoreCommand implements Callable<Integer> {
+    @Mixin
+    ServerOptions server = new ServerOptions();
+
+    @Parameters(paramLabel = "FILE", description = "What backup wrote.")
+    Path file = Path.of("");
+
+    @Option(names = "--check", description = "Only check the file. This needs no cluster.")
+    boolean checkOnly;
+
+    @Override
+    public Integer call() throws IOException {
+        BackupFile.Summary summary = BackupFile.read(file, part -> {});
+        System.out.println(file + " is whole: " + summary.objects() + " objects at snapshot " + summary.snapshot());
+        if (!checkOnly) {
+            try (var client = server.connect()) {
+                System.out.println("Restored: " + Backups.restore(client, file, summary, Output.progress()));
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,81 @@
+package io.starling.cli.remote;
+
+import io.starling.client.ClientOptions;
+import io.starling.client.StarlingClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which cluster a command talks to. */
+final class ServerOptions {
+    @Option(
+            names = "--server",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            defaultValue = "${env:STARLING_SERVER:-127.0.0.1:7000}",
+            description = "One or more gateways. Default: STARLING_SERVER, or 127.0.0.1:7000.")
+    List<String> servers = List.of();
+
+    @Option(
+            names = "--token",
+            paramLabel = "TOKEN",
+            defaultValue = "${env:STARLING_TOKEN}",
+            description = "The bearer token. Default: STARLING_TOKEN, which other users cannot see.")
+    @Nullable
+    String token;
+
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            defaultValue = "${env:STARLING_CA}",
+            description = "Use TLS, and trust the authority in this PEM file. Default: STARLING_CA.")
+    @Nullable
+    Path authority;
+
+    @Option(names = "--tls", description = "Use TLS, and trust the authorities that Java trusts.")
+    boolean tls;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "For each call. Default: ${DEFAULT-VALUE}.")
+    double timeoutSeconds = 5;
+
+    /** A client for one call, which has no use for the other gateways. */
+    StarlingClient connectBriefly() {
+        return StarlingClient.connect(options().pinned(true));
+    }
+
+    /** A client for long work. Fails now if the cluster does not answer, instead of waiting for it without a word. */
+    StarlingClient connect() {
+        var client = StarlingClient.connect(options().retryFor(Duration.ofSeconds(30)));
+        try {
+            await(client.status());
+            return client;
+        } catch (RuntimeException e) {
+            client.close();
+            throw e;
+        }
+    }
+
+    /** Waits for a call, and throws its own failure, whose message is fit for the user. */
+    static <T> T await(CompletableFuture<T> call) {
+        try {
+            return call.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : e;
+        }
+    }
+
+    private ClientOptions options() {
+        var options = ClientOptions.servers(servers).timeout(Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
+        if (token != null && !token.isEmpty()) {
+            options.token(token);
+        }
+        if (authority != null) {
+            options.trustedCertificates(authority);
+        }
+        return tls ? options.tls() : options;
+    }
+}

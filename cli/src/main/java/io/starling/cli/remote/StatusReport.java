@@ -1,0 +1,260 @@
+package io.starling.cli.remote;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.GatewayStatus;
+import io.starling.api.v1.HostStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.RegionStatus;
+import io.starling.api.v1.ShardStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A cluster's status for a person on call: first what is late and whose doing it is, then the tables. */
+final class StatusReport {
+    /** Half of what the freshness promise allows. */
+    private static final int LATE_MS = 250;
+
+    private static final String SERVING = "serving";
+
+    private final ClusterStatus cluster;
+    private final int mostRows;
+    private final StringBuilder text = new StringBuilder();
+
+    StatusReport(ClusterStatus cluster, int mostRows) {
+        this.cluster = cluster;
+        this.mostRows = mostRows;
+    }
+
+    String text() {
+        verdict();
+        summary();
+        table(
+                "nodes",
+                "NODE|ROLES|PLACE|STATE|COPIES|REGIONS|BUSY|BEHIND|MEMORY",
+                cluster.getNodesList().stream().sorted(Comparator.comparing(StatusReport::isWell)),
+                this::nodeRow);
+        table(
+                "gateways",
+                "GATEWAY|STREAMS|SLOW|QUERIES|ON BORDERS|LATE|AGE",
+                cluster.getNodesList().stream().filter(node -> !node.getApi().isEmpty()),
+                StatusReport::gatewayRow);
+        table(
+                "regions",
+                "REGION|OWNER|THREAD|PHASE|OBJECTS|QUERIES|BUSY|WEST,SOUTH,EAST,NORTH",
+                cluster.getRegionsList().stream()
+                        .sorted(Comparator.comparing(StatusReport::isServing)
+                                .thenComparing(RegionStatus::getBusy, Comparator.reverseOrder())),
+                StatusReport::regionRow);
+        return text.toString();
+    }
+
+    /** What a node has yet to hand over. */
+    static String holdings(ClusterStatus cluster, NodeStatus node) {
+        return regionsOf(cluster, node) + " regions, " + copiesOf(cluster, node) + " ledger copies, "
+                + node.getGateway().getStreams() + " streams" + (node.getVoter() ? " and a vote" : " and no vote");
+    }
+
+    private void verdict() {
+        List<String> ours = new ArrayList<>(cluster.getProblemsList());
+        List<String> theirs = new ArrayList<>();
+        for (NodeStatus node : cluster.getNodesList()) {
+            GatewayStatus gateway = node.getGateway();
+            if (behindMs(node) >= LATE_MS) {
+                ours.add("Regions on " + node.getName() + " are " + behindMs(node)
+                        + " ms behind, and its busiest thread works " + percent(busiest(node)) + " of the time.");
+            }
+            if (gateway.getLateQueries() > 0) {
+                ours.add("At gateway " + node.getApi() + ", " + gateway.getLateQueries() + " of " + gateway.getQueries()
+                        + " standing queries wait for the cluster.");
+            } else if (gateway.getQueries() > 0 && gateway.getAgeMs() >= LATE_MS) {
+                ours.add("Results at gateway " + node.getApi() + " are " + gateway.getAgeMs() + " ms old.");
+            }
+            if (gateway.getSlowStreams() > 0) {
+                theirs.add(
+                        "At gateway " + node.getApi() + ", " + gateway.getSlowStreams() + " of " + gateway.getStreams()
+                                + " subscribers read too slowly. They get merged changes, and delay nobody else.");
+            }
+        }
+        findings("Cluster:     ", ours, "healthy, and nothing is late");
+        findings("Subscribers: ", theirs, "all keep up");
+    }
+
+    private void findings(String heading, List<String> findings, String allWell) {
+        text.append(heading).append(findings.isEmpty() ? allWell : "TROUBLE").append('\n');
+        findings.stream().limit(mostRows).forEach(finding -> text.append("  - " + finding + "\n"));
+        more(findings.size(), "findings");
+    }
+
+    private void summary() {
+        Instant snapshot = Instant.EPOCH.plus(cluster.getSnapshot(), ChronoUnit.MICROS);
+        Map<Integer, Long> shardsByCopies = cluster.getShardsList().stream()
+                .collect(Collectors.groupingBy(ShardStatus::getCopies, TreeMap::new, Collectors.counting()));
+        Map<String, Long> regionsByPhase = cluster.getRegionsList().stream()
+                .collect(Collectors.groupingBy(RegionStatus::getPhase, TreeMap::new, Collectors.counting()));
+        long ids =
+                cluster.getShardsList().stream().mapToLong(ShardStatus::getIds).sum();
+        boolean moving = !cluster.getRegionsList().stream().allMatch(StatusReport::isServing);
+        text.append(String.format(
+                Locale.ROOT,
+                """
+                Snapshot:    %s, one every %.0f ms (cluster %s)
+                Ledger:      %,d ids; %s
+                Regions:     %s; %s
+                """,
+                snapshot.truncatedTo(ChronoUnit.MILLIS),
+                cluster.getPaceMicros() / 1000.0,
+                cluster.getClusterId(),
+                ids,
+                list(shardsByCopies, copies -> "shards with " + copies + (copies == 1 ? " copy" : " copies")),
+                list(regionsByPhase, phase -> phase),
+                moving ? "the moves in progress head the table" : "none is moving"));
+    }
+
+    private List<String> nodeRow(NodeStatus node) {
+        List<String> roles = new ArrayList<>();
+        if (node.getVoter()) {
+            roles.add(node.getName().equals(cluster.getLeader()) ? "leader" : "voter");
+        }
+        if (!node.getApi().isEmpty()) {
+            roles.add("gateway");
+        }
+        return List.of(
+                node.getName(),
+                roles.isEmpty() ? "-" : String.join(",", roles),
+                node.getZone().isEmpty() ? node.getMachine() : node.getZone() + "/" + node.getMachine(),
+                state(node),
+                count(copiesOf(cluster, node)),
+                count(regionsOf(cluster, node)),
+                percent(busiest(node)),
+                behindMs(node) + " ms",
+                count(node.getResidentBytes() >> 20) + " MiB");
+    }
+
+    private static List<String> gatewayRow(NodeStatus node) {
+        GatewayStatus gateway = node.getGateway();
+        return List.of(
+                node.getApi(),
+                count(gateway.getStreams()),
+                count(gateway.getSlowStreams()),
+                count(gateway.getQueries()),
+                count(gateway.getBorderQueries()),
+                count(gateway.getLateQueries()),
+                gateway.getAgeMs() + " ms");
+    }
+
+    private static List<String> regionRow(RegionStatus region) {
+        return List.of(
+                Long.toString(region.getId()),
+                region.getOwner(),
+                count(region.getHost()),
+                region.getPhase(),
+                count(region.getObjects()),
+                count(region.getQueries()),
+                percent(region.getBusy()),
+                String.format(
+                        Locale.ROOT,
+                        "%.4f,%.4f,%.4f,%.4f",
+                        region.getWest(),
+                        region.getSouth(),
+                        region.getEast(),
+                        region.getNorth()));
+    }
+
+    private <T> void table(String what, String headings, Stream<T> items, Function<T, List<String>> toRow) {
+        List<T> all = items.toList();
+        List<List<String>> rows = new ArrayList<>(List.of(List.of(headings.split("\\|"))));
+        all.stream().limit(mostRows).map(toRow).forEach(rows::add);
+        int[] widths = new int[rows.get(0).size()];
+        for (List<String> row : rows) {
+            Arrays.setAll(
+                    widths, column -> Math.max(widths[column], row.get(column).length()));
+        }
+        text.append('\n');
+        for (List<String> row : rows) {
+            var line = new StringBuilder();
+            for (int column = 0; column < widths.length; column++) {
+                line.append(row.get(column))
+                        .append(" ".repeat(widths[column] + 2 - row.get(column).length()));
+            }
+            text.append(line.toString().stripTrailing()).append('\n');
+        }
+        more(all.size(), what);
+    }
+
+    private void more(int count, String what) {
+        if (count > mostRows) {
+            text.append("... and " + (count - mostRows) + " more " + what + ", which --all shows\n");
+        }
+    }
+
+    private static <K> String list(Map<K, Long> counts, Function<K, String> name) {
+        if (counts.isEmpty()) {
+            return "none yet";
+        }
+        return counts.entrySet().stream()
+                .map(entry -> entry.getValue() + " " + name.apply(entry.getKey()))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static String state(NodeStatus node) {
+        if (node.getSilentMs() >= LATE_MS) {
+            return "silent " + node.getSilentMs() + " ms";
+        }
+        if (node.getDraining()) {
+            return node.getDrained() ? "drained" : "draining";
+        }
+        return "up";
+    }
+
+    private static boolean isWell(NodeStatus node) {
+        return state(node).equals("up") && behindMs(node) < LATE_MS;
+    }
+
+    private static boolean isServing(RegionStatus region) {
+        return region.getPhase().equals(SERVING);
+    }
+
+    private static long regionsOf(ClusterStatus cluster, NodeStatus node) {
+        return cluster.getRegionsList().stream()
+                .filter(region -> region.getOwner().equals(node.getName()))
+                .count();
+    }
+
+    private static long copiesOf(ClusterStatus cluster, NodeStatus node) {
+        return cluster.getShardsList().stream()
+                .filter(shard -> shard.getReplicasList().contains(node.getName()))
+                .count();
+    }
+
+    private static int behindMs(NodeStatus node) {
+        return node.getHostsList().stream()
+                .mapToInt(HostStatus::getBehindMs)
+                .max()
+                .orElse(0);
+    }
+
+    private static double busiest(NodeStatus node) {
+        return node.getHostsList().stream()
+                .mapToDouble(HostStatus::getBusy)
+                .max()
+                .orElse(0);
+    }
+
+    private static String count(long number) {
+        return String.format(Locale.ROOT, "%,d", number);
+    }
+
+    private static String percent(double share) {
+        return Math.round(share * 100) + "%";
+    }
+}

@@ -1,0 +1,41 @@
+package io.starling.cli.trace;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What a CSV file cannot say of itself. */
+public final class CsvOptions {
+    @Option(
+            names = "--column",
+            paramLabel = "WHAT=NAME",
+            description = "The column for id, time, date, lat, lon, speed (m/s) or heading, as in --column id=Plate.")
+    Map<Column, String> columns = new EnumMap<>(Column.class);
+
+    @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "For dates such as 01/02/2024.")
+    Times.@Nullable Order dateOrder;
+
+    @Option(
+            names = "--time-format",
+            paramLabel = "FORMAT",
+            description = "A pattern such as 'dd.MM.yy HH:mm', or for numbers: seconds, millis, micros or excel.")
+    @Nullable
+    String timeFormat;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "For times without an offset. Default: UTC.")
+    @Nullable
+    ZoneId zone;
+
+    @Option(names = "--encoding", paramLabel = "NAME", description = "Without a byte order mark. Default: UTF-8.")
+    Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(names = "--epoch", paramLabel = "N", description = "The reports' epoch. Raise it to play a file again.")
+    long epoch;
+
+    @Option(names = "--ttl", paramLabel = "SECONDS", description = "Each report's expiry. Default: none.")
+    double ttlSeconds = Double.NaN;
+}

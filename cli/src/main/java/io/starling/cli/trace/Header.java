@@ -1,0 +1,127 @@
+package io.starling.cli.trace;
+
+import io.starling.model.BadInput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * The row of a CSV file that names its columns. The right separator is the one with which such a row appears, so
+ * neither it nor the number of title lines has to be guessed from the data.
+ *
+ * @param row its number among the file's records, from 1
+ * @param places for each meaning, the columns that could have it
+ */
+record Header(CSVFormat format, long row, List<String> names, Map<Column, List<Integer>> places) {
+    private static final String SEPARATORS = ",;\t|";
+    private static final int ROWS_SEARCHED = 100;
+
+    static Header find(InputFile file, CsvOptions options) throws IOException {
+        Header best = of(CSVFormat.DEFAULT, 0, List.of(), options);
+        for (char separator : SEPARATORS.toCharArray()) {
+            CSVFormat format = CSVFormat.DEFAULT
+                    .builder()
+                    .setDelimiter(separator)
+                    .setIgnoreEmptyLines(false)
+                    .setIgnoreSurroundingSpaces(true)
+                    .setTrailingData(true)
+                    .get();
+            try (CSVParser parser =
+                    format.builder().setMaxRows(ROWS_SEARCHED).get().parse(file.text(options.encoding))) {
+                for (CSVRecord record : parser) {
+                    Header header = of(format, record.getRecordNumber(), record.toList(), options);
+                    if (header.missing().isEmpty()) {
+                        return header.checked(options);
+                    }
+                    if (best.row == 0
+                            || header.missing().size() < best.missing().size()) {
+                        best = header;
+                    }
+                }
+            } catch (UncheckedIOException notWithThisSeparator) {
+                // A quote that never closes. With the right separator it is reported with its line.
+            }
+        }
+        throw best.lacking(best.missing().get(0), options);
+    }
+
+    /** The column with this meaning, or -1. */
+    int place(Column column) {
+        return places.containsKey(column) ? places.get(column).get(0) : -1;
+    }
+
+    String describe() {
+        return places.keySet().stream()
+                .map(column -> column.word() + "=" + BadInput.quote(names.get(place(column))))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static Header of(CSVFormat format, long row, List<String> names, CsvOptions options) {
+        Map<Column, List<Integer>> places = new EnumMap<>(Column.class);
+        List<String> plain = names.stream().map(Column::plain).toList();
+        for (Column column : Column.values()) {
+            String chosen = options.columns.get(column);
+            List<Integer> found = IntStream.range(0, names.size())
+                    .filter(at -> chosen == null
+                            ? column.usualNames.contains(plain.get(at))
+                            : !chosen.isEmpty() && Column.plain(chosen).equals(plain.get(at)))
+                    .boxed()
+                    .toList();
+            if (!found.isEmpty()) {
+                places.put(column, found);
+            }
+        }
+        if (places.containsKey(Column.DATE)
+                && !places.containsKey(Column.TIME)
+                && !options.columns.containsKey(Column.TIME)) {
+            places.put(Column.TIME, places.remove(Column.DATE));
+        }
+        return new Header(format, row, names, places);
+    }
+
+    private List<Column> missing() {
+        return Arrays.stream(Column.values())
+                .filter(column -> column.needed && !places.containsKey(column))
+                .toList();
+    }
+
+    private Header checked(CsvOptions options) {
+        places.forEach((column, found) -> {
+            if (found.size() > 1) {
+                throw BadInput.of(
+                        "Line %d: both %s and %s could be the %s. Choose with --column %s=NAME, or rename one",
+                        row,
+                        BadInput.quote(names.get(found.get(0))),
+                        BadInput.quote(names.get(found.get(1))),
+                        column.word(),
+                        column.word());
+            }
+        });
+        options.columns.forEach((column, name) -> {
+            if (!name.isEmpty() && place(column) < 0 && !(column == Column.DATE && place(Column.TIME) >= 0)) {
+                throw lacking(column, options);
+            }
+        });
+        return this;
+    }
+
+    private BadInput lacking(Column column, CsvOptions options) {
+        String chosen = options.columns.get(column);
+        return BadInput.of(
+                "Line %d: no column for %s%s among %s. A CSV file needs a header with id, time, latitude and longitude."
+                        + " Add one, or name the column with --column %s=NAME",
+                row,
+                column.word(),
+                chosen == null ? "" : " is called " + BadInput.quote(chosen),
+                names.stream().limit(20).map(BadInput::quote).collect(Collectors.joining(", ")),
+                column.word());
+    }
+}

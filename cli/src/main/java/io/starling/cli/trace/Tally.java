@@ -1,0 +1,88 @@
+package io.starling.cli.trace;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.client.StarlingClient;
+import io.starling.client.WriteResults;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the writes of a long job and counts their outcomes. The first that the cluster does not take ends the job. */
+public final class Tally {
+    /** Enough to keep a cluster busy, and few enough that a job as fast as it can go does not overload it. */
+    private static final int MAX_UNSETTLED = 50_000;
+
+    private final StarlingClient client;
+    private final Semaphore room = new Semaphore(MAX_UNSETTLED);
+    private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
+    private @Nullable String failure;
+
+    public Tally(StarlingClient client) {
+        this.client = client;
+    }
+
+    /** @param origin says where the write at an index came from, for a message */
+    public void write(List<Write> writes, IntFunction<String> origin) {
+        int weight = Math.min(writes.size(), MAX_UNSETTLED);
+        room.acquireUninterruptibly(weight);
+        throwIfFailed();
+        client.write(writes, results -> {
+            count(results, origin);
+            room.release(weight);
+        });
+    }
+
+    public synchronized long settled() {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Waits for the remaining outcomes, and returns them all in words. */
+    public String finish() {
+        room.acquireUninterruptibly(MAX_UNSETTLED);
+        throwIfFailed();
+        return inWords();
+    }
+
+    synchronized void fail(String cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+    }
+
+    private synchronized void count(WriteResults results, IntFunction<String> origin) {
+        for (int index = 0; index < results.size(); index++) {
+            Outcome outcome = results.outcome(index);
+            counts.merge(outcome, 1L, Long::sum);
+            if (failure == null
+                    && (outcome == Outcome.INVALID || outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN)) {
+                fail(origin.apply(index) + " was " + word(outcome) + ": "
+                        + results.get(index).error());
+            }
+        }
+    }
+
+    private synchronized void throwIfFailed() {
+        if (failure != null) {
+            throw new IllegalStateException(failure + " (until then: " + inWords() + ")");
+        }
+    }
+
+    private synchronized String inWords() {
+        if (counts.isEmpty()) {
+            return "no writes";
+        }
+        return counts.entrySet().stream()
+                .map(entry -> entry.getValue() + " " + word(entry.getKey()))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static String word(Outcome outcome) {
+        return outcome.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,88 @@
+package io.starling.cli.trace;
+
+import io.starling.api.v1.WatchOp;
+import io.starling.model.BadInput;
+import io.starling.model.QueryRules;
+import io.starling.model.WriteRules;
+import io.starling.server.api.json.Line;
+import io.starling.server.api.json.Lines;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads and checks a whole trace, of either kind. */
+public final class Traces {
+    private Traces() {}
+
+    /**
+     * Returns the steps in order of time, and else in that of the file.
+     *
+     * @param notes hears how the file was understood, and which lines were skipped
+     */
+    public static List<Step> read(Path path, CsvOptions csv, boolean skipBadLines, Consumer<String> notes)
+            throws IOException {
+        InputFile file = InputFile.read(path);
+        var badLines = new BadLines(skipBadLines, notes);
+        byte[] content = file.content();
+        List<Step> steps =
+                isJson(content) ? jsonLines(content, badLines) : new CsvTrace(csv, badLines, notes).read(file);
+        badLines.summarize();
+        if (steps.isEmpty()) {
+            throw BadInput.of("%s holds nothing to play", path);
+        }
+        return steps;
+    }
+
+    private static boolean isJson(byte[] content) {
+        for (byte first : content) {
+            if (!Character.isWhitespace(first)) {
+                return first == '{';
+            }
+        }
+        return true;
+    }
+
+    private static List<Step> jsonLines(byte[] content, BadLines badLines) {
+        List<Step> steps = new ArrayList<>();
+        long line = 1;
+        for (int start = 0, end = 0; start < content.length; start = ++end, line++) {
+            while (end < content.length && content[end] != '\n') {
+                end++;
+            }
+            try {
+                if (!Lines.isBlank(content, start, end - start)) {
+                    double atMs = checkedTime(Lines.parse(content, start, end - start));
+                    steps.add(new Step.JsonLine(atMs, line, content, start, end - start));
+                }
+            } catch (BadInput bad) {
+                badLines.found(line, bad);
+            }
+        }
+        steps.sort(Comparator.comparingDouble(Step::atMs));
+        return steps;
+    }
+
+    private static double checkedTime(Line line) {
+        double atMs;
+        if (line instanceof Line.Writing writing) {
+            WriteRules.check(writing.write());
+            atMs = writing.atMs();
+        } else if (line instanceof Line.Watching watching) {
+            WatchOp op = watching.op();
+            if (op.hasWatch()) {
+                QueryRules.checkName(op.getWatch().getName());
+                QueryRules.check(op.getWatch().getQuery());
+            }
+            atMs = watching.atMs();
+        } else {
+            throw new BadInput(((Line.Bad) line).error());
+        }
+        if (!(atMs >= 0 && Double.isFinite(atMs))) {
+            throw new BadInput("at must give the milliseconds from the start, as in \"at\":0");
+        }
+        return atMs;
+    }
+}
