@@ -1,0 +1,74 @@
+package io.starling.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MembersTest {
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3, 4})
+    void matchesAPlainMapWhileMembersComeGrowAndGo(long seed) {
+        var random = new Random(seed);
+        var members = new Members();
+        Map<Integer, Member> expected = new HashMap<>();
+        for (int step = 0; step < 1500; step++) {
+            var change = Change.newBuilder().setReset(random.nextInt(200) == 0);
+            if (change.getReset()) {
+                expected.clear();
+            }
+            List<Member> expectedLeft = new ArrayList<>();
+            double leaving = step / 300 % 2 == 0 ? 0.1 : 0.9;
+            for (int key : random.ints(random.nextInt(12), -20, 100).distinct().toArray()) {
+                Member next = member(key, random);
+                Member present = expected.get(key);
+                if (present == null) {
+                    String id = "é" + key + "x".repeat(random.nextInt(58));
+                    expected.put(key, next.toBuilder().setId(id).build());
+                    change.addEntered(expected.get(key));
+                } else if (random.nextDouble() < leaving) {
+                    expectedLeft.add(expected.remove(key));
+                    change.addLeft(key);
+                } else {
+                    expected.put(key, next.toBuilder().setId(present.getId()).build());
+                    change.addMoved(next);
+                }
+            }
+            Members untouched = members.copy();
+            List<Member> before = members.ranked();
+            byte[] encoded = change.build().toByteArray();
+            List<Member> left = new ArrayList<>();
+
+            members.apply(encoded, 0, encoded.length, departed -> left.add(departed.member()));
+
+            assertThat(members.ranked())
+                    .isEqualTo(expected.values().stream().sorted(Members.RANK).toList());
+            assertThat(left).isEqualTo(expectedLeft);
+            assertThat(untouched.ranked()).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void refusesAMoveOfAStranger() {
+        Change change =
+                Change.newBuilder().addMoved(Member.newBuilder().setKey(7)).build();
+        assertThatThrownBy(() -> new Members().apply(change)).hasMessage("Object 7 is no member");
+    }
+
+    private static Member member(int key, Random random) {
+        var member = Member.newBuilder().setKey(key).setSeq(random.nextLong() >>> random.nextInt(64));
+        if (random.nextInt(4) == 0) {
+            member.addTags("t".repeat(random.nextInt(128)));
+        }
+        return member.setMeters(random.nextInt(5)).build();
+    }
+}

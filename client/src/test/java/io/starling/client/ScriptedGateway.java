@@ -1,0 +1,186 @@
+package io.starling.client;
+
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.Watch;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A real gRPC server on a free loopback port, which says what the test tells it to. */
+final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements AutoCloseable {
+    final String address;
+    final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+    final AtomicInteger streamsOpened = new AtomicInteger();
+    final AtomicInteger heartbeats = new AtomicInteger();
+    final AtomicInteger statusCalls = new AtomicInteger();
+
+    volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
+    volatile String requiredToken = "";
+
+    /** Takes everything and says nothing, as a paused process does. */
+    volatile boolean silent;
+
+    volatile BiConsumer<WriteRequest, StreamObserver<WriteReply>> onWrite =
+            (request, replies) -> replies.onNext(reply(request, Outcome.APPLIED));
+    volatile Consumer<StreamObserver<Answer>> onQuery = answers -> answers.onError(Status.UNAVAILABLE.asException());
+
+    private final Server server;
+
+    ScriptedGateway() {
+        try {
+            server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .addService(this)
+                    .intercept(new TokenCheck())
+                    .build()
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        address = "127.0.0.1:" + server.getPort();
+    }
+
+    static WriteReply reply(WriteRequest request, Outcome outcome) {
+        var reply = WriteReply.newBuilder().setNumber(request.getNumber()).setReason("scripted");
+        request.getWritesList().forEach(write -> reply.addOutcomes(outcome).addSnapshots(42));
+        return reply.build();
+    }
+
+    NodeStatus.Builder node() {
+        return NodeStatus.newBuilder().setApi(address);
+    }
+
+    static ClusterStatus cluster(String id, NodeStatus.Builder... nodes) {
+        var status = ClusterStatus.newBuilder().setClusterId(id);
+        List.of(nodes).forEach(status::addNodes);
+        return status.build();
+    }
+
+    @Override
+    public void status(StatusRequest request, StreamObserver<ClusterStatus> replies) {
+        statusCalls.incrementAndGet();
+        if (!silent) {
+            replies.onNext(status);
+            replies.onCompleted();
+        }
+    }
+
+    @Override
+    public void query(Query query, StreamObserver<Answer> answers) {
+        if (!silent) {
+            onQuery.accept(answers);
+        }
+    }
+
+    @Override
+    public StreamObserver<WriteRequest> write(StreamObserver<WriteReply> replies) {
+        return reader(replies, () -> {}, request -> {
+            if (request.getWritesCount() > 0) {
+                onWrite.accept(request, replies);
+            } else if (!silent) {
+                replies.onNext(WriteReply.getDefaultInstance());
+                heartbeats.incrementAndGet();
+            }
+        });
+    }
+
+    @Override
+    public StreamObserver<WatchRequest> watch(StreamObserver<WatchFrame> frames) {
+        var subscriber = new Subscriber(frames);
+        streamsOpened.incrementAndGet();
+        subscribers.add(subscriber);
+        return reader(
+                frames,
+                () -> subscribers.remove(subscriber),
+                request -> request.getOpsList().forEach(subscriber::take));
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+    }
+
+    private static <T> StreamObserver<T> reader(StreamObserver<?> out, Runnable onEnd, Consumer<T> onMessage) {
+        ((ServerCallStreamObserver<?>) out).setOnCancelHandler(onEnd);
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(T message) {
+                onMessage.accept(message);
+            }
+
+            @Override
+            public void onError(Throwable cause) {}
+
+            @Override
+            public void onCompleted() {}
+        };
+    }
+
+    /** One watch stream. */
+    static final class Subscriber {
+        final List<Watch> watches = new CopyOnWriteArrayList<>();
+        final List<String> unwatches = new CopyOnWriteArrayList<>();
+        volatile long ping;
+        long pong;
+        private final StreamObserver<WatchFrame> frames;
+
+        Subscriber(StreamObserver<WatchFrame> frames) {
+            this.frames = frames;
+        }
+
+        synchronized void send(WatchFrame.Builder frame) {
+            frames.onNext(frame.build());
+        }
+
+        Progress.Builder progress(long snapshot) {
+            return Progress.newBuilder().setSnapshot(snapshot).setPong(pong);
+        }
+
+        private void take(WatchOp op) {
+            switch (op.getOpCase()) {
+                case WATCH -> watches.add(op.getWatch());
+                case UNWATCH -> unwatches.add(op.getUnwatch());
+                default -> ping = op.getPing();
+            }
+        }
+    }
+
+    private final class TokenCheck implements ServerInterceptor {
+        @Override
+        public <Q, A> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+            String shown = headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
+            if (requiredToken.isEmpty() || ("Bearer " + requiredToken).equals(shown)) {
+                return next.startCall(call, headers);
+            }
+            call.close(Status.UNAUTHENTICATED.withDescription("wrong token"), new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+    }
+}

@@ -1,0 +1,296 @@
+package io.starling.client;
+
+import static io.starling.client.ManualTime.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Result;
+import io.starling.api.v1.WatchFrame;
+import io.starling.client.ScriptedGateway.Subscriber;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One query, whose result is [a, b] at the start, on a clock that moves in rounds of 50 ms. */
+class StandingQueryTest extends TwoGateways implements WatchListener {
+    private static final Query QUERY = Queries.nearest(13.4, 52.5, 3).build();
+    private static final int NUMBER = 40;
+
+    private final List<String> heard = new CopyOnWriteArrayList<>();
+    private final Map<String, Long> progressByGateway = new ConcurrentHashMap<>();
+
+    /** Gateways that still send progress, but hear nothing from the cluster. */
+    private final Set<ScriptedGateway> stuck = new HashSet<>();
+
+    private final List<Integer> except = new ArrayList<>();
+    private long snapshot = 1000;
+    private StandingQuery query;
+    private ScriptedGateway home;
+    private ScriptedGateway spare;
+
+    @BeforeEach
+    void watch() {
+        var options = options(first, second)
+                .progressListener(progress -> progressByGateway.put(progress.gateway(), progress.snapshot()));
+        query = connect(onManualTime(options.pinned(true))).watch("rider", QUERY, this);
+        await("two streams", () -> both.stream().noneMatch(gateway -> gateway.subscribers.isEmpty()));
+        pass(100);
+        await(
+                "the watch",
+                () -> both.stream()
+                        .anyMatch(gateway -> !streamOf(gateway).watches.isEmpty()));
+        home = streamOf(first).watches.isEmpty() ? second : first;
+        spare = home == first ? second : first;
+        assertThat(query.result()).isEqualTo(new QueryResult(0, 0, true, List.of()));
+        streamOf(home).send(accepted(1, snapshot, reset("a", "b")));
+        expect("+[a, b] ~[] -[] first");
+        pass(400);
+    }
+
+    @Test
+    void appliesChangesAndProgress() {
+        var change = Change.newBuilder()
+                .addLeft('a')
+                .addEntered(member("c"))
+                .addMoved(member("b").clearId().setMeters(500));
+        streamOf(home).send(frame(snapshot + 5, change));
+
+        expect("+[c] ~[b] -[a]");
+        assertThat(ids()).containsExactly("c", "b");
+        assertThat(query.exactThrough()).isEqualTo(snapshot + 5);
+        pass(50);
+        assertThat(query.exactThrough()).isEqualTo(snapshot);
+    }
+
+    @Test
+    void showsALargeResultOnlyWhenItIsWhole() {
+        long before = snapshot;
+        var piece = frame(snapshot + 1, reset("b", "c"));
+        piece.getResultsBuilder(0).setMore(true);
+        streamOf(home).send(piece);
+        except.add(NUMBER);
+        pass(100);
+
+        expect("stale");
+        assertThat(ids()).containsExactly("a", "b");
+        assertThat(query.exactThrough()).isEqualTo(before);
+
+        except.clear();
+        streamOf(home).send(frame(snapshot, Change.newBuilder().addEntered(member("d"))));
+        pass(50);
+        expect("+[c, d] ~[] -[a]", "fresh");
+        assertThat(query.exactThrough()).isEqualTo(snapshot);
+    }
+
+    @Test
+    void progressSaysNothingOfAReplacedQueryUntilItsFirstResult() {
+        assertThat(query.replace(Queries.nearest(0, 0, 1).build())).isEqualTo(2);
+        await("the new watch", () -> streamOf(home).watches.size() == 2);
+        long before = snapshot;
+        streamOf(home).send(WatchFrame.newBuilder().addReceipts(receipt(2)));
+        pass(500);
+
+        expect("stale");
+        assertThat(query.result())
+                .extracting(QueryResult::version, QueryResult::snapshot)
+                .containsExactly(1L, before);
+
+        streamOf(home).send(frame(snapshot, reset("b", "z")));
+        expect("+[z] ~[] -[a] first", "fresh");
+        assertThat(query.version()).isEqualTo(2);
+    }
+
+    @Test
+    void leavesASilentGatewayAndNeverGoesBackInTime() {
+        long last = snapshot;
+        home.silent = true;
+        pass(400);
+        assertThat(query.isStale()).isFalse();
+        pass(100);
+        expect("stale");
+        assertThat(streamOf(spare).watches).isEmpty();
+
+        pass(150);
+        await("the watch at the other gateway", () -> !streamOf(spare).watches.isEmpty());
+        except.add(NUMBER);
+        streamOf(spare).send(accepted(1, last - 1, reset("old")));
+        pass(50);
+        assertThat(ids()).containsExactly("a", "b");
+
+        except.clear();
+        streamOf(spare).send(frame(snapshot, Change.newBuilder().addLeft('o').addEntered(member("b"))));
+        pass(50);
+        expect("+[] ~[] -[a]", "fresh");
+    }
+
+    @Test
+    void staysPutWhileTheWholeClusterPauses() {
+        stuck.addAll(both);
+        pass(2000);
+        expect("stale");
+        stuck.remove(spare);
+        pass(200);
+        stuck.clear();
+        pass(1000);
+
+        expect("fresh");
+        assertThat(both).allMatch(gateway -> gateway.streamsOpened.get() == 1);
+        assertThat(streamOf(spare).watches).isEmpty();
+    }
+
+    @Test
+    void staysPutAfterAPauseOfItsOwn() {
+        time.jump(6000);
+        assertThat(query.isStale()).isTrue();
+        pass(1000);
+
+        expect("stale", "fresh");
+        assertThat(both).allMatch(gateway -> gateway.streamsOpened.get() == 1);
+    }
+
+    @Test
+    void leavesAGatewayThatIsCutOffFromTheCluster() {
+        stuck.add(home);
+        pass(650);
+
+        await("the watch at the other gateway", () -> !streamOf(spare).watches.isEmpty());
+        streamOf(spare).send(accepted(1, snapshot, reset("a", "c")));
+        expect("stale", "+[c] ~[] -[b]", "fresh");
+    }
+
+    @Test
+    void movesOffADrainingGatewayWithoutAStaleMoment() {
+        var draining = ScriptedGateway.cluster("c", home.node().setDraining(true), spare.node());
+        both.forEach(gateway -> gateway.status = draining);
+        await("the watch at the other gateway", () -> {
+            pass(50);
+            return !streamOf(spare).watches.isEmpty();
+        });
+        pass(1000);
+        assertThat(streamOf(home).unwatches).isEmpty();
+
+        streamOf(spare).send(accepted(1, snapshot - 1, reset("a", "b")));
+        await("the old stream's end", () -> {
+            pass(50);
+            return home.subscribers.isEmpty();
+        });
+        pass(1000);
+
+        expect("+[] ~[] -[]");
+        assertThat(query.exactThrough()).isEqualTo(snapshot);
+    }
+
+    @Test
+    void aClosedQueryIsDroppedAtTheGateway() {
+        query.close();
+        await("the unwatch", () -> streamOf(home).unwatches.contains("rider"));
+        streamOf(home).send(frame(snapshot, reset("late")));
+        pass(500);
+
+        expect();
+        assertThat(ids()).containsExactly("a", "b");
+        assertThat(query.isStale()).isTrue();
+    }
+
+    @Test
+    void aRejectedQueryEnds() {
+        query.replace(Queries.nearest(0, 0, 0).build());
+        await("the new watch", () -> streamOf(home).watches.size() == 2);
+        streamOf(home).send(WatchFrame.newBuilder().addReceipts(receipt(2).setError("k is 0")));
+
+        expect("k is 0");
+        await("the unwatch", () -> streamOf(home).unwatches.contains("rider"));
+    }
+
+    @Override
+    public void onResult(StandingQuery query, Changes changes) {
+        heard.add("+" + ids(changes.entered()) + " ~" + ids(changes.moved()) + " -" + ids(changes.left())
+                + (changes.first() ? " first" : ""));
+    }
+
+    @Override
+    public void onStale(StandingQuery query, boolean stale) {
+        heard.add(stale ? "stale" : "fresh");
+    }
+
+    @Override
+    public void onError(StandingQuery query, StarlingException error) {
+        heard.add(error.getMessage());
+    }
+
+    /** In each round the client pings, and each gateway that speaks answers with progress, which the client reads. */
+    private void pass(int millis) {
+        for (int round = 0; round < millis / 50; round++) {
+            Map<Subscriber, Long> pings = new ConcurrentHashMap<>();
+            both.forEach(gateway -> gateway.subscribers.forEach(stream -> pings.put(stream, stream.ping)));
+            time.advance(50);
+            snapshot += 10;
+            for (ScriptedGateway gateway : both) {
+                for (Subscriber stream : gateway.silent ? List.<Subscriber>of() : gateway.subscribers) {
+                    await(
+                            "a ping",
+                            () -> stream.ping > pings.getOrDefault(stream, 0L)
+                                    || !gateway.subscribers.contains(stream));
+                    stream.pong = stuck.contains(gateway) ? stream.pong : stream.ping;
+                    stream.send(WatchFrame.newBuilder()
+                            .setProgress(stream.progress(snapshot).addAllExcept(except)));
+                    await(
+                            "progress",
+                            () -> progressByGateway.getOrDefault(gateway.address, 0L) == snapshot
+                                    || !gateway.subscribers.contains(stream));
+                }
+            }
+        }
+    }
+
+    private void expect(String... events) {
+        await("the events " + List.of(events), () -> heard.size() >= events.length);
+        assertThat(heard).containsExactly(events);
+        heard.clear();
+    }
+
+    private List<String> ids() {
+        return ids(query.result().members());
+    }
+
+    private static List<String> ids(List<Member> members) {
+        return members.stream().map(Member::getId).toList();
+    }
+
+    private static Subscriber streamOf(ScriptedGateway gateway) {
+        return gateway.subscribers.get(0);
+    }
+
+    private static Member.Builder member(String id) {
+        return Member.newBuilder().setKey(id.charAt(0)).setId(id);
+    }
+
+    private static Change.Builder reset(String... ids) {
+        var change = Change.newBuilder().setReset(true);
+        List.of(ids).forEach(id -> change.addEntered(member(id)));
+        return change;
+    }
+
+    private static Receipt.Builder receipt(long version) {
+        return Receipt.newBuilder().setName("rider").setVersion(version).setNumber(NUMBER);
+    }
+
+    private static WatchFrame.Builder frame(long snapshot, Change.Builder change) {
+        return WatchFrame.newBuilder()
+                .setSnapshot(snapshot)
+                .addResults(Result.newBuilder().setNumber(NUMBER).setChange(change));
+    }
+
+    private static WatchFrame.Builder accepted(long version, long snapshot, Change.Builder change) {
+        return frame(snapshot, change).addReceipts(receipt(version));
+    }
+}
