@@ -1,0 +1,34 @@
+#!/bin/sh
+# Reports two cars, asks for the nearest, claims one, looks it up and watches. Usage: tour.sh [HOST:PORT]
+set -eu
+api=http://${1:-127.0.0.1:7000}/v1
+post() { curl --silent --show-error --fail-with-body --data-binary @- "$api/$1"; }
+
+# Sequence numbers must rise and claim keys must differ, also from one run of this script to the next.
+now=$(date +%s)
+
+post write <<JSON
+{"op":"update","id":"curl-1","seq":$now,"lon":2.3522,"lat":48.8566,"tags":["free"],"ttlSeconds":60}
+{"op":"update","id":"curl-2","seq":$now,"lon":2.3601,"lat":48.8600,"tags":["free"],"ttlSeconds":60}
+JSON
+
+post query <<JSON
+{"nearest":{"lon":2.35,"lat":48.85,"k":2,"maxMeters":5000},"filter":{"all":["free"]}}
+JSON
+
+# Two rides want the same car. One line says "applied" and the other "conflict".
+post write <<JSON
+{"op":"mark","id":"curl-1","add":["claimed"],"if":{"all":["free"],"none":["claimed"]},"key":"ride-a-$now"}
+{"op":"mark","id":"curl-1","add":["claimed"],"if":{"all":["free"],"none":["claimed"]},"key":"ride-b-$now"}
+JSON
+
+curl --silent --show-error --fail-with-body "$api/objects/curl-1"
+
+# A watch streams until its caller hangs up, here after the first result.
+curl --silent --no-buffer --data-binary @- "$api/watch" <<JSON | grep -m 1 '"objects"'
+{"op":"watch","query":"rider","nearest":{"lon":2.35,"lat":48.85,"k":2,"maxMeters":5000},"filter":{"none":["claimed"]}}
+JSON
+
+post write <<JSON
+{"op":"mark","id":"curl-1","drop":["claimed"],"key":"done-$now"}
+JSON
