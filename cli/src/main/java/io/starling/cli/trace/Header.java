@@ -21,12 +21,12 @@ import org.apache.commons.csv.CSVRecord;
  * @param places for each meaning, the columns that could have it
  */
 record Header(CSVFormat format, long row, List<String> names, Map<Column, List<Integer>> places) {
-    private static final String SEPARATORS = ",;\t|";
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int ROWS_SEARCHED = 100;
 
     static Header find(InputFile file, CsvOptions options) throws IOException {
         Header best = of(CSVFormat.DEFAULT, 0, List.of(), options);
-        for (char separator : SEPARATORS.toCharArray()) {
+        for (char separator : SEPARATORS) {
             CSVFormat format = CSVFormat.DEFAULT
                     .builder()
                     .setDelimiter(separator)

@@ -27,7 +27,7 @@ public final class Tally {
         this.client = client;
     }
 
-    /** @param origin says where the write at an index came from, for a message */
+    /** Sends writes. For a message, {@code origin} says where the one at an index came from. */
     public void write(List<Write> writes, IntFunction<String> origin) {
         int weight = Math.min(writes.size(), MAX_UNSETTLED);
         room.acquireUninterruptibly(weight);

@@ -229,7 +229,8 @@ final class Times {
                     .toFormatter(Locale.US)
                     .withResolverStyle(ResolverStyle.STRICT);
         } catch (IllegalArgumentException e) {
-            throw BadInput.of("--time-format %s is no pattern: %s", BadInput.quote(pattern), e.getMessage());
+            throw BadInput.of(
+                    "--time-format %s is no pattern: %s", BadInput.quote(pattern), String.valueOf(e.getMessage()));
         }
     }
 

@@ -1,0 +1,47 @@
+package io.starling.cli.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.HostStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.RegionStatus;
+import org.junit.jupiter.api.Test;
+
+class StatusReportTest {
+    private final ClusterStatus.Builder cluster = ClusterStatus.newBuilder()
+            .addNodes(NodeStatus.newBuilder().setName("one").setApi("one:7000"))
+            .addNodes(NodeStatus.newBuilder().setName("two"));
+
+    @Test
+    void blamesASlowSubscriberAndNotTheCluster() {
+        cluster.getNodesBuilder(0).getGatewayBuilder().setStreams(3).setSlowStreams(1);
+
+        assertThat(report(20))
+                .startsWith("Cluster:     healthy")
+                .contains("Subscribers: TROUBLE", "At gateway one:7000, 1 of 3 subscribers read too slowly");
+    }
+
+    @Test
+    void blamesALateNodeAndKeepsItAndTheMovesInAShortTable() {
+        cluster.getNodesBuilder(1)
+                .addHosts(HostStatus.newBuilder().setBehindMs(900).setBusy(0.99));
+        cluster.addRegions(
+                RegionStatus.newBuilder().setId(11).setPhase("serving").setBusy(0.5));
+        cluster.addRegions(RegionStatus.newBuilder().setId(12).setPhase("building"));
+
+        assertThat(report(1))
+                .startsWith("Cluster:     TROUBLE")
+                .contains(
+                        "Regions on two are 900 ms behind",
+                        "Subscribers: all keep up",
+                        "\ntwo ",
+                        "\n12 ",
+                        "1 more regions")
+                .doesNotContain("\none ", "\n11 ");
+    }
+
+    private String report(int rows) {
+        return new StatusReport(cluster.build(), rows).text();
+    }
+}

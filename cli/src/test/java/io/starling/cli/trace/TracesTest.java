@@ -1,0 +1,163 @@
+package io.starling.cli.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.server.api.json.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TracesTest {
+    private static final String HEADER = "id,time,lat,lon\n";
+    private static final String PLAYED = """
+            {"at":0,"op":"update","id":"Tram é","seq":1711036800000,"lon":-8.6,"lat":41.15}
+            {"at":5000,"op":"update","id":"007","seq":1711036805000,"lon":-8.61,"lat":41.2,"speed":4.5}
+            """;
+
+    private final CsvOptions options = new CsvOptions();
+    private final List<String> notes = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,time,lat,lon,speed\n007,2024-03-21T16:00:05Z,41.2,-8.61,4.5\nTram é,2024-03-21T16:00:00Z,41.15,-8.6,\n",
+                "\uFEFFSpeed;LONGITUDE;Latitude;Vehicle ID;Timestamp\r\n4,5;-8,61;41,2;007;21.03.2024 16:00:05\r\n"
+                        + ";;;;\r\n\r\nN/A;-8,6;41,15;Tram é;21.03.2024 16:00",
+                "Fixes, \"March\"\n\nid\tdate\ttime\tlat\tlng\tspeed\n007\t3/21/2024\t4:00:05 PM\t41.2\t-8.61\t4.5\n"
+                        + "id\tdate\ttime\tlat\tlng\tspeed\n Tram é \t3/21/2024\t4:00:00 PM\t41.15\t\u22128.6\n",
+                "id|ts|note|lat|lon|speed\n007|1711036805|\"two\nlines\"|41.2|-8.61|4.5\nTram é|1711036800||41.15|-8.6|\n"
+            })
+    @SuppressWarnings("StringConcatToTextBlock") // The tabs and line ends are the point.
+    void readsACsvHoweverItWasSaved(String csv) throws IOException {
+        assertThat(dryRun(csv, StandardCharsets.UTF_8)).isEqualTo(PLAYED);
+        assertThat(dryRun(csv.replace("\uFEFF", ""), StandardCharsets.UTF_16)).isEqualTo(PLAYED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2024-03-21T11:00:05-05:00",
+                "2024-03-21 17:00:05.000+01",
+                "2024-03-21 21:30:05 +0530",
+                "2024-03-21 16:00:05 UTC",
+                "2024/3/21 16:00:05",
+                "21/03/2024 16:00:05",
+                "03-21-2024 04:00:05 pm",
+                "21-Mar-2024 16:00:05",
+                "March 21st, 2024 at 4:00:05 PM",
+                "Thu, 21 Mar 2024 16:00:05 GMT",
+                "20240321T160005Z",
+                "20240321160005",
+                "1711036805.0",
+                "1711036805000",
+                "1711036805000000"
+            })
+    void readsEachSpellingOfOneTime(String time) throws IOException {
+        assertThat(timeOf(time)).isEqualTo("2024-03-21T16:00:05Z");
+    }
+
+    @Test
+    void takesTheUsersWordWhereTheFileIsAmbiguous() throws IOException {
+        options.dateOrder = Times.Order.MDY;
+        assertThat(timeOf("01/02/2024 08:00")).isEqualTo("2024-01-02T08:00:00Z");
+        options.zone = ZoneId.of("Europe/Berlin");
+        options.timeFormat = "dd.MM.yy HH:mm";
+        assertThat(timeOf("01.02.24 08:00")).isEqualTo("2024-02-01T07:00:00Z");
+        assertThatThrownBy(() -> timeOf("27.10.24 02:30")).hasMessageContaining("happens twice in Europe/Berlin");
+        options.timeFormat = "excel";
+        assertThat(timeOf("45323.5")).isEqualTo("2024-02-01T11:00:00Z");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a,01/02/2024 08:00,1,2                           | '01/02/2024 08:00' on line 2 | --date-order
+            a,13/02/2024 08:00,1,2~a,02/13/2024 08:00,1,2    | on line 3                    | Write all dates alike
+            a,21/03/24 08:00,1,2                             | Line 2: cannot read '21/03/24| --time-format
+            a,2024-02-30 08:00,1,2                           | Line 2: cannot read          | Write it like
+            a,2024-02-03 08:00 CST,1,2                       | Line 2: cannot read          | Write it like
+            a,45323.5,1,2                                    | Line 2: cannot read '45323.5'| excel
+            a,2024-02-03 08:00Z,1,2~~a,2024-02-03 09:00,1,2  | Line 4                       | --zone
+            a,1711036805,41,2,8,6                            | Line 2: it has 6 values      | Put quotes
+            a,1711036805,,2                                  | Line 2: 'lat' is empty       | plain number
+            a,1711036805,41N,2                               | Line 2: 'lat' is '41N'       | plain number
+            a,1711036805,-97.7,30.2                          | Line 2: lat                  | -97.7
+            a,1711036805,1,2~"b,1711036805,1,2               | Line 3: a quote              | Close it
+            """)
+    void namesTheLineTheValueAndTheFix(String rows, String where, String fix) {
+        assertThatThrownBy(() -> read(HEADER + rows.replace('~', '\n'), false)).hasMessageContainingAll(where, fix);
+    }
+
+    @Test
+    void asksWhichColumnIsMeant() throws IOException {
+        String csv = "id,vehicle_id,time,lat,lon\n1,bus,1711036805,1,2\n";
+        assertThatThrownBy(() -> read(csv, false)).hasMessageContainingAll("'id' and 'vehicle_id'", "--column id=");
+        assertThatThrownBy(() -> read("id;time;y;lon\n", false)).hasMessageContainingAll("'y'", "--column lat=");
+
+        options.columns.put(Column.ID, "Vehicle ID");
+        assertThat(((Step.Fix) read(csv, false).get(0)).id()).isEqualTo("bus");
+    }
+
+    @Test
+    void neverGarblesAnId() {
+        assertThatThrownBy(() -> dryRun(HEADER + "Tram é,1711036805,1,2", StandardCharsets.ISO_8859_1))
+                .hasMessageContainingAll("Line 2", "--encoding");
+    }
+
+    @Test
+    void ofTwoFixesWithOneTimeTheLaterRowWins() throws IOException {
+        List<Step> steps = read(HEADER + "a,1711036805,1,1\na,1711036805,2,2\n", false);
+
+        assertThat(steps).extracting(step -> ((Step.Fix) step).seq()).containsExactly(1711036805000L, 1711036805001L);
+        assertThat(steps).extracting(Step::line).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void sortsJsonLinesByTimeAndSkipsBadOnesOnlyWhenAsked() throws IOException {
+        String trace = """
+                {"at":20,"op":"remove","id":"a","seq":2}
+
+                {"at":10,"op":"watch","query":"q","circle":{"lon":1,"lat":2,"meters":3}}
+                {"op":"remove","id":"a","seq":3}
+                {"at":10,"op":"update","id":"a","seq":1,"lon":1,"lat":2}""";
+
+        assertThatThrownBy(() -> read(trace, false)).hasMessageStartingWith("Line 4: at must give");
+        assertThat(read(trace, true)).extracting(Step::line).containsExactly(3L, 5L, 1L);
+        assertThat(notes).singleElement().asString().startsWith("Skipped line 4");
+    }
+
+    private String timeOf(String time) throws IOException {
+        Step fix = read(HEADER + "a,\"" + time + "\",1,2", false).get(0);
+        return Instant.ofEpochMilli(((Step.Fix) fix).seq()).toString();
+    }
+
+    private List<Step> read(String text, boolean skipBadLines) throws IOException {
+        return Traces.read(Files.writeString(folder.resolve("trace"), text), options, skipBadLines, notes::add);
+    }
+
+    private String dryRun(String text, Charset charset) throws IOException {
+        var out = new ByteArrayOutputStream();
+        try (var json = Json.generator(out)) {
+            for (Step step : Traces.read(
+                    Files.writeString(folder.resolve("trace"), text, charset), options, false, notes::add)) {
+                step.print(json);
+            }
+        }
+        return out.toString(StandardCharsets.UTF_8);
+    }
+}
