@@ -98,7 +98,7 @@ final class Times {
         PLAIN_DATES.forEach(this::addSpellings);
         String order = order() == Order.DMY ? "d/M/uuuu" : "M/d/uuuu";
         List.of('/', '.', '-').forEach(sign -> addSpellings(order.replace('/', sign)));
-        spellings.add(finish(start("uuuuMMdd['T'][ ]HHmmss")));
+        spellings.add(finish(start("").appendValue(ChronoField.YEAR, 4).appendPattern("MMdd['T'][ ]HHmmss")));
     }
 
     /** Milliseconds since 1970. */
