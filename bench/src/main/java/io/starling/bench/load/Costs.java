@@ -24,6 +24,7 @@ final class Costs {
     private long processNanos = system.getProcessCpuTime();
     private long libraryNanos;
     private int newestSecond = -1;
+    private double statusTime;
     private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
 
     /** The client has started all its threads by now. */
@@ -64,6 +65,9 @@ final class Costs {
         newestSecond = second;
         status = now;
         Span span = stage.timeline().at(second);
+        double time = stage.clock().now();
+        span.count(Count.SERVER_WATCHED_MICROS, nodes.isEmpty() ? 0 : (long) (1e6 * (time - statusTime)));
+        statusTime = time;
         long residentBytes = 0;
         for (NodeStatus node : now.getNodesList()) {
             residentBytes += node.getResidentBytes();

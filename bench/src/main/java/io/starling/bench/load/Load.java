@@ -136,7 +136,7 @@ public final class Load implements AutoCloseable {
 
     private void keepBooks(Clock time, Subscribers subscribers) {
         for (double last = 0; time.await(last + 0.002); ) {
-            double now = time.now();
+            double now = Math.min(time.now(), Math.floor(last) + 1);
             subscribers.book(last, now);
             lanes.observeStrays();
             last = now;

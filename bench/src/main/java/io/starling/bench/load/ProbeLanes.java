@@ -15,6 +15,11 @@ final class ProbeLanes {
     /** A probe that does not fit counts as late for ever. */
     private static final int MOST_QUEUED = 200_000;
 
+    /** So many pile up only when the cluster is far behind. Looking at them after every frame would add to the delay. */
+    private static final int BACKLOG = 2000;
+
+    private static final long REST_NANOS_PER_PROBE = 4000;
+
     private final ThreadLocal<Lane> ofThread = ThreadLocal.withInitial(Lane::new);
     private final Lane strays = new Lane();
     private final AtomicInteger unfinished = new AtomicInteger();
@@ -23,6 +28,7 @@ final class ProbeLanes {
     static final class Lane {
         private final BlockingQueue<FreshnessProbes.Probe> arrivals = new ArrayBlockingQueue<>(MOST_QUEUED);
         private final List<FreshnessProbes.Probe> probes = new ArrayList<>();
+        private long observedNanos;
     }
 
     Lane ofThisThread() {
@@ -50,6 +56,11 @@ final class ProbeLanes {
     }
 
     private void observe(Lane lane) {
+        long now = System.nanoTime();
+        if (lane.probes.size() > BACKLOG && now - lane.observedNanos < lane.probes.size() * REST_NANOS_PER_PROBE) {
+            return;
+        }
+        lane.observedNanos = now;
         lane.arrivals.drainTo(lane.probes);
         int before = lane.probes.size();
         lane.probes.removeIf(FreshnessProbes.Probe::observe);

@@ -60,6 +60,13 @@ final class Subscriber implements WatchListener {
         query().close();
     }
 
+    /** The client library announces staleness only from the first result on. */
+    synchronized void markStaleIfUnanswered() {
+        if (lane == null) {
+            onStale(query(), true);
+        }
+    }
+
     StandingQuery query() {
         return Objects.requireNonNull(query);
     }
@@ -91,7 +98,11 @@ final class Subscriber implements WatchListener {
         resultSnapshot = snapshot;
         all.results.increment();
         if (changes.first()) {
+            boolean isVeryFirst = lane == null;
             lane = all.lanes.ofThisThread();
+            if (isVeryFirst) {
+                onStale(standing, standing.isStale());
+            }
             Asked answered = asked;
             if (standing.version() == answered.version) {
                 stage.timeline()

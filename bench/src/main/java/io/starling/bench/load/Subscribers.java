@@ -3,8 +3,10 @@ package io.starling.bench.load;
 import io.starling.bench.city.Questions;
 import io.starling.bench.measure.Count;
 import io.starling.bench.measure.Span;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -22,6 +24,11 @@ final class Subscribers {
     /** A prime stride, which mixes riders and areas as the seats fill. */
     private static final long FILLING_STRIDE = 1_000_000_007;
 
+    /** A query without a result counts as stale after this long. */
+    private static final double FIRST_ANSWER_GRACE_SECONDS = 0.5;
+
+    private record Newcomer(Subscriber subscriber, double due) {}
+
     final ProbeLanes lanes;
     final LongAdder results = new LongAdder();
     private final Stage stage;
@@ -31,6 +38,7 @@ final class Subscribers {
     private final AtomicReferenceArray<@Nullable Subscriber> seated;
 
     private final AtomicInteger stale = new AtomicInteger();
+    private final Queue<Newcomer> newcomers = new ArrayDeque<>();
     private volatile int filled;
 
     Subscribers(Stage stage, ProbeLanes lanes) {
@@ -50,6 +58,9 @@ final class Subscribers {
             for (int order = filled; order < wanted; order++) {
                 seat(placeOf(order), 0, due);
                 filled = order + 1;
+            }
+            while (!newcomers.isEmpty() && newcomers.element().due < due - FIRST_ANSWER_GRACE_SECONDS) {
+                newcomers.remove().subscriber.markStaleIfUnanswered();
             }
             boolean hurrying = questions.areVisitorsHurrying(due);
             for (; visits < (long) (due / Questions.STEP_SECONDS * VISITS_PER_STEP * seated.length()); visits++) {
@@ -84,6 +95,7 @@ final class Subscribers {
         Subscriber subscriber = new Subscriber(this, stage, seatOf(place), occupant, due);
         subscriber.start();
         seated.set(place, subscriber);
+        newcomers.add(new Newcomer(subscriber, due));
     }
 
     /** Draws a subscriber evenly, or returns null before the first. */

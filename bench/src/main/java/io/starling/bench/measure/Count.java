@@ -11,6 +11,8 @@ public enum Count {
     RESULTS,
     QUERY_MICROS,
     STALE_QUERY_MICROS,
+    /** The time over which the servers' counters grew. It is not a second if the cluster failed to give its status. */
+    SERVER_WATCHED_MICROS,
     SERVER_CPU_MICROS,
     SERVER_MESSAGES,
     CLIENT_CPU_MICROS,

@@ -109,9 +109,9 @@ public final class Figures {
     }
 
     private void putCosts(ObjectNode json) {
-        json.put("serverCores", cores(Count.SERVER_CPU_MICROS))
+        json.put("serverCores", round(all.serverRate(Count.SERVER_CPU_MICROS) / 1e6))
                 .put("serverResidentMb", all.get(Count.RESIDENT_BYTES) / 1_000_000)
-                .put("messagesPerSecond", all.get(Count.SERVER_MESSAGES) / seconds)
+                .put("messagesPerSecond", Math.round(all.serverRate(Count.SERVER_MESSAGES)))
                 .put("clientCores", cores(Count.CLIENT_CPU_MICROS))
                 .put("clientLibraryCores", cores(Count.LIBRARY_CPU_MICROS))
                 .put("longestGeneratorLagMs", all.get(Count.GENERATOR_LAG_MICROS) / 1000);

@@ -30,6 +30,11 @@ public final class Span {
         return counts[at(count)];
     }
 
+    /** Returns how fast one of the servers' counters grew, per second. */
+    synchronized double serverRate(Count count) {
+        return 1e6 * get(count) / Math.max(1, get(Count.SERVER_WATCHED_MICROS));
+    }
+
     /** Waits that begin and never end are late for ever. */
     public synchronized void begin(Wait wait, int operations) {
         begun[at(wait)] += operations;

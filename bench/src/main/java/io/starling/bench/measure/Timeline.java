@@ -53,7 +53,7 @@ public final class Timeline {
                         span.get(Count.QUERY_MICROS) / 1e6,
                         100.0 * span.get(Count.STALE_QUERY_MICROS) / Math.max(1, span.get(Count.QUERY_MICROS)),
                         span.get(Count.RESULTS),
-                        span.get(Count.SERVER_CPU_MICROS) / 1e6,
+                        span.serverRate(Count.SERVER_CPU_MICROS) / 1e6,
                         span.get(Count.CLIENT_CPU_MICROS) / 1e6,
                         span.get(Count.GENERATOR_LAG_MICROS) / 1000);
     }
