@@ -18,6 +18,7 @@ import io.starling.cluster.wire.WritesReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The least that keeps the sequencer's side of the contract. It sees every node at once, and never fails. */
@@ -106,14 +107,20 @@ final class FakeSequencer {
         }
     }
 
-    /** Whether every shard has a primary and three copies that hold the cut. */
-    boolean healthy() {
+    /** Describes a shard that lacks a primary or three copies that hold the cut, if there is one. */
+    Optional<String> trouble() {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             if (holders(shard).size() < 3 || !isLive(shards.get(shard).placement.getPrimary())) {
-                return false;
+                ShardState state = shards.get(shard);
+                var text =
+                        new StringBuilder("length " + state.length + ", floor " + state.floor + "\n" + state.placement);
+                for (String node : state.placement.getReplicasList()) {
+                    text.append(node).append(" has ").append(copy(node, shard));
+                }
+                return Optional.of(text.toString());
             }
         }
-        return true;
+        return Optional.empty();
     }
 
     private void tick() {

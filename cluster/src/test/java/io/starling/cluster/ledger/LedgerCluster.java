@@ -76,10 +76,10 @@ final class LedgerCluster {
     }
 
     void awaitHealth() {
-        for (int i = 0; i < 400 && !sequencer.healthy(); i++) {
+        for (int i = 0; i < 400 && sequencer.trouble().isPresent(); i++) {
             run(50);
         }
-        assertThat(sequencer.healthy()).as("three copies again").isTrue();
+        assertThat(sequencer.trouble()).isEmpty();
     }
 
     WriteReply write(Write... writes) {

@@ -63,14 +63,14 @@ class TableTest {
                     .setReported(snapshot);
             if (write.getOp() == Write.Op.UPDATE) {
                 after.setPlaced(true)
-                        .setLonE7((int) write.getLon() * 10_000_000)
-                        .setLatE7((int) write.getLat() * 10_000_000)
-                        .setExpires(write.hasTtlSeconds() ? snapshot + (long) write.getTtlSeconds() * SECOND : 0)
+                        .setLonE7((int) (write.getLon() * 1e7))
+                        .setLatE7((int) (write.getLat() * 1e7))
+                        .setExpires(write.hasTtlSeconds() ? snapshot + (long) (write.getTtlSeconds() * 1e6) : 0)
                         .addAllTags(
                                 new TreeSet<>(write.hasTags() ? write.getTags().getValuesList() : before.getTagsList()))
                         .addAllMarks(before.getMarksList());
                 if (write.hasSpeed()) {
-                    after.setSpeedMicros((int) Math.min(write.getSpeed(), 70) * 1_000_000);
+                    after.setSpeedMicros((int) (Math.min(write.getSpeed(), 70) * 1e6));
                     after.setHeadingE7(((int) write.getHeading() - (write.getHeading() > 180 ? 360 : 0)) * 10_000_000);
                 }
             }
