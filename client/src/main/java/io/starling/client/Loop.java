@@ -157,6 +157,12 @@ final class Loop {
         if (!isClientThread()) {
             done.awaitUninterruptibly();
         }
-        var unused = thread.shutdownGracefully(200, 2_000, TimeUnit.MILLISECONDS);
+        var unused = thread.shutdownGracefully(20, 2_000, TimeUnit.MILLISECONDS);
+    }
+
+    void awaitEnd() {
+        if (!isClientThread()) {
+            thread.terminationFuture().awaitUninterruptibly();
+        }
     }
 }

@@ -32,6 +32,7 @@ import java.util.function.Consumer;
  */
 public final class StarlingClient implements AutoCloseable {
     private final ClientOptions options;
+    private final List<Loop> loops = new ArrayList<>();
     private final Loop callLoop;
     private final Directory directory;
     private final Calls calls;
@@ -42,13 +43,13 @@ public final class StarlingClient implements AutoCloseable {
     private StarlingClient(ClientOptions options) {
         this.options = options;
         ChannelCredentials credentials = Loop.credentials(options);
-        callLoop = new Loop("calls", options, credentials);
+        callLoop = newLoop("calls", credentials);
         directory = new Directory(callLoop, options);
         calls = new Calls(callLoop, directory, options);
-        writer = new Writer(new Loop("writes", options, credentials), directory, options);
+        writer = new Writer(newLoop("writes", credentials), directory, options);
         var streamIds = new AtomicInteger();
         for (int i = 0; i < options.watchThreads; i++) {
-            var loop = new Loop("watch-" + i, options, credentials);
+            var loop = newLoop("watch-" + i, credentials);
             watchers.add(new Watcher(loop, directory, options, streamIds::getAndIncrement));
         }
         directory.start();
@@ -147,7 +148,14 @@ public final class StarlingClient implements AutoCloseable {
                 calls.close();
                 directory.close();
             });
+            loops.forEach(Loop::awaitEnd);
         }
+    }
+
+    private Loop newLoop(String name, ChannelCredentials credentials) {
+        var loop = new Loop(name, options, credentials);
+        loops.add(loop);
+        return loop;
     }
 
     private CompletableFuture<ClusterStatus> drain(String node, boolean undo) {

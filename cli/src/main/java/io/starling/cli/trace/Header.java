@@ -117,7 +117,7 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
         String chosen = options.columns.get(column);
         return BadInput.of(
                 "Line %d: no column for %s%s among %s. A CSV file needs a header with id, time, latitude and longitude."
-                        + " Add one, or name the column with --column %s=NAME",
+                        + " Add one, or name the column with --column %s=NAME. (JSON Lines would start with '{'.)",
                 row,
                 column.word(),
                 chosen == null ? "" : " is called " + BadInput.quote(chosen),

@@ -103,6 +103,9 @@ final class Times {
 
     /** Milliseconds since 1970. */
     long millis(String text) {
+        if (text.isEmpty()) {
+            throw new BadInput("the time is empty. Fill it in, or take out a row that is no fix, such as a total");
+        }
         String unit = options.timeFormat != null ? options.timeFormat : unitOf(text);
         BigDecimal millisPerUnit = MILLIS_PER_UNIT.get(unit);
         if (millisPerUnit != null && NUMBER.matcher(text).matches()) {
