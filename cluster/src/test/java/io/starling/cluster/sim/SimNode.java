@@ -98,6 +98,11 @@ public final class SimNode implements Platform {
         return actor;
     }
 
+    /** Runs a task as one of the process's own threads would: late if it is paused, and never if it ends first. */
+    public void inProcess(Runnable task) {
+        running().after(0, task);
+    }
+
     /** The environment of an actor that runs now. */
     public Env env(int slot) {
         return Objects.requireNonNull(running().actors.get(slot), "No actor has that slot");

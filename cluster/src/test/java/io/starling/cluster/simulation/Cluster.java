@@ -1,0 +1,175 @@
+package io.starling.cluster.simulation;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.Node;
+import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.simulation.Violation.Promise;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** The real nodes of one run, as an operator and a client can reach them. */
+final class Cluster {
+    private static final long REFUSE_WITHIN_NANOS = World.millis(1_000);
+
+    /** One run of a gateway's process. */
+    final class Gateway {
+        final SimNode machine;
+        final Ports ports;
+        private final Node node;
+
+        private Gateway(SimNode machine, Node node) {
+            this.machine = machine;
+            this.node = node;
+            this.ports = node.ports().orElseThrow();
+        }
+
+        boolean alive() {
+            return machine.up() && node.equals(running.get(machine.name()));
+        }
+
+        /** Makes a call on the ports, unless the process ends first. */
+        void call(Runnable call) {
+            if (alive()) {
+                machine.inProcess(call);
+            }
+        }
+
+        /** Fails if the gateway should be refusing at this time. */
+        void served(String what, long atNanos) {
+            Long sinceNanos = cutOffNanos.get(machine.name());
+            if (sinceNanos != null && atNanos - sinceNanos > REFUSE_WITHIN_NANOS) {
+                throw new Violation(
+                        Promise.NO_MINORITY,
+                        machine.name() + " gave " + what + " " + (atNanos - sinceNanos) / 1_000_000
+                                + " ms after the cut");
+            }
+        }
+    }
+
+    final World world;
+
+    /** Since when each node has been cut off from the majority. */
+    final Map<String, Long> cutOffNanos = new HashMap<>();
+
+    private final SplittableRandom random;
+    private final List<String> seeds = new ArrayList<>();
+    private final Map<String, NodeSettings> settings = new LinkedHashMap<>();
+    private final Map<String, Node> running = new LinkedHashMap<>();
+    private final Map<String, Gateway> gateways = new LinkedHashMap<>();
+    private ClusterStatus status = ClusterStatus.getDefaultInstance();
+
+    Cluster(World world, int size) {
+        this.world = world;
+        this.random = world.random().split();
+        for (int i = 0; i < Math.min(size, 3); i++) {
+            seeds.add("n" + i);
+        }
+        for (int i = 0; i < size; i++) {
+            join();
+        }
+    }
+
+    String join() {
+        String name = "n" + settings.size();
+        boolean gateway = settings.isEmpty() || random.nextInt(5) < 2;
+        settings.put(
+                name,
+                new NodeSettings(
+                        name,
+                        seeds,
+                        gateway ? name + "-api" : "",
+                        name,
+                        "",
+                        random.nextInt(1, 3),
+                        EnumSet.allOf(NodeSettings.Role.class)));
+        world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
+        start(name);
+        return name;
+    }
+
+    List<String> names() {
+        return List.copyOf(settings.keySet());
+    }
+
+    void start(String name) {
+        SimNode machine = world.node(name).boot();
+        running.remove(name);
+        machine.inProcess(() -> {
+            Node node = Node.start(settings.get(name), machine);
+            running.put(name, node);
+            if (node.ports().isPresent()) {
+                gateways.put(name, new Gateway(machine, node));
+            }
+        });
+    }
+
+    List<Gateway> gateways() {
+        return gateways.values().stream().filter(Gateway::alive).toList();
+    }
+
+    Optional<Gateway> anyGateway() {
+        List<Gateway> alive = gateways();
+        return alive.isEmpty() ? Optional.empty() : Optional.of(alive.get(random.nextInt(alive.size())));
+    }
+
+    /** The newest status that has come back. */
+    ClusterStatus status() {
+        return status;
+    }
+
+    void askStatus() {
+        status = ClusterStatus.getDefaultInstance();
+        onAnyNode(node -> node.admin().status(keepStatus()));
+    }
+
+    void drain(String name, boolean undo) {
+        var request = DrainRequest.newBuilder().setNode(name).setUndo(undo).build();
+        onAnyNode(node -> node.admin().drain(request, keepStatus()));
+    }
+
+    /** Whether the status shows every node, and every shard with all its copies. */
+    boolean isWhole() {
+        long copies = Math.min(3, settings.size());
+        // Two nodes cannot keep three copies, and a node that was silent rests for a while with no harm done.
+        return status.getProblemsList().stream()
+                        .allMatch(problem -> problem.contains("up-to-date copies") || problem.contains("gets no work"))
+                && status.getNodesCount() == settings.size()
+                && status.getShardsList().stream().allMatch(shard -> shard.getCopies() >= copies);
+    }
+
+    private void onAnyNode(Consumer<Node> call) {
+        List<String> up =
+                running.keySet().stream().filter(name -> world.node(name).up()).toList();
+        if (!up.isEmpty()) {
+            String name = up.get(random.nextInt(up.size()));
+            Node node = running.get(name);
+            world.node(name).inProcess(() -> call.accept(node));
+        }
+    }
+
+    private Reply<ClusterStatus> keepStatus() {
+        return new Reply<>() {
+            @Override
+            public void done(ClusterStatus value) {
+                status = value;
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                status = ClusterStatus.newBuilder().addProblems(reason).build();
+            }
+        };
+    }
+}

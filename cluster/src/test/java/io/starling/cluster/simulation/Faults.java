@@ -1,0 +1,204 @@
+package io.starling.cluster.simulation;
+
+import static io.starling.cluster.sim.World.millis;
+
+import io.starling.api.v1.NodeStatus;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.SimDisk;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Harms a cluster, and does what its operator would. Faults overlap freely, within the promises' one assumption: a
+ * second disk goes bad only after the cluster has said that it is whole again.
+ */
+final class Faults {
+    private static final int MAX_NODES = 8;
+
+    private final World world;
+    private final Cluster cluster;
+    private final SplittableRandom random;
+    private final Consumer<String> log;
+    private final Map<String, Runnable> rollBacks = new HashMap<>();
+    private final List<String> drained = new ArrayList<>();
+    private @Nullable String corrupted;
+    private boolean diskMayGoBad;
+
+    Faults(Cluster cluster, Consumer<String> log) {
+        this.world = cluster.world;
+        this.cluster = cluster;
+        this.random = world.random().split();
+        this.log = log;
+        world.expectStops(this::isExpected);
+    }
+
+    private boolean isExpected(World.Stop stop) {
+        log.accept(stop.node() + " stops: " + stop.cause());
+        for (Throwable cause = stop.cause(); cause != null; cause = cause.getCause()) {
+            String message = String.valueOf(cause.getMessage());
+            if (message.contains(SimDisk.FULL)) {
+                return true;
+            } else if (stop.node().equals(corrupted) && message.matches("(?s).*(corrupt|damaged).*")) {
+                world.node(stop.node()).wipe();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The cluster is whole. Copies the disks, for a later roll-back. */
+    void onWhole() {
+        diskMayGoBad = cluster.names().size() >= 3;
+        for (SimNode node : world.nodes()) {
+            if (!rollBacks.containsKey(node.name()) || random.nextBoolean()) {
+                rollBacks.put(node.name(), node.backUp());
+            }
+        }
+    }
+
+    /** Cuts a minority off a whole cluster, one way or both. */
+    void cutOffMinority(String victim) {
+        List<String> side = new ArrayList<>(List.of(victim));
+        // Taking the voters first strands a Raft majority among a minority of the nodes.
+        cluster.status().getNodesList().stream()
+                .filter(node -> node.getVoter() && !node.getName().equals(victim))
+                .map(NodeStatus::getName)
+                .limit(random.nextInt((cluster.names().size() + 1) / 2 - 1))
+                .forEach(side::add);
+        int ways = random.nextInt(4);
+        log.accept("cut off " + side + (ways == 0 ? ", inbound" : ways == 1 ? ", outbound" : ""));
+        for (String inside : side) {
+            cluster.cutOffNanos.put(inside, world.nanos());
+            for (String outside : cluster.names()) {
+                if (!side.contains(outside) && ways != 0) {
+                    world.network().cut(inside, outside);
+                }
+                if (!side.contains(outside) && ways != 1) {
+                    world.network().cut(outside, inside);
+                }
+            }
+        }
+    }
+
+    void strike(String victim) {
+        SimNode node = world.node(victim);
+        String other = anyNode();
+        switch (random.nextInt(20)) {
+            case 0, 1 -> harm("crash " + victim, node::crash);
+            case 2 -> harm("power cut " + victim, node::powerLoss);
+            case 3 -> harm("power cut everywhere", this::cutAllPower);
+            case 4 -> failDuringSync(node);
+            case 5, 6 -> harm("pause " + victim, () -> pause(node));
+            case 7 ->
+                harm("isolate " + victim + " " + other, () -> world.network().isolate(List.of(victim, other)));
+            case 8 ->
+                harm("cut " + victim + " to " + other, () -> world.network().cut(victim, other));
+            case 9 ->
+                harm(
+                        "hold what " + victim + " sends",
+                        () -> cluster.names().forEach(to -> world.network().hold(victim, to)));
+            case 10 -> harm("lossy network", () -> world.network().loss(random.nextDouble(0.05)));
+            case 11 -> harm("stalling network", () -> world.network().stalls(0.01, millis(random.nextInt(20, 600))));
+            case 12 -> harm("jump the clock of " + victim, () -> node.jumpClock(random.nextLong(-4, 5) * 900_000_000));
+            case 13 -> harm("slow disk " + victim, () -> node.laneDelay(0, millis(random.nextInt(20, 1_500))));
+            case 14 -> harm("full disk " + victim, () -> node.diskFull(true));
+            case 15 -> harm("restart " + victim, () -> restart(node));
+            case 16 -> reshape(victim);
+            default -> spoilDisk(node);
+        }
+    }
+
+    /** Joins a node or drains one. */
+    void reshape(String victim) {
+        int size = cluster.names().size();
+        if (size > 3 + drained.size() && !drained.contains(victim) && random.nextBoolean()) {
+            drained.add(victim);
+            harm("drain " + victim, () -> cluster.drain(victim, false));
+        } else if (size < MAX_NODES) {
+            log.accept("join " + cluster.join());
+        }
+    }
+
+    private void spoilDisk(SimNode node) {
+        if (!diskMayGoBad) {
+            harm("crash " + node.name(), node::crash);
+            return;
+        }
+        diskMayGoBad = false;
+        Runnable rollBack = rollBacks.get(node.name());
+        int kind = random.nextInt(3);
+        if (kind == 0 && rollBack != null) {
+            harm("roll back " + node.name(), rollBack);
+        } else if (kind == 1) {
+            corrupted = node.name();
+            harm("corrupt " + node.name(), node::corrupt);
+        } else {
+            harm("wipe " + node.name(), node::wipe);
+        }
+        if (random.nextInt(4) == 0) {
+            harm("power cut everywhere", this::cutAllPower);
+        } else if (random.nextBoolean()) {
+            harm("restart " + node.name(), () -> restart(node));
+        }
+    }
+
+    private void failDuringSync(SimNode node) {
+        boolean everywhere = random.nextInt(3) == 0;
+        node.disk(random.nextInt(3) == 0 ? Address.SEQUENCER : Address.LEDGER)
+                .failPowerAtSync(
+                        random.nextInt(1, 10),
+                        () -> harm(
+                                "power cut in a sync of " + node.name() + (everywhere ? ", everywhere" : ""),
+                                everywhere ? this::cutAllPower : node::powerLoss));
+    }
+
+    void cutAllPower() {
+        world.nodes().forEach(SimNode::powerLoss);
+    }
+
+    private static void pause(SimNode node) {
+        if (node.up()) {
+            node.pause();
+        }
+    }
+
+    private void restart(SimNode node) {
+        node.crash();
+        cluster.start(node.name());
+    }
+
+    /** Ends every fault, and starts the nodes that are down. */
+    void mend() {
+        cluster.cutOffNanos.clear();
+        world.network().heal();
+        world.network().loss(0);
+        world.network().stalls(0, 0);
+        for (SimNode node : world.nodes()) {
+            node.resume();
+            node.diskFull(false);
+            node.laneDelay(millis(1) / 10, millis(2));
+            node.disk(Address.SEQUENCER).failPowerAtSync(0, () -> {});
+            node.disk(Address.LEDGER).failPowerAtSync(0, () -> {});
+            if (!node.up()) {
+                cluster.start(node.name());
+            }
+        }
+    }
+
+    String anyNode() {
+        List<String> names = cluster.names();
+        return names.get(random.nextInt(names.size()));
+    }
+
+    private void harm(String what, Runnable how) {
+        log.accept(what);
+        how.run();
+    }
+}

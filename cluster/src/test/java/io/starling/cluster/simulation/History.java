@@ -1,0 +1,95 @@
+package io.starling.cluster.simulation;
+
+import io.starling.cluster.sim.World;
+import io.starling.cluster.simulation.Violation.Promise;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * What the clients saw. Answers are judged at the end of the run, when retries have given every write an outcome and a
+ * snapshot. Times are the world's true ones.
+ */
+final class History {
+    static final long FRESH_NANOS = World.millis(500);
+
+    /** A claim that a snapshot covers every write that had reached a gateway by some time. */
+    private record Coverage(String what, long snapshot, long arrivedByNanos) {}
+
+    private final World world;
+    private final Map<String, List<Timeline.Event>> events = new LinkedHashMap<>();
+    private final List<Consumer<Oracle>> answers = new ArrayList<>();
+    private final List<Coverage> claims = new ArrayList<>();
+    private final List<Coverage> arrivals = new ArrayList<>();
+    private long newestSnapshot;
+
+    History(World world, List<String> ids) {
+        this.world = world;
+        ids.forEach(id -> events.put(id, new ArrayList<>()));
+    }
+
+    /** The newest snapshot that any client has heard of. No later query may be answered from an older one. */
+    long newestSnapshot() {
+        return newestSnapshot;
+    }
+
+    void saw(long snapshot) {
+        newestSnapshot = Math.max(newestSnapshot, snapshot);
+        world.mix(snapshot);
+    }
+
+    void requireAtLeast(String what, long snapshot, long least) {
+        if (snapshot < least) {
+            throw new Violation(
+                    Promise.FRESH,
+                    "%s went back to %d from %d, at %d ms".formatted(what, snapshot, least, world.nanos() / 1_000_000));
+        }
+        saw(snapshot);
+    }
+
+    /** The attempt that settled the write reached its gateway no later than {@code arrivedByNanos}. */
+    void settled(Timeline.Event event, long arrivedByNanos) {
+        events.get(event.write().getId()).add(event);
+        if (event.applied()) {
+            arrivals.add(new Coverage(event.write().getId(), event.snapshot(), arrivedByNanos));
+        }
+    }
+
+    void answered(Consumer<Oracle> check) {
+        answers.add(check);
+    }
+
+    void covers(String what, long snapshot, long arrivedByNanos) {
+        claims.add(new Coverage(what, snapshot, arrivedByNanos));
+    }
+
+    /** Returns how many answers were right. */
+    int judge() {
+        Map<String, Timeline> objects = new LinkedHashMap<>();
+        events.forEach((id, own) -> objects.put(id, new Timeline(id, own)));
+        var oracle = new Oracle(objects);
+        answers.forEach(check -> check.accept(oracle));
+        judgeFreshness();
+        return answers.size();
+    }
+
+    private void judgeFreshness() {
+        arrivals.sort(Comparator.comparingLong(Coverage::arrivedByNanos));
+        var latestByArrival = new TreeMap<Long, Coverage>();
+        Coverage latest = null;
+        for (Coverage arrival : arrivals) {
+            latest = latest == null || arrival.snapshot > latest.snapshot ? arrival : latest;
+            latestByArrival.put(arrival.arrivedByNanos, latest);
+        }
+        for (Coverage claim : claims) {
+            Map.Entry<Long, Coverage> before = latestByArrival.lowerEntry(claim.arrivedByNanos);
+            if (before != null && before.getValue().snapshot > claim.snapshot) {
+                throw new Violation(Promise.FRESH, claim + " does not cover the write " + before.getValue());
+            }
+        }
+    }
+}

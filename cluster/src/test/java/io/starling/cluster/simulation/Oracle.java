@@ -1,0 +1,224 @@
+package io.starling.cluster.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.cluster.simulation.Timeline.State;
+import io.starling.cluster.simulation.Violation.Promise;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Judges answers by a full scan. Distances may be off by the millimetre that the contract allows, and no more. */
+final class Oracle {
+    private static final double SLACK_METERS = 0.001;
+    private static final double TOP_SPEED = 70;
+
+    private enum Fit {
+        IN,
+        EITHER,
+        OUT
+    }
+
+    private final Map<String, Timeline> objects;
+
+    Oracle(Map<String, Timeline> objects) {
+        this.objects = objects;
+    }
+
+    /** With {@code idsOnly}, members may show older reports, as in a standing area without {@code moves}. */
+    void checkResult(String what, Query query, long snapshot, List<Member> members, boolean idsOnly) {
+        String fault = new Scan(query, snapshot, members, idsOnly).fault();
+        if (fault != null) {
+            throw new Violation(
+                    Promise.EXACT,
+                    "%s at %d: %s%n  query %s%n  got %s"
+                            .formatted(
+                                    what,
+                                    snapshot,
+                                    fault,
+                                    TextFormat.printer()
+                                            .emittingSingleLine(true)
+                                            .printToString(query),
+                                    members.stream()
+                                            .map(m -> m.getId() + "#" + m.getSeq() + "@" + m.getMeters())
+                                            .toList()));
+        }
+    }
+
+    /** An object that is null, unplaced or expired counts as absent. */
+    void checkObject(String what, String id, long snapshot, @Nullable StoredObject got) {
+        boolean present = got != null && got.getPlaced() && (got.getExpires() == 0 || snapshot < got.getExpires());
+        List<State> states = objects.get(id).at(snapshot);
+        if (states.stream()
+                .noneMatch(s -> present ? s.present(snapshot) && shows(s, asMember(got)) : !s.present(snapshot))) {
+            throw new Violation(
+                    Promise.DURABLE,
+                    "%s of %s at %d gave %s, but it was %s".formatted(what, id, snapshot, got, states));
+        }
+    }
+
+    private static Member asMember(StoredObject stored) {
+        return Member.newBuilder()
+                .setEpoch(stored.getEpoch())
+                .setSeq(stored.getSeq())
+                .setLonE7(stored.getLonE7())
+                .setLatE7(stored.getLatE7())
+                .setReported(stored.getReported())
+                .addAllTags(stored.getTagsList())
+                .addAllMarks(stored.getMarksList())
+                .build();
+    }
+
+    private static boolean shows(State state, Member member) {
+        Spot spot = Objects.requireNonNull(state.spot());
+        return member.getEpoch() == state.report().getEpoch()
+                && member.getSeq() == state.report().getSeq()
+                && member.getReported() == state.reported()
+                && member.getLonE7() == spot.lonE7()
+                && member.getLatE7() == spot.latE7()
+                && same(member.getTagsList(), state.tags())
+                && same(member.getMarksList(), state.marks());
+    }
+
+    private static boolean same(List<String> got, Set<String> wanted) {
+        return got.size() == wanted.size() && got.containsAll(wanted);
+    }
+
+    /** One answer against every object. */
+    private final class Scan {
+        private final Query query;
+        private final long snapshot;
+        private final List<Member> members;
+        private final boolean idsOnly;
+        private final Spot centre;
+        private final double radiusMeters;
+        private @Nullable Spot lastSpot;
+
+        Scan(Query query, long snapshot, List<Member> members, boolean idsOnly) {
+            this.query = query;
+            this.snapshot = snapshot;
+            this.members = members;
+            this.idsOnly = idsOnly;
+            var nearest = query.getNearest();
+            var circle = query.getCircle();
+            centre = query.hasNearest()
+                    ? Spot.ofDegrees(nearest.getLon(), nearest.getLat())
+                    : Spot.ofDegrees(circle.getLon(), circle.getLat());
+            radiusMeters = query.hasCircle()
+                    ? circle.getMeters()
+                    : nearest.hasMaxMeters() ? nearest.getMaxMeters() : Double.MAX_VALUE;
+        }
+
+        @Nullable
+        String fault() {
+            if (query.hasNearest() && members.size() > query.getNearest().getK()) {
+                return "more than k members";
+            }
+            Map<String, Member> byId = new HashMap<>();
+            Member previous = null;
+            for (Member member : members) {
+                Timeline timeline = objects.get(member.getId());
+                if (byId.put(member.getId(), member) != null || timeline == null) {
+                    return member.getId() + " is doubled or was never written";
+                }
+                State shown = timeline.at(snapshot).stream()
+                        .filter(state -> fit(state, member.getId()) != Fit.OUT && (idsOnly || describes(state, member)))
+                        .findFirst()
+                        .orElse(null);
+                if (shown == null) {
+                    return "member "
+                            + TextFormat.printer().emittingSingleLine(true).printToString(member) + " was "
+                            + timeline.at(snapshot);
+                }
+                if (query.hasNearest() && previous != null && ranksBefore(shown, member.getId(), previous)) {
+                    return member.getId() + " ranks before " + previous.getId();
+                }
+                previous = member;
+                lastSpot = travels(shown) ? null : shown.spot();
+            }
+            Member kth =
+                    query.hasNearest() && members.size() == query.getNearest().getK() ? previous : null;
+            for (Map.Entry<String, Timeline> object : objects.entrySet()) {
+                String id = object.getKey();
+                if (!byId.containsKey(id) && isMissed(id, object.getValue().at(snapshot), kth)) {
+                    return id + " is missing: " + object.getValue().at(snapshot);
+                }
+            }
+            return null;
+        }
+
+        private boolean isMissed(String id, List<State> states, @Nullable Member kth) {
+            for (State state : states) {
+                if (fit(state, id) != Fit.IN || (kth != null && !ranksBefore(state, id, kth))) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private boolean describes(State state, Member member) {
+            return shows(state, member)
+                    && (query.hasWithin()
+                            || Math.abs(centre.metersTo(where(state)) - member.getMeters()) <= SLACK_METERS);
+        }
+
+        /** Compares with the member that was looked at last. */
+        private boolean ranksBefore(State state, String id, Member last) {
+            if (lastSpot != null && !travels(state) && lastSpot.samePlace(where(state))) {
+                return Arrays.compareUnsigned(id.getBytes(UTF_8), last.getId().getBytes(UTF_8)) < 0;
+            }
+            return centre.metersTo(where(state)) < last.getMeters() - 2 * SLACK_METERS;
+        }
+
+        private Fit fit(State state, String id) {
+            if (!state.present(snapshot)
+                    || (query.hasFilter() && !state.matches(query.getFilter()))
+                    || query.getExcludeList().contains(id)) {
+                return Fit.OUT;
+            }
+            Spot spot = where(state);
+            if (query.hasWithin()) {
+                return travels(state) ? fitRoughly(spot) : spot.inside(query.getWithin(), 0, 0) ? Fit.IN : Fit.OUT;
+            } else if (radiusMeters == Double.MAX_VALUE || (!travels(state) && spot.samePlace(centre))) {
+                return Fit.IN;
+            }
+            double beyond = centre.metersTo(spot) - radiusMeters;
+            return Math.abs(beyond) <= SLACK_METERS ? Fit.EITHER : beyond < 0 ? Fit.IN : Fit.OUT;
+        }
+
+        /** A projected place is not whole, so it may count either way within a centimetre of an edge. */
+        private Fit fitRoughly(Spot spot) {
+            if (Math.abs(spot.lonE7()) > Spot.HALF_TURN_E7 - 2 || Math.abs(spot.latE7()) > Spot.POLE_E7 - 2) {
+                return Fit.EITHER;
+            }
+            int inside = 0;
+            for (int cell = 0; cell < 9; cell++) {
+                inside += spot.inside(query.getWithin(), cell % 3 - 1, cell / 3 - 1) ? 1 : 0;
+            }
+            return inside == 9 ? Fit.IN : inside == 0 ? Fit.OUT : Fit.EITHER;
+        }
+
+        private boolean travels(State state) {
+            return query.getAheadSeconds() > 0
+                    && state.report().getSpeed() > 0
+                    && state.report().hasHeading();
+        }
+
+        private Spot where(State state) {
+            Spot spot = Objects.requireNonNull(state.spot());
+            Write report = state.report();
+            return travels(state)
+                    ? spot.travel(report.getHeading(), Math.min(TOP_SPEED, report.getSpeed()) * query.getAheadSeconds())
+                    : spot;
+        }
+    }
+}

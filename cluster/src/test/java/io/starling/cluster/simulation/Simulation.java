@@ -1,0 +1,243 @@
+package io.starling.cluster.simulation;
+
+import static io.starling.cluster.sim.World.millis;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.Network;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.simulation.Cluster.Gateway;
+import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Region;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a cluster under load, a few bouts of faults, proof that it serves again, and the oracle's verdict. */
+final class Simulation {
+    /** What a run did. Equal summaries mean equal runs. */
+    record Summary(long fingerprint, long simulatedMillis, int writes, int answers, int regions, int faults) {}
+
+    private static final List<Integer> SIZES = List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7);
+    private static final long RECOVERY_NANOS = millis(20_000);
+
+    private final long seed;
+    private final World world;
+    private final SplittableRandom random;
+    private final Cluster cluster;
+    private final Inputs inputs;
+    private final History history;
+    private final Writers writers;
+    private final Readers readers;
+    private final Faults faults;
+    private final List<Rider> riders = new ArrayList<>();
+    private final List<String> log = new ArrayList<>();
+    private final Set<Long> regionStates = new HashSet<>();
+    private final Set<Long> regions = new HashSet<>();
+    private @Nullable String changingOwner;
+    private boolean loaded = true;
+
+    Simulation(long seed) {
+        this(seed, (from, to, message) -> message);
+    }
+
+    /** The tap may plant a bug, by rewriting messages. */
+    Simulation(long seed, Network.Tap tap) {
+        this.seed = seed;
+        world = new World(seed);
+        random = world.random().split();
+        world.network().tap((from, to, message) -> tap.pass(from, to, noteRegions(to, message)));
+        cluster = new Cluster(world, SIZES.get(random.nextInt(SIZES.size())));
+        inputs = new Inputs(world.random().split());
+        history = new History(world, inputs.ids);
+        writers = new Writers(cluster, inputs, history);
+        readers = new Readers(world, inputs, history);
+        faults = new Faults(cluster, this::note);
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            riders.add(new Rider(cluster, inputs, history));
+        }
+    }
+
+    /** Throws an {@link AssertionError} whose cause is the first thing that went wrong. */
+    Summary run() {
+        try {
+            note(cluster.names().size() + " nodes");
+            startClients();
+            awaitWhole();
+            for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
+                bout(bouts == 1);
+            }
+            loaded = false;
+            proveProgress();
+            riders.forEach(Rider::close);
+            int writes = writers.finish();
+            int answers = history.judge();
+            return new Summary(
+                    world.fingerprint(), world.nanos() / 1_000_000, writes, answers, regions.size(), log.size() - 1);
+        } catch (RuntimeException | AssertionError failure) {
+            throw new AssertionError("Seed " + seed + ": " + failure + "\n  after " + String.join("; ", log), failure);
+        }
+    }
+
+    private void startClients() {
+        every(random.nextInt(20, 120), () -> {
+            if (loaded) {
+                writers.write();
+            } else {
+                writers.retry();
+            }
+        });
+        every(150, () -> cluster.anyGateway().filter(gateway -> loaded).ifPresent(this::read));
+        every(1_500, inputs::moveCrowd);
+        for (Rider rider : riders) {
+            every(200, rider::keepUp);
+            every(250, () -> {
+                if (loaded) {
+                    rider.act();
+                }
+            });
+        }
+    }
+
+    private void read(Gateway gateway) {
+        int kind = random.nextInt(30);
+        if (kind == 0) {
+            readers.export(gateway, () -> {});
+        } else if (kind < 8) {
+            readers.get(gateway, inputs.id());
+        } else {
+            readers.query(gateway, kind < 11 ? Inputs.everything() : inputs.query(), () -> {});
+        }
+        gateway.call(() -> {
+            if (gateway.ports.queries().unready().isEmpty()) {
+                gateway.served("readiness", world.nanos());
+            }
+        });
+    }
+
+    private void every(int meanMillis, Runnable task) {
+        world.after(random.nextLong(2 * millis(meanMillis)), () -> {
+            task.run();
+            every(meanMillis, task);
+        });
+    }
+
+    /** Starts from a whole cluster, and ends with one. */
+    private void bout(boolean last) {
+        faults.onWhole();
+        int style = random.nextInt(12);
+        if (style == 0 && !last) {
+            note("calm");
+            world.runFor(millis(6_000)); // Regions merge only after seconds without change.
+        } else if (style < 3 && cluster.names().size() >= 3) {
+            faults.cutOffMinority(victim());
+            world.runFor(millis(random.nextInt(1_100, 1_800)));
+        } else {
+            if (style < 6) {
+                faults.reshape(faults.anyNode());
+            }
+            for (int count = random.nextInt(1, 5); count > 0; count--) {
+                faults.strike(victim());
+                world.runFor(random.nextLong(millis(random.nextBoolean() ? 50 : 900)));
+                if (random.nextInt(4) == 0) {
+                    note("mend");
+                    faults.mend();
+                }
+            }
+        }
+        note("mend");
+        awaitWhole();
+    }
+
+    /** The leader, the owner of a region that has just changed its phase, or any node. */
+    private String victim() {
+        changingOwner = null;
+        world.runUntil(() -> changingOwner != null, random.nextLong(millis(400)));
+        String owner = changingOwner;
+        world.runFor(random.nextLong(millis(random.nextBoolean() ? 1 : 20)));
+        String leader = cluster.status().getLeader();
+        int kind = random.nextInt(4);
+        return kind == 0 && !leader.isEmpty() ? leader : kind < 3 && owner != null ? owner : faults.anyNode();
+    }
+
+    private Envelope noteRegions(Address to, Envelope message) {
+        if (to.slot() >= Address.FIRST_HOST && message.hasView()) {
+            for (Region region : message.getView().getRegionsList()) {
+                regions.add(region.getId());
+                if (regionStates.add(region.getId() * 4 + region.getPhaseValue())) {
+                    changingOwner = region.getOwner().getNode();
+                }
+            }
+        }
+        return message;
+    }
+
+    private void awaitWhole() {
+        faults.mend();
+        await(
+                () -> {
+                    faults.mend();
+                    cluster.askStatus();
+                },
+                cluster::isWhole,
+                () -> "the cluster is not whole: " + cluster.status().getProblemsList() + ", with "
+                        + cluster.status().getNodesCount() + " nodes and copies "
+                        + cluster.status().getShardsList().stream()
+                                .map(shard -> shard.getCopies())
+                                .toList());
+    }
+
+    /** Every write ends, every stream is fresh, and every gateway shows all that was acknowledged. */
+    private void proveProgress() {
+        riders.forEach(Rider::readQuickly);
+        await(() -> {}, writers::done, writers::toString);
+        long quietNanos = world.nanos();
+        await(
+                () -> riders.forEach(Rider::keepUp),
+                () -> riders.stream().allMatch(rider -> rider.freshSince(quietNanos)),
+                riders::toString);
+        for (Gateway gateway : cluster.gateways()) {
+            awaitRead(onAnswer -> readers.query(gateway, Inputs.everything(), onAnswer));
+        }
+        awaitRead(onWhole -> readers.export(cluster.anyGateway().orElseThrow(), onWhole));
+        await(() -> {}, readers::done, readers::toString);
+    }
+
+    private void awaitRead(Consumer<Runnable> read) {
+        var answered = new AtomicBoolean();
+        await(
+                () -> {
+                    if (readers.done()) {
+                        read.accept(() -> answered.set(true));
+                    }
+                },
+                answered::get,
+                readers::toString);
+    }
+
+    /** Repeats the attempt every 100 ms until the goal is met. */
+    private void await(Runnable attempt, BooleanSupplier goal, Supplier<String> complaint) {
+        long endNanos = world.nanos() + RECOVERY_NANOS;
+        while (world.nanos() < endNanos) {
+            attempt.run();
+            for (int slice = 0; slice < 10; slice++) {
+                world.runFor(millis(10));
+                if (goal.getAsBoolean()) {
+                    return;
+                }
+            }
+        }
+        throw new Violation(Promise.PROGRESS, complaint.get());
+    }
+
+    private void note(String event) {
+        log.add(world.nanos() / 1_000_000 + " ms " + event);
+    }
+}

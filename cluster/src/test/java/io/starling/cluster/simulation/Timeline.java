@@ -1,0 +1,116 @@
+package io.starling.cluster.simulation;
+
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Write;
+import io.starling.cluster.simulation.Violation.Promise;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one object was at each snapshot, worked out from the outcomes of its writes. Clients cannot tell the order of
+ * racing writes within a snapshot, so it keeps every state that some order explains. Mostly there is one.
+ */
+final class Timeline {
+    /** A write that took effect, or a mark that conflicted, at a snapshot. */
+    record Event(Write write, long snapshot, boolean applied) {}
+
+    /** The spot is null until the first report and after a removal. */
+    record State(Write report, long reported, @Nullable Spot spot, Set<String> tags, Set<String> marks) {
+        boolean present(long snapshot) {
+            return spot != null
+                    && (!report.hasTtlSeconds() || snapshot < reported + Math.round(report.getTtlSeconds() * 1e6));
+        }
+
+        boolean matches(Filter filter) {
+            return filter.getAllList().stream().allMatch(this::has)
+                    && (filter.getAnyCount() == 0
+                            || filter.getAnyList().stream().anyMatch(this::has))
+                    && filter.getNoneList().stream().noneMatch(this::has);
+        }
+
+        private boolean has(String label) {
+            return tags.contains(label) || marks.contains(label);
+        }
+
+        @Override
+        public String toString() {
+            return "(%d/%d at %d, %s, tags %s, marks %s, ttl %s)"
+                    .formatted(
+                            report.getEpoch(),
+                            report.getSeq(),
+                            reported,
+                            spot == null ? "absent" : report.getLon() + " " + report.getLat(),
+                            tags,
+                            marks,
+                            report.getTtlSeconds());
+        }
+    }
+
+    private final TreeMap<Long, List<State>> states = new TreeMap<>();
+
+    Timeline(String id, List<Event> events) {
+        states.put(0L, List.of(new State(Write.getDefaultInstance(), 0, null, Set.of(), Set.of())));
+        Map<Long, List<Event>> bySnapshot = new TreeMap<>();
+        events.forEach(event -> bySnapshot
+                .computeIfAbsent(event.snapshot, unused -> new ArrayList<>())
+                .add(event));
+        bySnapshot.forEach((snapshot, racing) -> {
+            Set<State> after = new LinkedHashSet<>();
+            at(snapshot).forEach(before -> explain(before, racing, after));
+            if (after.isEmpty()) {
+                throw new Violation(
+                        Promise.DURABLE, "no order explains the outcomes " + racing + " of " + id + " " + at(snapshot));
+            }
+            states.put(snapshot, List.copyOf(after));
+        });
+    }
+
+    List<State> at(long snapshot) {
+        return states.floorEntry(snapshot).getValue();
+    }
+
+    static boolean newer(Write one, long epoch, long seq) {
+        return one.getEpoch() != epoch ? one.getEpoch() > epoch : one.getSeq() > seq;
+    }
+
+    private static void explain(State state, List<Event> left, Set<State> ends) {
+        if (left.isEmpty()) {
+            ends.add(state);
+        }
+        for (int i = 0; i < left.size(); i++) {
+            List<Event> rest = new ArrayList<>(left);
+            State next = step(state, rest.remove(i));
+            if (next != null) {
+                explain(next, rest, ends);
+            }
+        }
+    }
+
+    /** Returns null if the event could not have had its outcome in this state. */
+    private static @Nullable State step(State state, Event event) {
+        Write write = event.write;
+        if (write.getOp() == Write.Op.MARK) {
+            if (state.matches(write.getMark().getCondition()) != event.applied) {
+                return null;
+            }
+            Set<String> marks = new TreeSet<>(state.marks);
+            if (event.applied) {
+                marks.addAll(write.getMark().getAddList());
+                marks.removeAll(write.getMark().getDropList());
+            }
+            return new State(state.report, state.reported, state.spot, state.tags, marks);
+        } else if (state.reported != 0 && !newer(write, state.report.getEpoch(), state.report.getSeq())) {
+            return null;
+        } else if (write.getOp() == Write.Op.REMOVE) {
+            return new State(write, event.snapshot, null, Set.of(), Set.of());
+        }
+        Set<String> tags = write.hasTags() ? new TreeSet<>(write.getTags().getValuesList()) : state.tags;
+        return new State(write, event.snapshot, Spot.ofDegrees(write.getLon(), write.getLat()), tags, state.marks);
+    }
+}

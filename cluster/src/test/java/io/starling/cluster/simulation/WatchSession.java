@@ -1,0 +1,242 @@
+package io.starling.cluster.simulation;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.Members;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Result;
+import io.starling.api.v1.Watch;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.simulation.Cluster.Gateway;
+import io.starling.cluster.simulation.Violation.Promise;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One stream of standing queries, which tells the history what each frame claims. */
+final class WatchSession implements QueryPort.Subscriber {
+    /** Each result is judged, and the last progress that confirms it, and one in this many of the others. */
+    private static final int PROGRESS_SAMPLE = 16;
+
+    /** One version of one standing query. */
+    private final class Held {
+        final Watch watch;
+        final Members members = new Members();
+        List<Member> whole = List.of();
+        long snapshot;
+        long judgedSnapshot;
+        boolean answered;
+        boolean assembling;
+        boolean dropped;
+
+        Held(Watch watch) {
+            this.watch = watch;
+            this.snapshot = history.newestSnapshot();
+        }
+
+        String name() {
+            return "watch " + watch.getName() + " v" + watch.getVersion() + " at " + gateway.machine.name();
+        }
+
+        void judge(String how) {
+            if (answered && judgedSnapshot != snapshot) {
+                judgedSnapshot = snapshot;
+                long at = snapshot;
+                List<Member> result = whole;
+                boolean idsOnly = !watch.getMoves() && !watch.getQuery().hasNearest();
+                history.answered(oracle -> oracle.checkResult(how + name(), watch.getQuery(), at, result, idsOnly));
+            }
+        }
+    }
+
+    final Gateway gateway;
+    boolean slow;
+    private final World world;
+    private final History history;
+    private final ArrayDeque<Held> unreceipted = new ArrayDeque<>();
+    private final Map<Integer, Held> byNumber = new TreeMap<>();
+    private final List<Long> pingNanos = new ArrayList<>();
+    private QueryPort.@Nullable Stream stream;
+    private Progress progress = Progress.getDefaultInstance();
+    private int progressCount;
+    private boolean ended;
+
+    WatchSession(Gateway gateway, World world, History history) {
+        this.gateway = gateway;
+        this.world = world;
+        this.history = history;
+        gateway.call(() -> stream = gateway.ports.queries().open(this));
+    }
+
+    void watch(Watch watch) {
+        submit(() -> unreceipted.add(new Held(watch)), WatchOp.newBuilder().setWatch(watch));
+    }
+
+    void unwatch(String name) {
+        submit(
+                () -> {
+                    byNumber.values()
+                            .forEach(
+                                    held -> held.dropped |= held.watch.getName().equals(name));
+                    unreceipted.forEach(
+                            held -> held.dropped |= held.watch.getName().equals(name));
+                },
+                WatchOp.newBuilder().setUnwatch(name));
+    }
+
+    void ping() {
+        pingNanos.add(world.nanos());
+        submit(() -> {}, WatchOp.newBuilder().setPing(pingNanos.size()));
+    }
+
+    private void submit(Runnable onArrival, WatchOp.Builder op) {
+        gateway.call(() -> {
+            onArrival.run();
+            Objects.requireNonNull(stream)
+                    .submit(WatchRequest.newBuilder().addOps(op).build());
+        });
+    }
+
+    void close() {
+        ended = true;
+        byNumber.values().forEach(held -> held.judge("unchanged "));
+        gateway.call(() -> Objects.requireNonNull(stream).close());
+    }
+
+    boolean broken() {
+        return ended || !gateway.alive();
+    }
+
+    /** Whether every query has a result that is fresh as of a ping sent after this time. */
+    boolean freshSince(long nanos) {
+        return !broken()
+                && unreceipted.isEmpty()
+                && byNumber.values().stream().allMatch(held -> held.dropped || held.answered)
+                && !progress.getStale()
+                && progress.getExceptCount() == 0
+                && progress.getPong() > 0
+                && pingNanos.get((int) progress.getPong() - 1) >= nanos;
+    }
+
+    @Override
+    public void frame(ByteString bytes) {
+        if (ended) {
+            return;
+        }
+        WatchFrame frame;
+        try {
+            frame = WatchFrame.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new Violation(Promise.CONTRACT, "a frame is unreadable: " + e);
+        }
+        frame.getReceiptsList().forEach(this::onReceipt);
+        frame.getResultsList().forEach(result -> onResult(result, frame.getSnapshot()));
+        if (frame.getResultsCount() > 0 && !frame.getStale()) {
+            calledFresh("a result", frame.getSnapshot());
+        }
+        if (frame.hasProgress()) {
+            onProgress(frame.getProgress());
+        }
+    }
+
+    private void onReceipt(Receipt receipt) {
+        Held held = unreceipted.poll();
+        if (held == null
+                || !receipt.getError().isEmpty()
+                || !receipt.getName().equals(held.watch.getName())
+                || receipt.getVersion() != held.watch.getVersion()) {
+            throw new Violation(Promise.CONTRACT, "an unexpected receipt: " + receipt);
+        }
+        byNumber.values().forEach(old -> old.judge("unchanged "));
+        byNumber.values().removeIf(old -> old.watch.getName().equals(receipt.getName()));
+        Held displaced = byNumber.put(receipt.getNumber(), held);
+        if (displaced != null && !displaced.dropped) {
+            throw new Violation(Promise.CONTRACT, "the number of " + displaced.name() + " was given again");
+        }
+    }
+
+    private void onResult(Result result, long snapshot) {
+        Held held = byNumber.get(result.getNumber());
+        if (held == null
+                || !(held.answered || held.assembling || result.getChange().getReset())) {
+            throw new Violation(Promise.CONTRACT, "a change to no result: " + result);
+        }
+        held.judge("unchanged ");
+        held.members.apply(result.getChange());
+        held.assembling = result.getMore();
+        if (!held.assembling) {
+            history.requireAtLeast(held.name(), snapshot, held.snapshot);
+            held.snapshot = snapshot;
+            held.judgedSnapshot = 0;
+            held.answered = true;
+            held.whole = held.members.ranked();
+            held.judge("");
+        }
+    }
+
+    private void onProgress(Progress next) {
+        long snapshot = next.getSnapshot();
+        history.requireAtLeast("the progress at " + gateway.machine.name(), snapshot, progress.getSnapshot());
+        progress = next;
+        boolean sampled = ++progressCount % PROGRESS_SAMPLE == 0;
+        byNumber.forEach((number, held) -> {
+            if (held.answered
+                    && !held.dropped
+                    && snapshot > held.snapshot
+                    && !next.getExceptList().contains(number)) {
+                held.snapshot = snapshot;
+                if (sampled) {
+                    held.judge("unchanged ");
+                }
+            }
+        });
+        if (!next.getStale()) {
+            calledFresh("a progress", snapshot);
+        }
+        if (next.getPong() > 0) {
+            history.covers("a pong at " + gateway.machine.name(), snapshot, pingNanos.get((int) next.getPong() - 1));
+        }
+    }
+
+    private void calledFresh(String what, long snapshot) {
+        gateway.served(what + " that is not stale", world.nanos());
+        history.covers(what + " at " + gateway.machine.name(), snapshot, world.nanos() - History.FRESH_NANOS);
+    }
+
+    @Override
+    public long backlogBytes() {
+        return slow ? 1 << 30 : 0;
+    }
+
+    @Override
+    public void ended(String reason) {
+        ended = true;
+    }
+
+    @Override
+    public String toString() {
+        return "a stream at %s with %d receipts due, unanswered %s, progress %d, stale %b, except %s, pong %d of %d"
+                .formatted(
+                        gateway.machine.name(),
+                        unreceipted.size(),
+                        byNumber.values().stream()
+                                .filter(held -> !held.dropped && !held.answered)
+                                .map(held -> held.watch)
+                                .toList(),
+                        progress.getSnapshot(),
+                        progress.getStale(),
+                        progress.getExceptList(),
+                        progress.getPong(),
+                        pingNanos.size());
+    }
+}
