@@ -33,7 +33,7 @@ final class Inputs {
     private record Site(long lonE7, long latE7, long lonStepE7, long latStepE7) {
         double lon(int column) {
             long lon = lonE7 + column * lonStepE7;
-            return (Math.abs(lon) > Spot.HALF_TURN_E7 ? lon - Long.signum(lon) * 2 * Spot.HALF_TURN_E7 : lon) / 1e7;
+            return (Math.abs(lon) > Spot.HALF_TURN_E7 ? lon - Long.signum(lon) * 2L * Spot.HALF_TURN_E7 : lon) / 1e7;
         }
 
         double lat(int row) {
