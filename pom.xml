@@ -23,6 +23,7 @@
     <module>cluster</module>
     <module>server</module>
     <module>bench</module>
+    <module>benchmarks</module>
     <module>verify</module>
     <module>cli</module>
   </modules>

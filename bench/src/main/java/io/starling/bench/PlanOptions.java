@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that decide a load. */
-final class PlanOptions {
+public final class PlanOptions {
     @Option(
             names = "--scale",
             paramLabel = "S",
@@ -50,7 +50,7 @@ final class PlanOptions {
     @Option(names = "--roads", paramLabel = "FILE.osm.pbf", description = "Drive on these roads, not generated ones.")
     private @Nullable String roads;
 
-    Plan toPlan(long epoch) {
+    public Plan toPlan(long epoch) {
         int warmup = warmupSeconds != null ? warmupSeconds : (scale * density < 0.05 ? 8 : 20);
         double travelSeconds = crowdSeconds != null ? crowdSeconds : seconds * (crowdLeaves ? 0.4 : 0.9);
         require(scale > 0 && scale <= 25, "--scale must be above 0 and at most 25, not " + scale);

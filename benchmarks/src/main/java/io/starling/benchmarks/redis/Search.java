@@ -1,0 +1,150 @@
+package io.starling.benchmarks.redis;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Query;
+import io.starling.bench.city.Fix;
+import io.starling.bench.city.Fleet;
+import io.starling.bench.city.Ids;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One query as a GEOSEARCH. A nearest query starts a little beyond its last k-th distance, and doubles its radius while
+ * it finds too few. A polygon is taken for the circle of its area, which spares Redis from sending positions.
+ */
+final class Search {
+    private static final double METERS_PER_DEGREE = 111_195;
+    private static final double WIDEST_METERS = 200_000;
+
+    /** Redis keeps positions to about 0.6 m. */
+    private static final double TOLERANCE_METERS = 1;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Hit(byte[] id, double meters) {}
+
+    private final double lon;
+    private final double lat;
+    private final double metersPerLonDegree;
+
+    /** 0 for an area. */
+    private final int k;
+
+    private final String lonText;
+    private final String latText;
+    private final List<Hit> hits = new ArrayList<>();
+    private double radiusMeters;
+
+    /** The radius is the first guess for a nearest query. */
+    Search(Query query, double radiusMeters) {
+        k = query.getNearest().getK();
+        List<Double> ring =
+                k > 0 ? List.of() : query.getWithin().getPolygons(0).getRings(0).getLonLatList();
+        lon = k > 0 ? query.getNearest().getLon() : mean(ring, 0);
+        lat = k > 0 ? query.getNearest().getLat() : mean(ring, 1);
+        lonText = String.valueOf(lon);
+        latText = String.valueOf(lat);
+        metersPerLonDegree = METERS_PER_DEGREE * Math.cos(Math.toRadians(lat));
+        this.radiusMeters = k > 0 ? radiusMeters : Math.rint(Math.sqrt(squareMeters(ring) / Math.PI));
+    }
+
+    double radiusMeters() {
+        return radiusMeters;
+    }
+
+    double west() {
+        return lon - radiusMeters / metersPerLonDegree;
+    }
+
+    double east() {
+        return lon + radiusMeters / metersPerLonDegree;
+    }
+
+    /** Forgets the hits, and returns the arguments of the commands for each partition that the circle touches. */
+    List<String[]> begin() {
+        hits.clear();
+        String radius = String.valueOf((int) radiusMeters);
+        if (k > 0) {
+            return List.<String[]>of(new String[] {
+                Fleet.FREE, "FROMLONLAT", lonText, latText, "BYRADIUS", radius, "m", "ASC", "COUNT", "" + k, "WITHCOORD"
+            });
+        }
+        return RedisFleet.KEYS.stream()
+                .map(key -> new String[] {key, "FROMLONLAT", lonText, latText, "BYRADIUS", radius, "m"})
+                .toList();
+    }
+
+    void onReply(List<?> members) {
+        for (Object member : members) {
+            if (member instanceof List<?> fields) {
+                List<?> place = (List<?>) fields.get(1);
+                hits.add(new Hit((byte[]) fields.get(0), metersTo(number(place.get(0)), number(place.get(1)))));
+            } else {
+                hits.add(new Hit((byte[]) member, 0));
+            }
+        }
+    }
+
+    /** Returns whether the hits are the answer, and sets the radius for the next try or poll. */
+    boolean finish() {
+        if (k == 0) {
+            return true;
+        }
+        if (hits.size() < k) {
+            radiusMeters = Math.min(WIDEST_METERS, 2 * radiusMeters);
+            return radiusMeters == WIDEST_METERS;
+        }
+        hits.sort(Comparator.comparingDouble(Hit::meters));
+        hits.subList(k, hits.size()).clear();
+        radiusMeters = Math.ceil(1.2 * hits.get(k - 1).meters + 1);
+        return true;
+    }
+
+    /** Compares the answer with a full scan of the fleet. */
+    boolean isRight(List<Fix> fleet) {
+        double[] meters = fleet.stream()
+                .mapToDouble(fix -> k > 0 && !RedisFleet.KEYS.get(fix.tagSet).equals(Fleet.FREE)
+                        ? Double.POSITIVE_INFINITY
+                        : metersTo(fix.lonE7 / 1e7, fix.latE7 / 1e7))
+                .toArray();
+        Set<Integer> members = hits.stream()
+                .map(hit -> Ids.objectOf(ByteString.copyFrom(hit.id)))
+                .collect(Collectors.toSet());
+        double edge = k == 0 ? radiusMeters : hits.get(hits.size() - 1).meters;
+        return members.size() == (k == 0 ? hits.size() : k)
+                && IntStream.range(0, meters.length)
+                        .allMatch(object -> members.contains(object)
+                                ? meters[object] <= edge + TOLERANCE_METERS
+                                : meters[object] >= edge - TOLERANCE_METERS);
+    }
+
+    private double metersTo(double otherLon, double otherLat) {
+        double east = (otherLon - lon) * metersPerLonDegree;
+        double north = (otherLat - lat) * METERS_PER_DEGREE;
+        return Math.sqrt(east * east + north * north);
+    }
+
+    private double squareMeters(List<Double> ring) {
+        double twice = 0;
+        for (int i = 0; i + 2 < ring.size(); i += 2) {
+            twice += (ring.get(i) - lon) * (ring.get(i + 3) - lat) - (ring.get(i + 2) - lon) * (ring.get(i + 1) - lat);
+        }
+        return Math.abs(twice) / 2 * metersPerLonDegree * METERS_PER_DEGREE;
+    }
+
+    private static double mean(List<Double> ring, int axis) {
+        return IntStream.range(1, ring.size() / 2)
+                .mapToDouble(corner -> ring.get(2 * corner + axis))
+                .average()
+                .orElseThrow();
+    }
+
+    private static double number(Object text) {
+        return Double.parseDouble(new String((byte[]) text, US_ASCII));
+    }
+}
