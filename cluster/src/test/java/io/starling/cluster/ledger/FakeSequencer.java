@@ -107,11 +107,23 @@ final class FakeSequencer {
         }
     }
 
-    /** Describes a shard that lacks a primary or three copies that hold the cut, if there is one. */
-    Optional<String> trouble() {
+    long[] lengths() {
+        return shards.stream().mapToLong(state -> state.length).toArray();
+    }
+
+    /**
+     * Describes a shard that lacks a primary, two copies of the cut, or three copies of these lengths. Under load a cut
+     * waits for two copies only, so the third is often just behind it.
+     */
+    Optional<String> trouble(long[] lengths) {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-            if (holders(shard).size() < 3 || !isLive(shards.get(shard).placement.getPrimary())) {
-                ShardState state = shards.get(shard);
+            ShardState state = shards.get(shard);
+            boolean behind = false;
+            for (String node : state.placement.getReplicasList()) {
+                CopyReport copy = copy(node, shard);
+                behind |= copy.getEpoch() != state.placement.getEpoch() || copy.getStepped() < lengths[shard];
+            }
+            if (behind || holders(shard).size() < 2 || !isLive(state.placement.getPrimary())) {
                 var text =
                         new StringBuilder("length " + state.length + ", floor " + state.floor + "\n" + state.placement);
                 for (String node : state.placement.getReplicasList()) {

@@ -76,10 +76,11 @@ final class LedgerCluster {
     }
 
     void awaitHealth() {
-        for (int i = 0; i < 400 && sequencer.trouble().isPresent(); i++) {
+        long[] lengths = sequencer.lengths();
+        for (int i = 0; i < 400 && sequencer.trouble(lengths).isPresent(); i++) {
             run(50);
         }
-        assertThat(sequencer.trouble()).isEmpty();
+        assertThat(sequencer.trouble(lengths)).isEmpty();
     }
 
     WriteReply write(Write... writes) {
