@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class AreaQuery extends StandingQuery {
     private static final int ALL_SLOTS = Integer.MAX_VALUE;
 
-    /** Null for a circle. */
+    // A circle has neither. The usual small polygon has only its corners, which saves four cache misses in each turn.
+    private final int @Nullable [] corners;
     private final @Nullable Polygons polygons;
 
     private final double outerMeters;
@@ -33,15 +34,18 @@ final class AreaQuery extends StandingQuery {
         double innerMeters;
         if (query.hasCircle()) {
             Circle circle = query.getCircle();
+            corners = null;
             polygons = null;
             start(query, labelFilter, Degrees.toE7(circle.getLon()), Degrees.toE7(circle.getLat()));
             outerMeters = circle.getMeters();
             innerMeters = outerMeters - Plane.slackMeters(cosLat, outerMeters);
         } else {
-            polygons = new Polygons(query.getWithin());
-            start(query, labelFilter, polygons.centreLonE7(), polygons.centreLatE7());
-            outerMeters = polygons.outerMeters();
-            innerMeters = polygons.innerMeters();
+            Polygons area = new Polygons(query.getWithin());
+            corners = area.plainCorners();
+            polygons = corners == null ? area : null;
+            start(query, labelFilter, area.centreLonE7(), area.centreLatE7());
+            outerMeters = area.outerMeters();
+            innerMeters = area.innerMeters();
         }
         coreMeters = moves ? -1 : innerMeters;
     }
@@ -81,7 +85,7 @@ final class AreaQuery extends StandingQuery {
 
     @Override
     long touch() {
-        return polygons == null ? 0 : polygons.touch();
+        return corners == null ? 0 : corners[0] ^ corners[corners.length - 1];
     }
 
     @Override
@@ -90,14 +94,23 @@ final class AreaQuery extends StandingQuery {
     }
 
     boolean contains(long place, long motion, Projection projection) {
-        if (polygons == null) {
+        if (isCircle()) {
             return meters(place, motion, projection) <= outerMeters;
         }
-        if (aheadSeconds == 0) {
-            return polygons.contains(Packed.lon(place), Packed.lat(place));
+        int lon = Packed.lon(place);
+        int lat = Packed.lat(place);
+        if (aheadSeconds > 0) {
+            Motion.project(place, motion, aheadSeconds, projection);
+            lon = (int) Math.round(projection.lonE7());
+            lat = (int) Math.round(projection.latE7());
         }
-        Motion.project(place, motion, aheadSeconds, projection);
-        return polygons.contains((int) Math.round(projection.lonE7()), (int) Math.round(projection.latE7()));
+        return corners != null
+                ? Ring.locate(corners, lon, lat) != Ring.OUTSIDE
+                : polygons != null && polygons.contains(lon, lat);
+    }
+
+    private boolean isCircle() {
+        return corners == null && polygons == null;
     }
 
     /** Whether the object can be a member at all, wherever it is. */
@@ -182,6 +195,6 @@ final class AreaQuery extends StandingQuery {
 
     private double memberMeters(int slot, Workbench bench) {
         ObjectTable table = bench.fleet.table;
-        return polygons == null ? meters(table.place(slot), table.motion(slot), bench.projection) : 0;
+        return isCircle() ? meters(table.place(slot), table.motion(slot), bench.projection) : 0;
     }
 }

@@ -72,6 +72,16 @@ final class Blocks {
         return entries.get(2 * entry + 1);
     }
 
+    /** Reads the cache lines that a typical block fills, to fetch them. */
+    long touch(int block) {
+        long[] page = page(block);
+        long sum = used(block);
+        for (int at = 0; at < ENTRIES; at += 8) {
+            sum += page[offset(block) + at];
+        }
+        return sum;
+    }
+
     /** The array in which the block's entries start at {@link #offset}. */
     long[] page(int block) {
         return entries.page(block * ENTRIES * 2);

@@ -22,6 +22,8 @@ final class Cover {
 
     private static final int HANDLE = 5;
 
+    private static final int RIM = Float.floatToRawIntBits(1);
+
     private Cover() {}
 
     /** Writes the cover of the disc in which the query is listed. */
@@ -29,13 +31,13 @@ final class Cover {
         double meters = query.listedMeters;
         double halfWidth;
         double halfHeight;
-        double core = -1;
+        double core = 0;
         if (Plane.isFlat(query.lonE7, query.cosLat, meters)) {
             double flatMeters = (meters + Plane.slackMeters(query.cosLat, meters)) * 1.0001 + 0.01;
             halfHeight = flatMeters / Sphere.METERS_PER_E7;
             halfWidth = halfHeight / query.cosLat;
             double coreShare = query.coreMeters() / flatMeters * 0.9999;
-            core = coreShare > 0 ? coreShare * coreShare : -1;
+            core = coreShare > 0 ? coreShare * coreShare : 0;
         } else {
             // Through the corners of the disc's bounding box, or a band if that wraps.
             double lonReach = Sphere.lonReachE7(query.latE7, meters);
@@ -55,22 +57,44 @@ final class Cover {
         return list[at + HANDLE];
     }
 
-    /** Returns the squared distance from the centre, in units that put the rim at 1. */
-    static double reach(int[] list, int at, double lonE7, double latE7) {
-        return scaled(list, at, lonE7 - list[at + LON], latE7 - list[at + LAT]);
+    static int lonE7(int[] cover) {
+        return cover[LON];
+    }
+
+    static int latE7(int[] cover) {
+        return cover[LAT];
+    }
+
+    /** Returns the size, as a power of 2, of the least cell of {@link QueryCells} that holds the cover with room to spare. */
+    static int sharedBits(int[] cover) {
+        return Quadtree.bitsToSpan(
+                differences(cover[LON], cover[LON_SCALE]) | differences(cover[LAT], cover[LAT_SCALE]));
+    }
+
+    /**
+     * Returns the squared distance from the centre, in units that put the rim at 1. A reach is the bits of a float, which
+     * order as the float does, so that the tests below need no branch. A difference that overflows only gets smaller, and
+     * never small enough for a core.
+     */
+    static int reach(int[] list, int at, int lonE7, int latE7) {
+        return scaled(list, at, (float) (lonE7 - list[at + LON]), (float) (latE7 - list[at + LAT]));
     }
 
     /** Returns the least {@link #reach} of any place in the box with this centre and these half sides. */
-    static double leastReach(int[] list, int at, double lonE7, double latE7, double halfWidth, double halfHeight) {
-        double dx = Math.abs(lonE7 - list[at + LON]) - halfWidth;
-        double dy = Math.abs(latE7 - list[at + LAT]) - halfHeight;
-        // Twice the positive part, without the branches or NaN checks of a maximum.
-        return 0.25 * scaled(list, at, dx + Math.abs(dx), dy + Math.abs(dy));
+    static int leastReach(int[] list, int at, double lonE7, double latE7, double halfWidth, double halfHeight) {
+        float dx = (float) (Math.abs(lonE7 - list[at + LON]) - halfWidth);
+        float dy = (float) (Math.abs(latE7 - list[at + LAT]) - halfHeight);
+        return scaled(list, at, 0.5f * (dx + Math.abs(dx)), 0.5f * (dy + Math.abs(dy)));
     }
 
-    /** An object that moves only within this {@link #reach} does not change the result. */
-    static double core(int[] list, int at) {
-        return Float.intBitsToFloat(list[at + EXTRA]);
+    /** Returns 1 for a reach inside the rim, or else 0. */
+    static int isWithin(int reach) {
+        return (reach - RIM) >>> 31;
+    }
+
+    /** Returns 1 or 0. An object that moves only within the core does not change the result. */
+    static int isInCore(int[] list, int at, int reach) {
+        return (reach - list[at + EXTRA]) >>> 31;
     }
 
     static double aheadSeconds(int[] list, int at) {
@@ -82,9 +106,14 @@ final class Cover {
         return Float.intBitsToFloat(list[at + LON_SCALE]) * lengthE7 <= 1;
     }
 
-    private static double scaled(int[] list, int at, double dx, double dy) {
-        double x = dx * Float.intBitsToFloat(list[at + LON_SCALE]);
-        double y = dy * Float.intBitsToFloat(list[at + LAT_SCALE]);
-        return x * x + y * y;
+    private static int scaled(int[] list, int at, float dx, float dy) {
+        float x = dx * Float.intBitsToFloat(list[at + LON_SCALE]);
+        float y = dy * Float.intBitsToFloat(list[at + LAT_SCALE]);
+        return Float.floatToRawIntBits(x * x + y * y);
+    }
+
+    private static int differences(int centre, int scale) {
+        double half = 1.001 / Float.intBitsToFloat(scale) + 2;
+        return (int) (centre - half) ^ (int) (centre + half);
     }
 }

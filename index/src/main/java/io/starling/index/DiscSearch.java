@@ -12,30 +12,46 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * narrower a grid's range of velocities, the smaller that window.
  */
 abstract class DiscSearch {
+    /** Blocks are read this many at a time, so that their cache misses overlap. */
+    private static final int BATCH = 16;
+
     final Fleet fleet;
     private final Grids grids;
+    private final Blocks blocks;
+    private final IntArrayList waitingBlocks = new IntArrayList();
+    private final IntArrayList nearEntries = new IntArrayList();
 
     private LabelFilter filter;
     private int lonE7;
     private int latE7;
     private double cosLat;
-    private double metersPerLon;
     private double aheadSeconds;
     private double radiusMeters;
 
-    // For the grid being searched. The window is in 1e-7 degrees.
+    /** No object goes farther than this in the look-ahead time. */
     private double travelMeters;
-    private double windowWest;
-    private double windowEast;
-    private double windowSouth;
-    private double windowNorth;
+
     private boolean flat;
-    private double flatRadiusSquared;
+    private double flatMeters;
+
+    /** The grid being searched. */
+    private int grid;
+
+    // While flat, the box in which its objects are of interest. Else just the centre, to order the cells by.
+    private long west;
+    private long east;
+    private long south;
+    private long north;
+
+    /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     @SuppressWarnings("NullAway.Init") // Each search sets the filter.
     DiscSearch(Fleet fleet) {
         this.fleet = fleet;
         grids = fleet.grids;
+        blocks = grids.blocks;
     }
 
     /** Returns false if an object at the same place with a higher id would be of no use either. */
@@ -44,10 +60,8 @@ abstract class DiscSearch {
     /** A negative radius ends the search. */
     final void shrink(double meters) {
         radiusMeters = meters;
-        flat = meters < 0 || Plane.isFlat(lonE7, cosLat, meters + travelMeters);
-        double flatRadius = meters + Plane.slackMeters(cosLat, meters + travelMeters);
-        flatRadius += travelMeters > 0 ? CellEntry.SPEED_ERROR * aheadSeconds : 0;
-        flatRadiusSquared = meters < 0 ? -1 : flatRadius * flatRadius;
+        flat = Plane.isFlat(lonE7, cosLat, meters + travelMeters);
+        flatMeters = meters + Plane.slackMeters(cosLat, meters + travelMeters) + CellEntry.SPEED_ERROR * aheadSeconds;
     }
 
     /** Offers the objects that have one of the tags, wherever they are. */
@@ -69,108 +83,152 @@ abstract class DiscSearch {
         lonE7 = query.lonE7;
         latE7 = query.latE7;
         cosLat = query.cosLat;
-        metersPerLon = Sphere.METERS_PER_E7 * cosLat;
         aheadSeconds = query.aheadSeconds;
-        radiusMeters = meters;
+        travelMeters = aheadSeconds == 0 ? 0 : aheadSeconds * grids.topSpeed();
+        shrink(meters);
+        Box box = grids.box;
         for (long left = grids.occupied(); left != 0; left &= left - 1) {
-            int grid = Long.numberOfTrailingZeros(left);
-            aimAt(grid);
-            visit(grid, grids.box.west(), grids.box.south(), grids.rootBits);
+            grid = Long.numberOfTrailingZeros(left);
+            aim();
+            if (!flat || (west <= box.east() && east >= box.west() && south <= box.north() && north >= box.south())) {
+                visit(grid, box.west(), box.south(), grids.rootBits);
+            }
         }
+        scanWaitingBlocks();
     }
 
-    private void aimAt(int grid) {
-        double leastEast = grids.velocityBound(grid, 0) * aheadSeconds;
-        double mostEast = grids.velocityBound(grid, 1) * aheadSeconds;
-        double leastNorth = grids.velocityBound(grid, 2) * aheadSeconds;
-        double mostNorth = grids.velocityBound(grid, 3) * aheadSeconds;
-        double east = Math.max(-leastEast, mostEast);
-        double north = Math.max(-leastNorth, mostNorth);
-        // The still class never moves, but in another a bound of 0 may be a rounded crawl.
-        travelMeters = grid == SpeedClasses.STILL
-                ? 0
-                : Math.sqrt(east * east + north * north) + CellEntry.SPEED_ERROR * aheadSeconds;
-        double lonsPerMeter = 1 / Math.max(metersPerLon, Double.MIN_NORMAL);
-        windowWest = lonE7 - mostEast * lonsPerMeter;
-        windowEast = lonE7 - leastEast * lonsPerMeter;
-        windowSouth = latE7 - mostNorth * (1 / Sphere.METERS_PER_E7);
-        windowNorth = latE7 - leastNorth * (1 / Sphere.METERS_PER_E7);
-        shrink(radiusMeters);
-    }
+    private void aim() {
 
-    private void visit(int cell, double west, double south, int bits) {
-        int link = grids.cells.link(cell);
-        double side = (double) (1L << bits);
-        if (link == Grids.EMPTY || !mayReach(west, south, west + side - 1, south + side - 1)) {
+        if (!flat) {
+            west = lonE7;
+            east = lonE7;
+            south = latE7;
+            north = latE7;
             return;
         }
+        double latsPerMeter = 1 / Sphere.METERS_PER_E7;
+        double lonsPerMeter = latsPerMeter / cosLat;
+        west = lonE7 - (long) ((grids.velocityBound(grid, 1) * aheadSeconds + flatMeters) * lonsPerMeter) - 1;
+        east = lonE7 - (long) ((grids.velocityBound(grid, 0) * aheadSeconds - flatMeters) * lonsPerMeter) + 1;
+        south = latE7 - (long) ((grids.velocityBound(grid, 3) * aheadSeconds + flatMeters) * latsPerMeter) - 1;
+        north = latE7 - (long) ((grids.velocityBound(grid, 2) * aheadSeconds - flatMeters) * latsPerMeter) + 1;
+    }
+
+    private void visit(int top, long topWest, long topSouth, int topBits) {
+        int cell = top;
+        long x = topWest;
+        long y = topSouth;
+        int link = grids.cells.link(cell);
+        if (link == Grids.EMPTY || radiusMeters < 0 || !mayReach(x, y, 1L << topBits)) {
+            return;
+        }
+        for (int bits = topBits; link > 0; bits--) {
+            long half = 1L << (bits - 1);
+            int quarters = flat
+                    ? Quadtree.quartersUnder(west - x - half, east - x - half, south - y - half, north - y - half)
+                    : 0xF;
+            int nearest = Quadtree.quarter((west + east) / 2 - x - half, (south + north) / 2 - y - half);
+            if (quarters != 1 << nearest) {
+                for (int i = 0; i < 4; i++) {
+                    int quarter = nearest ^ i;
+                    if ((quarters >> quarter & 1) != 0) {
+                        visit(link + quarter, x + half * (quarter & 1), y + half * (quarter >> 1), bits - 1);
+                    }
+                }
+                return;
+            }
+            x += half * (nearest & 1);
+            y += half * (nearest >> 1);
+            cell = link + nearest;
+            link = grids.cells.link(cell);
+        }
         if (link == Grids.PILE) {
-            scanPile(grids.pile(cell), Packed.of((int) west, (int) south));
-        } else if (link < 0) {
-            scanBlock(~link);
-        } else {
-            double half = side / 2;
-            int nearest = (windowWest + windowEast >= 2 * west + side ? 1 : 0)
-                    | (windowSouth + windowNorth >= 2 * south + side ? 2 : 0);
-            for (int i = 0; i < 4; i++) {
-                int quarter = nearest ^ i;
-                visit(link + quarter, west + half * (quarter & 1), south + half * (quarter >> 1), bits - 1);
+            scanPile(grids.pile(cell), Packed.of((int) x, (int) y));
+            aim();
+        } else if (link != Grids.EMPTY) {
+            waitingBlocks.add(~link);
+            if (!flat || waitingBlocks.size() == BATCH) {
+                scanWaitingBlocks();
+                aim();
             }
         }
     }
 
-    private boolean mayReach(double west, double south, double east, double north) {
+    private boolean mayReach(long x, long y, long side) {
         if (flat) {
-            double dx = Math.max(0, Math.max(west - windowEast, windowWest - east)) * metersPerLon;
-            double dy = Math.max(0, Math.max(south - windowNorth, windowSouth - north)) * Sphere.METERS_PER_E7;
-            return dx * dx + dy * dy <= flatRadiusSquared;
+            return x <= east && x + side > west && y <= north && y + side > south;
         }
-        Box box = grids.box;
-        return Sphere.leastMeters(lonE7, latE7, west, south, Math.min(east, box.east()), Math.min(north, box.north()))
-                <= radiusMeters + travelMeters;
+        double eastE7 = (double) Math.min(x + side - 1, grids.box.east());
+        double northE7 = (double) Math.min(y + side - 1, grids.box.north());
+        return Sphere.leastMeters(lonE7, latE7, (double) x, (double) y, eastE7, northE7) <= radiusMeters + travelMeters;
     }
 
-    private void scanBlock(int block) {
-        long[] page = grids.blocks.page(block);
+    private void scanWaitingBlocks() {
+        long sum = 0;
+        for (int i = 0; i < waitingBlocks.size(); i++) {
+            sum += blocks.touch(waitingBlocks.getInt(i));
+        }
+        for (int i = 0; i < waitingBlocks.size(); i++) {
+            collectNear(waitingBlocks.getInt(i));
+        }
+        for (int i = 0; i < nearEntries.size(); i++) {
+            int slot = CellEntry.slot(blocks.details(nearEntries.getInt(i)));
+            sum += fleet.table.touch(slot) + fleet.ids.touch(slot);
+        }
+        touched = sum;
+        for (int i = 0; i < nearEntries.size(); i++) {
+            long place = blocks.place(nearEntries.getInt(i));
+            long details = blocks.details(nearEntries.getInt(i));
+            if (!flat || flatSquared(place, details) <= flatMeters * flatMeters) {
+                offer(CellEntry.slot(details), place);
+            }
+        }
+        waitingBlocks.clear();
+        nearEntries.clear();
+    }
+
+    private void collectNear(int block) {
+        long[] page = blocks.page(block);
         int offset = Blocks.offset(block);
-        long near = grids.blocks.used(block);
+        long near = blocks.used(block);
         if (flat) {
-            near = nearEntries(page, offset, near);
+            near &= ~farEntries(page, offset, Long.SIZE - Long.numberOfLeadingZeros(near));
         }
         for (; near != 0; near &= near - 1) {
-            int at = offset + 2 * Long.numberOfTrailingZeros(near);
-            int slot = CellEntry.slot(page[at + 1]);
-            int labels = CellEntry.labels(page[at + 1]);
-            if (matches(labels == CellEntry.OTHER_LABELS ? fleet.table.labels(slot) : labels)
-                    && (!flat || flatSquared(page[at], page[at + 1]) <= flatRadiusSquared)) {
-                offer(slot, page[at]);
+            int index = Long.numberOfTrailingZeros(near);
+            long details = page[offset + 2 * index + 1];
+            int labels = CellEntry.labels(details);
+            if (matches(labels == CellEntry.OTHER_LABELS ? fleet.table.labels(CellEntry.slot(details)) : labels)) {
+                nearEntries.add(block * Blocks.ENTRIES + index);
             }
         }
     }
 
-    /** Has no branch that depends on an entry, so the block's cache lines are all fetched at once. */
-    private long nearEntries(long[] page, int offset, long used) {
+    /** Has no branch that depends on an entry, and so judges unused ones too. */
+    private long farEntries(long[] page, int offset, int count) {
         long far = 0;
-        int end = Long.SIZE - Long.numberOfLeadingZeros(used);
-        for (int i = 0; i < end; i++) {
-            double spare = flatRadiusSquared - flatSquared(page[offset + 2 * i], page[offset + 2 * i + 1]);
+        for (int i = 0; i < count; i++) {
+            double spare = flatMeters * flatMeters - flatSquared(page[offset + 2 * i], page[offset + 2 * i + 1]);
             far |= Double.doubleToRawLongBits(spare) >>> 63 << i;
         }
-        return used & ~far;
+        return far;
     }
 
     private double flatSquared(long place, long details) {
-        double metersPerStep = CellEntry.SPEED_STEP * aheadSeconds;
-        double dx = ((double) Packed.lon(place) - lonE7) * metersPerLon + CellEntry.eastSteps(details) * metersPerStep;
-        double dy = ((double) Packed.lat(place) - latE7) * Sphere.METERS_PER_E7
-                + CellEntry.northSteps(details) * metersPerStep;
+        double dx = (double) (Packed.lon(place) - lonE7) * (Sphere.METERS_PER_E7 * cosLat);
+        double dy = (double) (Packed.lat(place) - latE7) * Sphere.METERS_PER_E7;
+        if (aheadSeconds > 0) {
+            dx += CellEntry.eastSteps(details) * (CellEntry.SPEED_STEP * aheadSeconds);
+            dy += CellEntry.northSteps(details) * (CellEntry.SPEED_STEP * aheadSeconds);
+        }
         return dx * dx + dy * dy;
     }
 
     private void scanPile(IntArrayList pile, long place) {
+        boolean staysTogether = aheadSeconds == 0 || grid == SpeedClasses.STILL;
         for (int i = 0; i < pile.size() && radiusMeters >= 0; i++) {
             int slot = pile.getInt(i);
-            if (matches(fleet.table.labels(slot)) && !offer(slot, place) && travelMeters == 0) {
+            if (matches(fleet.table.labels(slot)) && !offer(slot, place) && staysTogether) {
                 return;
             }
         }

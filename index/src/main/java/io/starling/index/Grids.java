@@ -42,7 +42,7 @@ final class Grids {
         this.box = box;
         this.table = table;
         this.ids = ids;
-        rootBits = bitsToSpan((box.east() - box.west()) | (box.north() - box.south()) | 1);
+        rootBits = Quadtree.bitsToSpan((box.east() - box.west()) | (box.north() - box.south()) | 1);
     }
 
     /** A bit for each grid that has objects. */
@@ -53,6 +53,38 @@ final class Grids {
     /** Returns the least eastward, most eastward, least northward or most northward speed, for sides 0 to 3. */
     double velocityBound(int grid, int side) {
         return velocityBounds[4 * grid + side] * CellEntry.SPEED_STEP;
+    }
+
+    /** Returns at least the speed at which any object is projected, in metres a second. */
+    double topSpeed() {
+        int mostSquared = 0;
+        for (long left = occupied; left != 0; left &= left - 1) {
+            int at = 4 * Long.numberOfTrailingZeros(left);
+            int east = Math.max(-velocityBounds[at], velocityBounds[at + 1]);
+            int north = Math.max(-velocityBounds[at + 2], velocityBounds[at + 3]);
+            mostSquared = Math.max(mostSquared, east * east + north * north);
+        }
+        return Math.sqrt(mostSquared) * CellEntry.SPEED_STEP + CellEntry.SPEED_ERROR;
+    }
+
+    /** Estimates the square 1e-7 degrees per object around a place, from the fullest grid's cell nearest to it. */
+    double roomPerObject(int lonE7, int latE7) {
+        int fullest = 0;
+        int total = 1;
+        for (long left = occupied; left != 0; left &= left - 1) {
+            int grid = Long.numberOfTrailingZeros(left);
+            fullest = sizes[grid] > sizes[fullest] ? grid : fullest;
+            total += sizes[grid];
+        }
+        int x = Math.max(box.west(), Math.min(box.east(), lonE7)) - box.west();
+        int y = Math.max(box.south(), Math.min(box.north(), latE7)) - box.south();
+        int cell = fullest;
+        int bits = rootBits;
+        while (cells.link(cell) > 0) {
+            cell = cells.link(cell) + Quadtree.quarter(x, y, bits--);
+        }
+        // A cell that is nearly empty has fuller siblings, or it would not be so small.
+        return Math.scalb(1.0, 2 * bits) / Math.max(JOIN_AT / 2, leafSize(cell)) * (sizes[fullest] + 1) / total;
     }
 
     IntArrayList pile(int cell) {
@@ -96,7 +128,7 @@ final class Grids {
         long details = details(slot);
         widenVelocityBounds(grid, details);
         int cellBits = table.cellBits(slot);
-        int sharedBits = bitsToSpan((x(place) ^ x(oldPlace)) | (y(place) ^ y(oldPlace)));
+        int sharedBits = Quadtree.bitsToSpan((x(place) ^ x(oldPlace)) | (y(place) ^ y(oldPlace)));
         if (sharedBits <= cellBits) {
             if (cellBits > 0) {
                 blocks.write(table.entry(slot), place, details);
@@ -263,9 +295,5 @@ final class Grids {
 
     private int y(long place) {
         return Packed.lat(place) - box.south();
-    }
-
-    private static int bitsToSpan(int unsigned) {
-        return 32 - Integer.numberOfLeadingZeros(unsigned);
     }
 }

@@ -1,19 +1,24 @@
 package io.starling.index;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
-/** For one settle: the queries that have work to do, and for each the changes that may affect it. */
+/**
+ * For one settle: the queries that have work to do, and for each the changes that may affect it. The matchers append
+ * hits, each a change and a handle, in the order of the changes. {@link #chain} then links those of each query.
+ */
 final class Hits {
     static final int END = -1;
 
-    private static final long IDLE = Packed.of(END, END - 1);
+    private static final long IDLE = Packed.of(END, -1);
+    private static final long AWAKE = Packed.of(END, 0);
     private static final int KEPT_HITS = 1 << 15;
 
     /** The handles of the queries with work, in the order found. */
-    final IntArrayList handles = new IntArrayList();
+    private int[] awake = {};
 
-    /** By handle, and by hit: a change, and the hit that holds the one before it. */
+    private int awakeCount;
+
+    /** By handle, and by chained hit: a change, and the hit that holds the one before it. */
     private long[] newest = {};
 
     private long[] hits = {};
@@ -24,32 +29,61 @@ final class Hits {
         if (handle >= known) {
             newest = Arrays.copyOf(newest, 2 * handle + 2);
             Arrays.fill(newest, known, newest.length, IDLE);
+            awake = Arrays.copyOf(awake, newest.length + 1);
         }
     }
 
     /** Gives the query a turn, with or without changes. */
     void wake(int handle) {
         if (newest[handle] == IDLE) {
-            handles.add(handle);
-            newest[handle] = Packed.of(END, END);
+            awake[awakeCount++] = handle;
+            newest[handle] = AWAKE;
         }
     }
 
-    /** All hits of one change are added together, and a repeat is ignored. */
-    void add(int handle, int change) {
-        long last = newest[handle];
-        if (Packed.high(last) == change) {
-            return;
+    int awakeCount() {
+        return awakeCount;
+    }
+
+    int awake(int index) {
+        return awake[index];
+    }
+
+    /** Returns the array of hits, with room for this many after {@link #size}. */
+    long[] reserve(int more) {
+        if (size + more > hits.length) {
+            hits = Arrays.copyOf(hits, 2 * (size + more));
         }
-        if (last == IDLE) {
-            handles.add(handle);
-            last = Packed.of(END, END);
+        return hits;
+    }
+
+    int size() {
+        return size;
+    }
+
+    void setSize(int newSize) {
+        size = newSize;
+    }
+
+    /** Returns the change of a hit that has not been chained. */
+    int changeAt(int hit) {
+        return Packed.high(hits[hit]);
+    }
+
+    /** Drops repeats too. It uses masks for branches, which would be mispredicted half the time. */
+    void chain() {
+        int count = awakeCount;
+        for (int hit = 0; hit < size; hit++) {
+            int change = Packed.high(hits[hit]);
+            int handle = Packed.low(hits[hit]);
+            long last = newest[handle];
+            awake[count] = handle;
+            count += Packed.low(last) >>> 31;
+            hits[hit] = last;
+            long isNew = ((long) Packed.high(last) - change) >> 63;
+            newest[handle] = (Packed.of(change, hit) & isNew) | (last & ~isNew);
         }
-        if (size == hits.length) {
-            hits = Arrays.copyOf(hits, 2 * size + 4);
-        }
-        hits[size] = last;
-        newest[handle] = Packed.of(change, size++);
+        awakeCount = count;
     }
 
     /** Returns a cursor at the query's first change, and marks the query idle. */
@@ -72,7 +106,7 @@ final class Hits {
         if (hits.length > KEPT_HITS && 4 * size < hits.length) {
             hits = new long[KEPT_HITS];
         }
-        handles.clear();
+        awakeCount = 0;
         size = 0;
     }
 }

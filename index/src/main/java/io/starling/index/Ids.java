@@ -32,6 +32,12 @@ final class Ids {
         return pages[slot >>> PAGE_BITS][start(slot)];
     }
 
+    /** Reads both ends of the id's space, to bring it into the cache. */
+    int touch(int slot) {
+        byte[] page = pages[slot >>> PAGE_BITS];
+        return page[start(slot)] + page[start(slot) + strides[slot >>> PAGE_BITS] - 1];
+    }
+
     void copy(int slot, byte[] target, int offset) {
         System.arraycopy(pages[slot >>> PAGE_BITS], start(slot) + 1, target, offset, length(slot));
     }

@@ -4,13 +4,17 @@ import io.starling.api.v1.Filter;
 
 /** A filter in terms of one region's tags, shared by the queries that have it. */
 final class LabelFilter {
+    /** Above 0, and never used again in this region. */
+    final long serial;
+
     final Filter source;
     final Tag[] all;
     final Tag[] any;
     final Tag[] none;
     int users;
 
-    LabelFilter(Filter source, Tag[] all, Tag[] any, Tag[] none) {
+    LabelFilter(long serial, Filter source, Tag[] all, Tag[] any, Tag[] none) {
+        this.serial = serial;
         this.source = source;
         this.all = all;
         this.any = any;

@@ -1,7 +1,5 @@
 package io.starling.index;
 
-import org.jspecify.annotations.Nullable;
-
 /** One combination of tags and marks, shared by the objects that have it. */
 final class LabelSet {
     final int number;
@@ -20,7 +18,7 @@ final class LabelSet {
     /** Whether it is on the list of sets to free if they are still empty after the settle. */
     boolean doomed;
 
-    private @Nullable LabelFilter lastFilter;
+    private long lastFilter;
     private boolean lastVerdict;
 
     LabelSet(int number, byte[] encoded, Tag[] tags) {
@@ -31,8 +29,8 @@ final class LabelSet {
     }
 
     boolean matches(LabelFilter filter) {
-        if (filter != lastFilter) {
-            lastFilter = filter;
+        if (filter.serial != lastFilter) {
+            lastFilter = filter.serial;
             lastVerdict = filter.accepts(this);
         }
         return lastVerdict;

@@ -24,6 +24,7 @@ final class Labels {
     private final Map<String, Tag> tags = new HashMap<>();
     private final Map<ByteString, LabelSet> setsByBytes = new HashMap<>();
     private final Map<Filter, LabelFilter> filters = new HashMap<>();
+    private long filtersMade;
     private LabelSet[] sets = {};
     private final IntArrayList freeNumbers = new IntArrayList();
     private final List<LabelSet> doomed = new ArrayList<>();
@@ -96,7 +97,11 @@ final class Labels {
         LabelFilter filter = filters.get(source);
         if (filter == null) {
             filter = new LabelFilter(
-                    source, acquire(source.getAllList()), acquire(source.getAnyList()), acquire(source.getNoneList()));
+                    ++filtersMade,
+                    source,
+                    acquire(source.getAllList()),
+                    acquire(source.getAnyList()),
+                    acquire(source.getNoneList()));
             filters.put(source, filter);
         }
         filter.users++;

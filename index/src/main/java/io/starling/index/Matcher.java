@@ -1,10 +1,6 @@
 package io.starling.index;
 
-import io.starling.model.geo.Box;
-import io.starling.model.geo.Sphere;
-import io.starling.model.geo.Trig;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the queries that each changed object may have entered, left or moved in. */
 final class Matcher {
@@ -13,27 +9,22 @@ final class Matcher {
 
     private final Fleet fleet;
     private final Hits hits;
+    private final QueryCells cells = new QueryCells();
+    private final MoveMatcher moves;
+    private final TrackMatcher tracks;
     private final int[] cover = new int[Cover.INTS];
     private int listed;
     private int listedLookAhead;
 
-    private int change;
-
-    // The track being followed, in 1e-7 degrees and seconds, and the box around its piece in the present slice.
-    private double startLon;
-    private double startLat;
-    private double lonPerSecond;
-    private double latPerSecond;
-    private double lonSlack;
-    private double latSlack;
-    private double west;
-    private double east;
-    private double south;
-    private double north;
+    /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
 
     Matcher(Fleet fleet, Hits hits) {
         this.fleet = fleet;
         this.hits = hits;
+        moves = new MoveMatcher(cells, hits);
+        tracks = new TrackMatcher(cells, hits);
     }
 
     /** Lists a query in the cells under its present cover. */
@@ -42,13 +33,13 @@ final class Matcher {
         query.anchors = query.filter.anchors();
         Cover.write(query, cover);
         if (query.anchors.length == 0) {
-            untagged.add(cover, query.aheadSeconds);
+            untagged.add(cells, cover, query.aheadSeconds);
         }
         for (Tag tag : query.anchors) {
             if (tag.queries == null) {
                 tag.queries = new QueryLayer();
             }
-            tag.queries.add(cover, query.aheadSeconds);
+            tag.queries.add(cells, cover, query.aheadSeconds);
         }
         count(query, 1);
     }
@@ -59,11 +50,11 @@ final class Matcher {
         }
         Cover.write(query, cover);
         if (query.anchors.length == 0) {
-            untagged.remove(cover, query.aheadSeconds);
+            untagged.remove(cells, cover, query.aheadSeconds);
         }
         for (Tag tag : query.anchors) {
             QueryLayer layer = Objects.requireNonNull(tag.queries);
-            layer.remove(cover, query.aheadSeconds);
+            layer.remove(cells, cover, query.aheadSeconds);
             if (layer.isEmpty()) {
                 tag.queries = null;
             }
@@ -83,7 +74,7 @@ final class Matcher {
         }
         ChangeLog log = fleet.log;
         ObjectTable table = fleet.table;
-        for (change = 0; change < log.size(); change++) {
+        for (int change = 0; change < log.size(); change++) {
             int slot = log.slot(change);
             int oldLabels = log.oldLabels(change);
             int labels = fleet.labelsOf(slot);
@@ -98,15 +89,19 @@ final class Matcher {
             // Each query that still holds the object is about to be hit, and says so again.
             table.lower(slot, ObjectTable.HELD);
             if (labels == oldLabels) {
-                match(labels, oldPlace, oldMotion, place, motion, true);
+                match(change, labels, oldPlace, oldMotion, place, motion, true);
             } else {
-                match(oldLabels, oldPlace, oldMotion, oldPlace, oldMotion, false);
-                match(labels, place, motion, place, motion, false);
+                match(change, oldLabels, oldPlace, oldMotion, oldPlace, oldMotion, false);
+                match(change, labels, place, motion, place, motion, false);
             }
         }
+        moves.flush();
+        tracks.flush();
+        fetchIds();
+        hits.chain();
     }
 
-    private void match(int labels, long from, long fromMotion, long to, long toMotion, boolean skipCores) {
+    private void match(int change, int labels, long from, long fromMotion, long to, long toMotion, boolean sameLabels) {
         if (labels == Labels.ABSENT) {
             return;
         }
@@ -116,129 +111,24 @@ final class Matcher {
             if (layer == null) {
                 continue;
             }
-            matchPresent(layer.present(), from, to, skipCores);
-            if (layer.looksAhead()) {
-                matchTrack(layer, to, toMotion);
+            if (layer.root(QueryLayer.PRESENT) != QueryCells.NO_TREE) {
+                moves.match(layer.root(QueryLayer.PRESENT), change, from, to, sameLabels);
+            }
+            if (layer.lookAheadSlices() != 0) {
+                tracks.match(layer, change, to, toMotion);
                 if (from != to || fromMotion != toMotion) {
-                    matchTrack(layer, from, fromMotion);
+                    tracks.match(layer, change, from, fromMotion);
                 }
             }
         }
     }
 
-    /** Walks to the leaves of both places. They share most of the way, and usually all of it. */
-    private void matchPresent(@Nullable QueryCells cells, long from, long to, boolean skipCores) {
-        if (cells == null) {
-            return;
+    /** Most hits end in an object entering a result, with its id. */
+    private void fetchIds() {
+        int sum = 0;
+        for (int hit = 0; hit < hits.size(); hit++) {
+            sum += fleet.ids.touch(fleet.log.slot(hits.changeAt(hit)));
         }
-        int x = QueryCells.coordinate(Packed.lon(to));
-        int y = QueryCells.coordinate(Packed.lat(to));
-        int fromX = QueryCells.coordinate(Packed.lon(from));
-        int fromY = QueryCells.coordinate(Packed.lat(from));
-        int sharedBits = 32 - Integer.numberOfLeadingZeros((x ^ fromX) | (y ^ fromY));
-        int cell = 0;
-        for (int bits = QueryCells.ROOT_BITS; ; bits--) {
-            scan(cells.list(cell), from, to, skipCores);
-            int first = cells.link(cell);
-            if (first == 0) {
-                return;
-            }
-            if (bits == sharedBits) {
-                descend(
-                        cells,
-                        first + Quadtree.quarter(fromX, fromY, bits),
-                        bits - 1,
-                        fromX,
-                        fromY,
-                        from,
-                        to,
-                        skipCores);
-            }
-            cell = first + Quadtree.quarter(x, y, bits);
-        }
-    }
-
-    private void descend(QueryCells cells, int top, int topBits, int x, int y, long from, long to, boolean skipCores) {
-        int cell = top;
-        for (int bits = topBits; ; bits--) {
-            scan(cells.list(cell), from, to, skipCores);
-            int first = cells.link(cell);
-            if (first == 0) {
-                return;
-            }
-            cell = first + Quadtree.quarter(x, y, bits);
-        }
-    }
-
-    private void scan(int[] list, long from, long to, boolean skipCores) {
-        for (int at = QueryCells.FIRST; at < list[0]; at += Cover.INTS) {
-            double before = Cover.reach(list, at, Packed.lon(from), Packed.lat(from));
-            double after = Cover.reach(list, at, Packed.lon(to), Packed.lat(to));
-            double core = skipCores ? Cover.core(list, at) : -1;
-            if ((before <= 1 || after <= 1) && (before > core || after > core)) {
-                hits.add(Cover.handle(list, at), change);
-            }
-        }
-    }
-
-    private void matchTrack(QueryLayer layer, long place, long motion) {
-        startLon = Packed.lon(place);
-        startLat = Packed.lat(place);
-        double cosLat = Trig.cos(startLat);
-        double lonsPerMeter = 1 / (Sphere.METERS_PER_E7 * cosLat);
-        double speed = Motion.speed(motion);
-        for (int slice = 0; slice < QueryLayer.SLICES; slice++) {
-            QueryCells cells = layer.slice(slice);
-            if (cells == null) {
-                continue;
-            }
-            double begins = slice * (double) QueryLayer.SLICE_SECONDS;
-            double ends = begins + QueryLayer.SLICE_SECONDS;
-            double meters = speed * ends;
-            if (Plane.isFlat(Packed.lon(place), cosLat, meters)) {
-                // The centimetre covers a look-ahead time that was rounded to a float.
-                double slackMeters = Plane.slackMeters(cosLat, meters) + 0.01;
-                lonPerSecond = Motion.eastward(motion) * lonsPerMeter;
-                latPerSecond = Motion.northward(motion) / Sphere.METERS_PER_E7;
-                lonSlack = slackMeters * lonsPerMeter;
-                latSlack = slackMeters / Sphere.METERS_PER_E7;
-            } else {
-                lonPerSecond = 0;
-                latPerSecond = 0;
-                lonSlack = 2.0 * Box.GLOBE.east();
-                latSlack = Sphere.latReachE7(meters);
-            }
-            west = startLon + Math.min(lonPerSecond * begins, lonPerSecond * ends) - lonSlack;
-            east = startLon + Math.max(lonPerSecond * begins, lonPerSecond * ends) + lonSlack;
-            south = startLat + Math.min(latPerSecond * begins, latPerSecond * ends) - latSlack;
-            north = startLat + Math.max(latPerSecond * begins, latPerSecond * ends) + latSlack;
-            visitTrack(cells, 0, -0.5, -0.5, 0x1p31);
-        }
-    }
-
-    private void visitTrack(QueryCells cells, int cell, double midLon, double midLat, double half) {
-        int[] list = cells.list(cell);
-        for (int at = QueryCells.FIRST; at < list[0]; at += Cover.INTS) {
-            double seconds = Cover.aheadSeconds(list, at);
-            double lon = startLon + lonPerSecond * seconds;
-            double lat = startLat + latPerSecond * seconds;
-            if (Cover.leastReach(list, at, lon, lat, lonSlack, latSlack) <= 1) {
-                hits.add(Cover.handle(list, at), change);
-            }
-        }
-        int first = cells.link(cell);
-        if (first == 0) {
-            return;
-        }
-        for (int row = south <= midLat ? 0 : 1; row <= (north >= midLat ? 1 : 0); row++) {
-            for (int column = west <= midLon ? 0 : 1; column <= (east >= midLon ? 1 : 0); column++) {
-                visitTrack(
-                        cells,
-                        first + 2 * row + column,
-                        midLon + half * (column - 0.5),
-                        midLat + half * (row - 0.5),
-                        half / 2);
-            }
-        }
+        touched = sum;
     }
 }

@@ -1,10 +1,12 @@
 package io.starling.index;
 
+import io.starling.model.geo.Box;
 import io.starling.model.geo.Projection;
+import io.starling.model.geo.Sphere;
 
 /** Finds the objects nearest to a query's centre, from nothing. */
 final class NearestSearch extends DiscSearch {
-    private static final double WIDENING = 4;
+    private static final double LEAST_GUESS_METERS = 0.5;
     private static final double GLOBE_METERS = 2.1e7;
 
     final Ranking found = new Ranking(1);
@@ -13,9 +15,6 @@ final class NearestSearch extends DiscSearch {
     private NearestQuery query;
     private int wanted;
     private double reachMeters;
-
-    /** Tracks the median radius per object found, from which the next search takes its first guess. */
-    private double typicalMeters = 10;
 
     @SuppressWarnings("NullAway.Init") // Each search sets the query.
     NearestSearch(Fleet fleet) {
@@ -39,24 +38,31 @@ final class NearestSearch extends DiscSearch {
             start(nearest.limitMeters);
             searchTags(nearest, anchors);
         } else {
-            double scale = Math.sqrt(wanted * objects / Math.max(1, matches));
-            widenUntilEnough(matches <= wanted ? GLOBE_METERS : 2 * typicalMeters * scale);
-            if (found.size() >= nearest.k) {
-                boolean farther = found.size() < wanted || reachMeters > typicalMeters * scale;
-                typicalMeters = Math.max(0.01, Math.min(GLOBE_METERS, typicalMeters * (farther ? 1.05 : 0.95)));
-            }
+            widenUntilEnough(matches <= wanted ? GLOBE_METERS : guessMeters(objects / matches));
         }
         return found.size() == wanted ? reachMeters : Math.nextUp(reachMeters);
     }
 
+    private double guessMeters(double objectsPerMatch) {
+        // Look-ahead objects come from all around, so the crowd at the centre says less, and a second try costs more.
+        double objects = wanted * objectsPerMatch * (query.aheadSeconds > 0 ? 3 : 1.5);
+        double room = fleet.grids.roomPerObject(query.lonE7, query.latE7) * query.cosLat;
+        Box box = fleet.grids.box;
+        double gapMeters =
+                box.contains(query.lonE7, query.latE7) ? 0 : Sphere.leastMeters(query.lonE7, query.latE7, box);
+        return gapMeters + Math.sqrt(objects * room / Math.PI) * Sphere.METERS_PER_E7 + LEAST_GUESS_METERS;
+    }
+
     private void widenUntilEnough(double guessMeters) {
-        for (double meters = guessMeters; ; meters *= WIDENING) {
+        double meters = guessMeters;
+        while (true) {
             boolean last = meters >= Math.min(query.limitMeters, GLOBE_METERS);
             start(last ? query.limitMeters : meters);
             searchGrids(query, reachMeters);
             if (last || 2 * found.size() >= query.k + wanted) {
                 return;
             }
+            meters *= found.size() == 0 ? 4 : 2;
         }
     }
 

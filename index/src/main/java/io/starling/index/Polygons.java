@@ -6,6 +6,7 @@ import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The union of polygons with holes, boundaries included. */
 final class Polygons {
@@ -54,9 +55,11 @@ final class Polygons {
         }
     }
 
-    /** Reads the first ring, to bring it into the cache. */
-    long touch() {
-        return (long) rings[0].lon(0) + rings[0].bounds.west() + tiles.length + (isHole[0] ? 1 : 0);
+    /** Returns the corners if this is one short ring that is clear of the poles and the 180th meridian, or else null. */
+    int @Nullable [] plainCorners() {
+        Box globe = Box.GLOBE;
+        Box inland = new Box(globe.west() + 1, globe.south() + 1, globe.east() - 1, globe.north() - 1);
+        return rings.length == 1 && inland.contains(bounds) ? rings[0].cornersIfShort() : null;
     }
 
     int centreLonE7() {

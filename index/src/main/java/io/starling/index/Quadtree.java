@@ -26,6 +26,22 @@ final class Quadtree {
         return ((x >>> (bits - 1)) & 1) | ((y >>> (bits - 1)) & 1) << 1;
     }
 
+    /** Returns the quarter of a place that is measured from where the north-east quarter starts. */
+    static int quarter(long x, long y) {
+        return (int) (~x >>> 63 | ~y >>> 63 << 1);
+    }
+
+    /** Returns a bit for each quarter under a box whose sides are measured from where the north-east quarter starts. */
+    static int quartersUnder(long west, long east, long south, long north) {
+        int columns = (int) (west >>> 63 | ~east >>> 63 << 1);
+        return columns * (int) (south >>> 63 | ~north >>> 63 << 2);
+    }
+
+    /** Given the bits in which coordinates differ, returns the size of the least cell that holds them, as a power of 2. */
+    static int bitsToSpan(int differences) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(differences);
+    }
+
     int link(int cell) {
         return links[cell];
     }
@@ -43,22 +59,28 @@ final class Quadtree {
         return links.length;
     }
 
-    /** Gives a leaf four quarters whose values are 0, and returns the first. */
-    int divide(int cell) {
-        int first;
-        if (freeQuarters.isEmpty()) {
-            first = cells;
-            cells += 4;
-            if (cells > links.length) {
-                links = Arrays.copyOf(links, 2 * links.length);
-                parents = Arrays.copyOf(parents, links.length / 4);
-            }
-        } else {
-            first = freeQuarters.popInt();
-        }
+    /** Gives a leaf four quarters whose values are 0. */
+    void divide(int cell) {
+        int first = allocateQuarters();
         parents[first >>> 2] = cell;
         links[cell] = first;
-        return first;
+    }
+
+    /** Returns the first of four leaves that have no parent. It can serve as one more root. */
+    int allocateQuarters() {
+        if (!freeQuarters.isEmpty()) {
+            return freeQuarters.popInt();
+        }
+        cells += 4;
+        if (cells > links.length) {
+            links = Arrays.copyOf(links, 2 * links.length);
+            parents = Arrays.copyOf(parents, links.length / 4);
+        }
+        return cells - 4;
+    }
+
+    void freeQuarters(int first) {
+        freeQuarters.add(first);
     }
 
     boolean hasOnlyLeaves(int cell) {

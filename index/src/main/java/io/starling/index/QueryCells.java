@@ -3,159 +3,183 @@ package io.starling.index;
 import java.util.Arrays;
 
 /**
- * Cells that list the queries which cover them. A crowded cell divides and hands its queries down, but a query stays in
- * cells of about its own size, so it is in few lists and an object meets it on the way from the root to its leaf.
+ * Trees of cells that list the queries which cover them. A crowded cell divides and hands its queries down, but a query
+ * stays in cells of about its own size, so it is in few lists and an object meets it on the way from root to leaf.
  */
 final class QueryCells {
-    /** A list is its length in ints, followed by covers. */
-    static final int FIRST = 1;
+    /** No tree has this root. */
+    static final int NO_TREE = 0;
 
+    /** A root is centred on longitude and latitude 0, and spans every int. */
     static final int ROOT_BITS = 32;
 
-    private static final int[] NO_LIST = {FIRST};
+    private static final int[] NO_LIST = {};
     private static final int DIVIDE_AT = 16;
     private static final int JOIN_AT = 6;
 
-    /** The root is centred on longitude and latitude 0. */
-    private static final double ROOT_CORNER = Integer.MIN_VALUE;
+    /** A query is not handed down from a cell that is at most this many times its half width. */
+    private static final double WIDEST_CELL = 1.5;
 
     private final Quadtree cells = new Quadtree(1);
-    private int[][] lists = {NO_LIST, NO_LIST, NO_LIST, NO_LIST};
-    private int queries;
+    private int[][] lists = {};
+
+    /** By cell, the ints in use in its list. */
+    private int[] lengths = {};
 
     /** Returns a longitude or latitude as an unsigned distance from the root's corner. */
     static int coordinate(int e7) {
         return e7 ^ Integer.MIN_VALUE;
     }
 
-    boolean isEmpty() {
-        return queries == 0;
-    }
-
-    /** Returns a cell's first quarter, or 0 for a leaf. The root is cell 0. */
+    /** Returns a cell's first quarter, or 0 for a leaf. */
     int link(int cell) {
         return cells.link(cell);
     }
 
+    /** Holds covers, up to {@link #length}. */
     int[] list(int cell) {
         return lists[cell];
     }
 
-    void add(int[] cover) {
-        queries++;
-        add(cover, 0, 0, ROOT_CORNER, ROOT_CORNER, ROOT_BITS);
+    int length(int cell) {
+        return lengths[cell];
     }
 
-    void remove(int[] cover) {
-        queries--;
-        remove(cover, 0, ROOT_CORNER, ROOT_CORNER, ROOT_BITS);
+    /** Returns the tree's root, which is new if there was no tree. */
+    int add(int tree, int[] cover) {
+        int root = tree == NO_TREE ? cells.allocateQuarters() : tree;
+        fitLists();
+        update(root, cover, true);
+        return root;
+    }
+
+    /** Returns the tree's root, or {@link #NO_TREE} if that was its last query. */
+    int remove(int root, int[] cover) {
+        for (int cell = update(root, cover, false); cell != root && joinIfSparse(cells.parent(cell)); ) {
+            cell = cells.parent(cell);
+        }
+        if (cells.link(root) > 0 || lengths[root] > 0) {
+            return root;
+        }
+        cells.freeQuarters(root);
+        return NO_TREE;
+    }
+
+    /** Goes straight down to the smallest cell that holds the whole cover, works from there, and returns that cell. */
+    private int update(int root, int[] cover, boolean adding) {
+        int x = coordinate(Cover.lonE7(cover));
+        int y = coordinate(Cover.latE7(cover));
+        int coverBits = Cover.sharedBits(cover);
+        int cell = root;
+        int bits = ROOT_BITS;
+        while (bits > coverBits && cells.link(cell) > 0) {
+            cell = cells.link(cell) + Quadtree.quarter(x, y, bits--);
+        }
+        double west = (double) (Integer.toUnsignedLong(x) >> bits << bits) + Integer.MIN_VALUE;
+        double south = (double) (Integer.toUnsignedLong(y) >> bits << bits) + Integer.MIN_VALUE;
+        if (adding) {
+            add(cover, 0, cell, west, south, bits);
+        } else {
+            remove(cover, cell, west, south, bits);
+        }
+        return cell;
     }
 
     private void add(int[] source, int at, int cell, double west, double south, int bits) {
-        double side = (double) (1L << bits);
-        if (!overlaps(source, at, west, south, side)) {
-            return;
-        }
         int first = cells.link(cell);
-        if (first > 0 && !staysAt(source, at, bits)) {
-            for (int quarter = 0; quarter < 4; quarter++) {
-                add(
-                        source,
-                        at,
-                        first + quarter,
-                        west + side / 2 * (quarter & 1),
-                        south + side / 2 * (quarter >> 1),
-                        bits - 1);
+        if (first == 0 || staysAt(source, at, bits)) {
+            append(cell, source, at);
+            if (first == 0 && size(cell) % DIVIDE_AT == 0 && isWorthDividing(cell, bits)) {
+                divide(cell, west, south, bits);
             }
             return;
         }
-        append(cell, source, at);
-        if (first == 0 && size(cell) % DIVIDE_AT == 0 && isWorthDividing(lists[cell], bits)) {
-            divide(cell, west, south, bits);
+        double half = (double) (1L << (bits - 1));
+        for (int left = overlapped(source, at, west, south, half); left != 0; left &= left - 1) {
+            int quarter = Integer.numberOfTrailingZeros(left);
+            add(source, at, first + quarter, west + half * (quarter & 1), south + half * (quarter >> 1), bits - 1);
         }
     }
 
-    private static boolean isWorthDividing(int[] list, int bits) {
+    private void remove(int[] cover, int cell, double west, double south, int bits) {
+        int first = cells.link(cell);
+        if (first == 0 || staysAt(cover, 0, bits)) {
+            int at = find(cell, Cover.handle(cover, 0));
+            lengths[cell] -= Cover.INTS;
+            System.arraycopy(lists[cell], lengths[cell], lists[cell], at, Cover.INTS);
+            return;
+        }
+        double half = (double) (1L << (bits - 1));
+        for (int left = overlapped(cover, 0, west, south, half); left != 0; left &= left - 1) {
+            int quarter = Integer.numberOfTrailingZeros(left);
+            remove(cover, first + quarter, west + half * (quarter & 1), south + half * (quarter >> 1), bits - 1);
+        }
+        joinIfSparse(cell);
+    }
+
+    private boolean isWorthDividing(int cell, int bits) {
         int small = 0;
         // The newest entries tell enough, and thousands of queries on one spot must not be counted again and again.
-        for (int at = Math.max(FIRST, list[0] - DIVIDE_AT * Cover.INTS); at < list[0]; at += Cover.INTS) {
-            small += staysAt(list, at, bits) ? 0 : 1;
+        for (int at = lengths[cell] - DIVIDE_AT * Cover.INTS; at < lengths[cell]; at += Cover.INTS) {
+            small += staysAt(lists[cell], at, bits) ? 0 : 1;
         }
         return 2 * small >= DIVIDE_AT;
     }
 
     private void divide(int cell, double west, double south, int bits) {
         int[] list = lists[cell];
+        int length = lengths[cell];
         lists[cell] = NO_LIST;
+        lengths[cell] = 0;
         cells.divide(cell);
-        int known = lists.length;
-        if (known < cells.capacity()) {
-            lists = Arrays.copyOf(lists, cells.capacity());
-            Arrays.fill(lists, known, lists.length, NO_LIST);
-        }
-        for (int at = FIRST; at < list[0]; at += Cover.INTS) {
+        fitLists();
+        for (int at = 0; at < length; at += Cover.INTS) {
             add(list, at, cell, west, south, bits);
         }
     }
 
-    private void remove(int[] cover, int cell, double west, double south, int bits) {
-        double side = (double) (1L << bits);
-        if (!overlaps(cover, 0, west, south, side)) {
-            return;
-        }
+    private boolean joinIfSparse(int cell) {
         int first = cells.link(cell);
-        if (first == 0 || staysAt(cover, 0, bits)) {
-            int[] list = lists[cell];
-            int at = find(list, Cover.handle(cover, 0));
-            list[0] -= Cover.INTS;
-            System.arraycopy(list, list[0], list, at, Cover.INTS);
-            if (list[0] == FIRST) {
-                lists[cell] = NO_LIST;
-            }
-            return;
+        if (!cells.hasOnlyLeaves(cell) || size(first) + size(first + 1) + size(first + 2) + size(first + 3) > JOIN_AT) {
+            return false;
         }
-        for (int quarter = 0; quarter < 4; quarter++) {
-            remove(
-                    cover,
-                    first + quarter,
-                    west + side / 2 * (quarter & 1),
-                    south + side / 2 * (quarter >> 1),
-                    bits - 1);
-        }
-        if (cells.hasOnlyLeaves(cell) && size(first) + size(first + 1) + size(first + 2) + size(first + 3) <= JOIN_AT) {
-            join(cell, first);
-        }
-    }
-
-    private void join(int cell, int first) {
         for (int quarter = first; quarter < first + 4; quarter++) {
-            int[] list = lists[quarter];
-            lists[quarter] = NO_LIST;
-            for (int at = FIRST; at < list[0]; at += Cover.INTS) {
-                if (find(lists[cell], Cover.handle(list, at)) < 0) {
-                    append(cell, list, at);
+            for (int at = 0; at < lengths[quarter]; at += Cover.INTS) {
+                if (find(cell, Cover.handle(lists[quarter], at)) < 0) {
+                    append(cell, lists[quarter], at);
                 }
             }
+            lists[quarter] = NO_LIST;
+            lengths[quarter] = 0;
         }
         cells.join(cell);
+        return true;
+    }
+
+    private void fitLists() {
+        int known = lists.length;
+        if (known < cells.capacity()) {
+            lengths = Arrays.copyOf(lengths, cells.capacity());
+            lists = Arrays.copyOf(lists, cells.capacity());
+            Arrays.fill(lists, known, lists.length, NO_LIST);
+        }
     }
 
     private void append(int cell, int[] source, int at) {
-        int[] list = lists[cell];
-        if (list[0] == list.length) {
-            list = Arrays.copyOf(list, FIRST + (size(cell) * 3 / 2 + 4) * Cover.INTS);
-            lists[cell] = list;
+        if (lengths[cell] == lists[cell].length) {
+            lists[cell] = Arrays.copyOf(lists[cell], (size(cell) * 3 / 2 + 4) * Cover.INTS);
         }
-        System.arraycopy(source, at, list, list[0], Cover.INTS);
-        list[0] += Cover.INTS;
+        System.arraycopy(source, at, lists[cell], lengths[cell], Cover.INTS);
+        lengths[cell] += Cover.INTS;
     }
 
     private int size(int cell) {
-        return (lists[cell][0] - FIRST) / Cover.INTS;
+        return lengths[cell] / Cover.INTS;
     }
 
-    private static int find(int[] list, int handle) {
-        for (int at = FIRST; at < list[0]; at += Cover.INTS) {
+    private int find(int cell, int handle) {
+        int[] list = lists[cell];
+        for (int at = 0; at < lengths[cell]; at += Cover.INTS) {
             if (Cover.handle(list, at) == handle) {
                 return at;
             }
@@ -164,12 +188,20 @@ final class QueryCells {
     }
 
     private static boolean staysAt(int[] list, int at, int bits) {
-        return bits == 0 || Cover.spans(list, at, (double) (1L << bits) / 1.5);
+        return bits == 0 || Cover.spans(list, at, (double) (1L << bits) / WIDEST_CELL);
     }
 
-    /** A cell reaches half a unit past its whole coordinates, since a projected place can lie between them. */
-    private static boolean overlaps(int[] list, int at, double west, double south, double side) {
-        double half = side / 2;
-        return Cover.leastReach(list, at, west + half - 0.5, south + half - 0.5, half, half) <= 1;
+    /**
+     * Returns a bit for each quarter that the cover overlaps. A cell reaches half a unit past its whole coordinates, since
+     * a projected place can lie between them.
+     */
+    private static int overlapped(int[] list, int at, double west, double south, double half) {
+        int quarters = 0;
+        for (int quarter = 0; quarter < 4; quarter++) {
+            double midLon = west + half * ((quarter & 1) + 0.5) - 0.5;
+            double midLat = south + half * ((quarter >> 1) + 0.5) - 0.5;
+            quarters |= Cover.isWithin(Cover.leastReach(list, at, midLon, midLat, half / 2, half / 2)) << quarter;
+        }
+        return quarters;
     }
 }

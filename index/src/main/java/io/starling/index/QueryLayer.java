@@ -1,8 +1,6 @@
 package io.starling.index;
 
 import io.starling.model.Limits;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The standing queries that one tag's objects must look at, or that all must. Look-ahead queries are kept apart in
@@ -10,59 +8,44 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryLayer {
     static final int SLICE_SECONDS = 10;
-    static final int SLICES = Limits.AHEAD_SECONDS / SLICE_SECONDS + 1;
 
-    /** The slices, and last the queries about the present. */
-    private final @Nullable QueryCells[] cells = new QueryCells[SLICES + 1];
+    /** In place of a slice: the queries that do not look ahead. */
+    static final int PRESENT = Limits.AHEAD_SECONDS / SLICE_SECONDS + 1;
 
-    private int queries;
-    private int lookAheadQueries;
+    private final int[] roots = new int[PRESENT + 1];
+
+    /** A bit for each slice that has queries. */
+    private int slices;
 
     boolean isEmpty() {
-        return queries == 0;
+        return slices == 0;
     }
 
-    boolean looksAhead() {
-        return lookAheadQueries > 0;
+    /** Returns a bit for each look-ahead slice that has queries. */
+    int lookAheadSlices() {
+        return slices & ~(1 << PRESENT);
     }
 
-    @Nullable
-    QueryCells present() {
-        return cells[SLICES];
+    /** Returns the root of the slice's tree in {@link QueryCells}. */
+    int root(int slice) {
+        return roots[slice];
     }
 
-    @Nullable
-    QueryCells slice(int slice) {
-        return cells[slice];
+    void add(QueryCells cells, int[] cover, double aheadSeconds) {
+        int slice = slice(aheadSeconds);
+        roots[slice] = cells.add(roots[slice], cover);
+        slices |= 1 << slice;
     }
 
-    void add(int[] cover, double aheadSeconds) {
-        int index = index(aheadSeconds);
-        QueryCells listed = cells[index];
-        if (listed == null) {
-            listed = new QueryCells();
-            cells[index] = listed;
+    void remove(QueryCells cells, int[] cover, double aheadSeconds) {
+        int slice = slice(aheadSeconds);
+        roots[slice] = cells.remove(roots[slice], cover);
+        if (roots[slice] == QueryCells.NO_TREE) {
+            slices &= ~(1 << slice);
         }
-        listed.add(cover);
-        count(index, 1);
     }
 
-    void remove(int[] cover, double aheadSeconds) {
-        int index = index(aheadSeconds);
-        QueryCells listed = Objects.requireNonNull(cells[index]);
-        listed.remove(cover);
-        if (listed.isEmpty()) {
-            cells[index] = null;
-        }
-        count(index, -1);
-    }
-
-    private void count(int index, int change) {
-        queries += change;
-        lookAheadQueries += index < SLICES ? change : 0;
-    }
-
-    private static int index(double aheadSeconds) {
-        return aheadSeconds > 0 ? (int) (aheadSeconds / SLICE_SECONDS) : SLICES;
+    private static int slice(double aheadSeconds) {
+        return aheadSeconds > 0 ? (int) (aheadSeconds / SLICE_SECONDS) : PRESENT;
     }
 }

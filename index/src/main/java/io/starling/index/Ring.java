@@ -2,12 +2,16 @@ package io.starling.index;
 
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
+import org.jspecify.annotations.Nullable;
 
 /** One closed ring of rounded corners. A long one lists its edges by band of latitude, so a test reads only a few. */
 final class Ring {
     static final int OUTSIDE = 0;
     static final int INSIDE = 1;
     static final int ON_EDGE = 2;
+
+    /** More than the edges of any ring. A place can touch many of them, so sums are longs. */
+    private static final long TOUCH = 1L << 32;
 
     private static final int BANDED_FROM_EDGES = 32;
 
@@ -54,34 +58,45 @@ final class Ring {
         if (!bounds.contains(lonE7, latE7)) {
             return OUTSIDE;
         }
-        boolean banded = bandStarts.length > 0;
-        int end = banded ? bandStarts[band(latE7) + 1] : edges();
-        int inside = OUTSIDE;
-        for (int i = banded ? bandStarts[band(latE7)] : 0; i < end; i++) {
-            int crossing = crossing(corners, 2 * (banded ? bandEdges[i] : i), lonE7, latE7);
-            if (crossing == ON_EDGE) {
-                return ON_EDGE;
-            }
-            inside ^= crossing;
+        if (bandStarts.length == 0) {
+            return locate(corners, lonE7, latE7);
         }
-        return inside;
+        long crossings = 0;
+        for (int i = bandStarts[band(latE7)]; i < bandStarts[band(latE7) + 1]; i++) {
+            crossings += crossing(corners, 2 * bandEdges[i], lonE7, latE7);
+        }
+        return verdict(crossings);
     }
 
-    /** Returns ON_EDGE, or else 1 if the edge from the given index crosses the ray east from the place, or 0. */
-    private static int crossing(int[] corners, int at, int lonE7, int latE7) {
-        long fromLat = corners[at + 1];
-        long toLat = corners[at + 3];
-        if ((latE7 - fromLat) * (latE7 - toLat) > 0) {
-            return 0;
+    /** Returns the corners of a ring that is short enough to be judged from them alone, or else null. */
+    int @Nullable [] cornersIfShort() {
+        return bandStarts.length == 0 ? corners : null;
+    }
+
+    static int locate(int[] corners, int lonE7, int latE7) {
+        long crossings = 0;
+        for (int at = 0; at + 3 < corners.length; at += 2) {
+            crossings += crossing(corners, at, lonE7, latE7);
         }
-        long fromLon = corners[at];
-        long toLon = corners[at + 2];
-        // Each product is under 2^63, but their difference may not be.
-        int side = Long.compare((toLon - fromLon) * (latE7 - fromLat), (lonE7 - fromLon) * (toLat - fromLat));
-        if (side == 0) {
-            return lonE7 >= Math.min(fromLon, toLon) && lonE7 <= Math.max(fromLon, toLon) ? ON_EDGE : 0;
+        return verdict(crossings);
+    }
+
+    private static int verdict(long crossings) {
+        return crossings >= TOUCH ? ON_EDGE : (int) crossings & INSIDE;
+    }
+
+    /** Returns TOUCH if the edge from the given index holds the place, 1 if it crosses the ray east from it, or 0. */
+    private static long crossing(int[] corners, int at, int lonE7, int latE7) {
+        long fromX = (long) corners[at] - lonE7;
+        long fromY = (long) corners[at + 1] - latE7;
+        long toX = (long) corners[at + 2] - lonE7;
+        long toY = (long) corners[at + 3] - latE7;
+        // Twice the area of a triangle on the map, so it is at most 360 by 180 degrees, which fits.
+        long turn = fromX * toY - toX * fromY;
+        if (turn == 0) {
+            return Long.signum(fromX) * Long.signum(toX) <= 0 && fromY * toY <= 0 ? TOUCH : 0;
         }
-        return (fromLat > latE7) != (toLat > latE7) && (side > 0) == (toLat > fromLat) ? 1 : 0;
+        return ((fromY ^ toY) & ~(turn ^ toY)) >>> 63;
     }
 
     private void listEdgesByBand() {

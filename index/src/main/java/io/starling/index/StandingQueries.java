@@ -114,11 +114,11 @@ final class StandingQueries {
         matcher.matchChanges();
         bench.renewBudgets();
         ungathered = 0;
-        for (int from = 0; from < hits.handles.size(); from += BATCH) {
-            int to = Math.min(hits.handles.size(), from + BATCH);
+        for (int from = 0; from < hits.awakeCount(); from += BATCH) {
+            int to = Math.min(hits.awakeCount(), from + BATCH);
             fetch(from, to);
             for (int i = from; i < to; i++) {
-                takeTurn(get(hits.handles.getInt(i)), sink);
+                takeTurn(get(hits.awake(i)), sink);
             }
         }
         hits.clear();
@@ -141,11 +141,11 @@ final class StandingQueries {
     private void fetch(int from, int to) {
         long sum = 0;
         for (int i = from; i < to; i++) {
-            StandingQuery query = get(bench.hits.handles.getInt(i));
+            StandingQuery query = get(bench.hits.awake(i));
             sum += query.handle + (query.announced ? 1 : 0);
         }
         for (int i = from; i < to; i++) {
-            sum += get(bench.hits.handles.getInt(i)).touch();
+            sum += get(bench.hits.awake(i)).touch();
         }
         touched = sum;
     }

@@ -5,11 +5,14 @@ import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One region of {@link IndexBenchmark}. It queues a snapshot's work, so that only the index's own time is counted. */
 final class BenchRegion implements PartialSink {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     final Box box;
     final RegionIndex index;
 
@@ -113,6 +116,6 @@ final class BenchRegion implements PartialSink {
     }
 
     private static long cpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 }

@@ -1,0 +1,220 @@
+package io.starling.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Nearest;
+import io.starling.api.v1.Query;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Cases that random regions are too small for, or would only meet by luck. {@link CheckedRegion} checks each settle. */
+class RegionIndexTest {
+    private static final int LON = 134_000_000;
+    private static final int LAT = 525_000_000;
+    private static final double ANYWHERE = Double.POSITIVE_INFINITY;
+
+    private final CheckedRegion region = new CheckedRegion(Box.GLOBE);
+    private final Random random = new Random(1);
+    private long seq;
+
+    @Test
+    void aVisitBetweenTwoSettlesIsNotReported() {
+        long circle = region.watch(circle(100), ANYWHERE, true);
+        long nearest = region.watch(nearest(1), 100, false);
+        region.settle(1);
+        put(1, LON, LAT);
+        put(1, LON, LAT + 1_000_000);
+        put(2, LON, LAT);
+        region.remove(2);
+        region.settle(2);
+        assertThat(region.subscribers.get(circle).changes).isOne();
+        assertThat(region.subscribers.get(nearest).changes).isOne();
+    }
+
+    @Test
+    void anObjectIsAbsentFromTheSnapshotAtWhichItExpires() {
+        long tag = region.watch(nearest(1), ANYWHERE, false);
+        region.put(moving(1, LAT, 0, 10, 500), true);
+        region.put(moving(1, LAT, 0, 20, 1_000), true);
+        region.settle(999);
+        assertThat(members(tag)).hasSize(1);
+        region.settle(1_000);
+        assertThat(members(tag)).isEmpty();
+    }
+
+    @Test
+    void theSpeedClassComesFromTheReportOrElseFromSuccessivePlaces() {
+        long tag = region.watch(nearest(1), ANYWHERE, false);
+        int[] speedsMicros = {0, 5_000_000, 12_000_000, 25_000_000, 70_000_000};
+        for (int speedClass = 0; speedClass < speedsMicros.length; speedClass++) {
+            region.put(moving(1, LAT, speedsMicros[speedClass], 0, ObjectState.NEVER), true);
+            region.settle(0);
+            assertThat(members(tag).get(0).getSpeedClass()).isEqualTo(speedClass);
+        }
+        region.put(moving(1, LAT + 2_000, ObjectState.NO_SPEED, 2_000_000, ObjectState.NEVER), true);
+        region.settle(2_000_000);
+        assertThat(members(tag).get(0).getSpeedClass()).as("22 m in 2 s").isEqualTo(2);
+    }
+
+    @Test
+    void aLargeFirstResultComesInPiecesWhileObjectsChangeAndOtherQueriesGoOn() {
+        int objects = 40_000;
+        for (int key = 0; key < objects; key++) {
+            putWithin(key, 100_000);
+        }
+        long large = region.watch(circle(1_000), ANYWHERE, true);
+        long small = region.watch(circle(30), ANYWHERE, false);
+        region.settle(0);
+        assertThat(region.subscribers.get(large).complete).isFalse();
+        assertThat(region.subscribers.get(small).complete).isTrue();
+        for (int snapshot = 1; region.index.gathering(); snapshot++) {
+            assertThat(snapshot).isLessThan(10);
+            for (int i = 0; i < 2_000; i++) {
+                region.remove(random.nextInt(objects));
+                putWithin(random.nextInt(objects + 5_000), 100_000);
+            }
+            region.settle(snapshot);
+        }
+        assertThat(members(large)).hasSizeGreaterThan(objects / 2);
+    }
+
+    @Test
+    void manyAreasThatStartTogetherTakeTurns() {
+        for (int key = 0; key < 1_000; key++) {
+            putWithin(key, 1_000);
+        }
+        for (int i = 0; i < 40; i++) {
+            region.watch(circle(100), ANYWHERE, false);
+        }
+        region.settle(0);
+        assertThat(region.index.gathering()).isTrue();
+        region.unwatch(39);
+        region.watch(nearest(3), ANYWHERE, false);
+        for (int snapshot = 1; region.index.gathering(); snapshot++) {
+            assertThat(snapshot).isLessThan(10);
+            putWithin(snapshot, 100_000);
+            region.settle(snapshot);
+        }
+    }
+
+    @Test
+    void aPileRanksByIdAsItGrowsAndScatters() {
+        for (int k : new int[] {1, 5, 1_000}) {
+            region.watch(nearest(k), ANYWHERE, false);
+        }
+        for (int snapshot = 0; snapshot < 12; snapshot++) {
+            for (int i = 0; i < 1_500; i++) {
+                putWithin(
+                        random.nextInt(snapshot < 6 ? 4_000 : 4_000 - 300 * snapshot),
+                        snapshot < 6 || i % 2 == 0 ? 0 : 500);
+            }
+            region.settle(snapshot);
+        }
+    }
+
+    @Test
+    void filtersWorkWithMoreLabelSetsThanACellEntryCanNumber() {
+        int objects = CellEntry.OTHER_LABELS + 3_000;
+        for (int key = 0; key < objects; key++) {
+            int spreadE7 = key < objects - 6_000 ? 1_000_000 : 1_000;
+            put(
+                    key,
+                    LON + random.nextInt(spreadE7),
+                    LAT + random.nextInt(spreadE7),
+                    key % 2 == 0 ? "even" : "odd",
+                    "own-" + key);
+        }
+        region.watch(
+                nearest(50).toBuilder()
+                        .setFilter(Filter.newBuilder().addNone("odd"))
+                        .build(),
+                20,
+                false);
+        region.watch(
+                nearest(5).toBuilder()
+                        .setFilter(Filter.newBuilder().addAny("own-7").addAny("own-66000"))
+                        .build(),
+                ANYWHERE,
+                false);
+        region.settle(0);
+        assertThat(members(0)).hasSize(50);
+        assertThat(members(1)).hasSize(2);
+    }
+
+    @Test
+    void labelsThatComeAndGoAreForgotten() {
+        for (int snapshot = 0; snapshot < 1_000; snapshot++) {
+            put(snapshot % 3, LON, LAT, "ride-" + snapshot);
+            put(snapshot % 3, LON, LAT, "trip-" + snapshot);
+            long tag = region.watch(
+                    nearest(1).toBuilder()
+                            .setFilter(Filter.newBuilder().addAll("for-" + snapshot))
+                            .build(),
+                    ANYWHERE,
+                    false);
+            region.settle(snapshot);
+            region.unwatch(tag);
+        }
+        assertThat(region.index.labels()).as("three sets and their three tags").isEqualTo(6);
+    }
+
+    @Test
+    void aSplitHalvesObjectsInTheCornerOfAHugeBoxAcrossTheirLongerSide() {
+        for (int key = 0; key < 5_000; key++) {
+            put(key, LON + random.nextInt(10_000), LAT + random.nextInt(100_000));
+        }
+        Split split = region.index.suggestSplit();
+        assertThat(split.byLongitude()).isFalse();
+        assertThat(split.firstE7()).isBetween(LAT + 42_000, LAT + 58_000);
+    }
+
+    @Test
+    void noSplitHelpsAPile() {
+        for (int key = 0; key < 5_000; key++) {
+            putWithin(key, key < 100 ? 100_000 : 0);
+        }
+        assertThat(region.index.suggestSplit()).isNull();
+    }
+
+    @Test
+    void aReportWithoutAnIdForAnUnknownObjectStopsTheNode() {
+        assertThatIllegalStateException()
+                .isThrownBy(() -> region.index.put(Report.still(7, LON, LAT, 1).toState(false, true)))
+                .withMessageContaining("Object 7");
+    }
+
+    private void put(int key, int lonE7, int latE7, String... tags) {
+        region.put(Report.still(key, lonE7, latE7, ++seq, tags), true);
+    }
+
+    private void putWithin(int key, int spreadE7) {
+        put(key, LON + random.nextInt(-spreadE7, spreadE7 + 1), LAT + random.nextInt(-spreadE7, spreadE7 + 1));
+    }
+
+    private Report moving(int key, int latE7, int speedMicros, long reported, long expires) {
+        return new Report(key, "car", LON, latE7, speedMicros, 0, ++seq, reported, expires, List.of(), List.of());
+    }
+
+    private List<Member> members(long tag) {
+        return region.subscribers.get(tag).members.ranked();
+    }
+
+    private static Query nearest(int k) {
+        return Query.newBuilder()
+                .setNearest(Nearest.newBuilder().setLon(13.4).setLat(52.5).setK(k))
+                .build();
+    }
+
+    private static Query circle(double meters) {
+        return Query.newBuilder()
+                .setCircle(Circle.newBuilder().setLon(13.4).setLat(52.5).setMeters(meters))
+                .build();
+    }
+}
