@@ -40,7 +40,7 @@ final class FreshnessProbes {
 
     /** One pair. If the query ends first, the wait goes on with the one that takes its seat. */
     final class Probe {
-        private static final double LATE_FOR_EVER_SECONDS = 60;
+        private static final double LATE_FOR_EVER_SECONDS = 20;
         private static final long UNSETTLED = Long.MAX_VALUE;
 
         final int report;

@@ -1,5 +1,6 @@
 package io.starling.bench.load;
 
+import io.starling.bench.load.FreshnessProbes.Probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -10,25 +11,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the unfinished freshness probes with the client thread that feeds their query. That thread looks at them right
  * after each frame, so the times are exact and no other thread takes its lock.
+ *
+ * <p>When results are far behind, probes pile up, and looking at all of them would keep the client from catching up. So
+ * the oldest become strays, which another thread looks at in turn. Their times can only come out too long.
  */
 final class ProbeLanes {
-    /** A probe that does not fit counts as late for ever. */
-    private static final int MOST_QUEUED = 200_000;
+    private static final int MOST_IN_LANE = 1500;
+    private static final int STRAYS_PER_CALL = 200;
 
-    /** So many pile up only when the cluster is far behind. Looking at them after every frame would add to the delay. */
-    private static final int BACKLOG = 2000;
-
-    private static final long REST_NANOS_PER_PROBE = 4000;
+    /** A probe that fits in no queue counts as late for ever. */
+    private static final int MOST_STRAYS = 100_000;
 
     private final ThreadLocal<Lane> ofThread = ThreadLocal.withInitial(Lane::new);
-    private final Lane strays = new Lane();
+    private final BlockingQueue<Probe> strays = new ArrayBlockingQueue<>(MOST_STRAYS);
     private final AtomicInteger unfinished = new AtomicInteger();
 
     /** The probes of one thread. */
     static final class Lane {
-        private final BlockingQueue<FreshnessProbes.Probe> arrivals = new ArrayBlockingQueue<>(MOST_QUEUED);
-        private final List<FreshnessProbes.Probe> probes = new ArrayList<>();
-        private long observedNanos;
+        private final BlockingQueue<Probe> arrivals = new ArrayBlockingQueue<>(MOST_IN_LANE);
+        private final List<Probe> probes = new ArrayList<>();
     }
 
     Lane ofThisThread() {
@@ -36,34 +37,45 @@ final class ProbeLanes {
     }
 
     /** The lane is null for a query that has had no result yet. */
-    void add(FreshnessProbes.Probe probe, @Nullable Lane lane) {
-        if ((lane == null ? strays : lane).arrivals.offer(probe)) {
-            unfinished.incrementAndGet();
+    void add(Probe probe, @Nullable Lane lane) {
+        unfinished.incrementAndGet();
+        if (lane == null || !lane.arrivals.offer(probe)) {
+            addStray(probe);
         }
     }
 
     void observeOwn() {
-        observe(ofThread.get());
+        Lane lane = ofThread.get();
+        lane.arrivals.drainTo(lane.probes);
+        lane.probes.removeIf(this::finishes);
+        List<Probe> oldest = lane.probes.subList(0, Math.max(0, lane.probes.size() - MOST_IN_LANE));
+        oldest.forEach(this::addStray);
+        oldest.clear();
     }
 
-    /** Call often, and always from the same thread. */
+    /** Call every few milliseconds. */
     void observeStrays() {
-        observe(strays);
+        List<Probe> next = new ArrayList<>();
+        strays.drainTo(next, STRAYS_PER_CALL);
+        next.removeIf(this::finishes);
+        next.forEach(this::addStray);
     }
 
     boolean isSettled() {
         return unfinished.get() == 0;
     }
 
-    private void observe(Lane lane) {
-        long now = System.nanoTime();
-        if (lane.probes.size() > BACKLOG && now - lane.observedNanos < lane.probes.size() * REST_NANOS_PER_PROBE) {
-            return;
+    private void addStray(Probe probe) {
+        if (!strays.offer(probe)) {
+            unfinished.decrementAndGet();
         }
-        lane.observedNanos = now;
-        lane.arrivals.drainTo(lane.probes);
-        int before = lane.probes.size();
-        lane.probes.removeIf(FreshnessProbes.Probe::observe);
-        unfinished.addAndGet(lane.probes.size() - before);
+    }
+
+    private boolean finishes(Probe probe) {
+        boolean finished = probe.observe();
+        if (finished) {
+            unfinished.decrementAndGet();
+        }
+        return finished;
     }
 }
