@@ -65,6 +65,11 @@ public final class Changes {
         return first;
     }
 
+    /** Whether the result is the same as before, as it often is after a move to another gateway. */
+    public boolean isEmpty() {
+        return entered().isEmpty() && moved().isEmpty() && left().isEmpty();
+    }
+
     public List<Member> entered() {
         return difference().entered;
     }

@@ -37,7 +37,7 @@ public final class StarlingException extends RuntimeException {
 
     static String describe(String gateway, Status status) {
         if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
-            return "No answer in time from " + gateway;
+            return "No answer in time from " + gateway + ". It may be down or overloaded, or differ in the use of TLS";
         }
         Throwable cause = status.getCause();
         if (cause != null) {

@@ -61,7 +61,9 @@ public final class WatchCommand implements Callable<Integer> {
 
         @Override
         public void onResult(StandingQuery query, Changes changes) {
-            print(query, changes);
+            if (changes.first() || !changes.isEmpty()) {
+                print(query, changes);
+            }
         }
 
         @Override

@@ -1,0 +1,98 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cli.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** The packaged program, run in a scratch folder as a user runs it. */
+final class Program {
+    /** The first of the ports that a test may use. */
+    final int port = freePorts();
+
+    private static final int PORTS = 16;
+
+    private final Path folder;
+    private final List<Process> started = new ArrayList<>();
+
+    Program(Path folder) {
+        this.folder = folder;
+    }
+
+    /** Returns what a command printed, which must succeed. */
+    String run(String arguments) throws Exception {
+        return run(arguments, 0);
+    }
+
+    String run(String arguments, int exitCode) throws Exception {
+        int number = started.size();
+        assertThat(start(arguments).waitFor()).as(output()).isEqualTo(exitCode);
+        return Files.readString(outputOf(number));
+    }
+
+    Process start(String arguments) throws IOException {
+        var command = new ArrayList<>(List.of(System.getProperty("starling.home") + "/bin/starling"));
+        command.addAll(List.of(arguments.split(" ")));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(outputOf(started.size()).toFile());
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Process process = builder.start();
+        started.add(process);
+        return process;
+    }
+
+    /** All that the commands have printed. */
+    String output() throws IOException {
+        var all = new StringBuilder();
+        for (int number = 0; number < started.size(); number++) {
+            all.append(Files.readString(outputOf(number)));
+        }
+        return all.toString();
+    }
+
+    /** What {@code certs} wrote for a role. */
+    String token(String role) throws IOException {
+        return Files.readString(folder.resolve("certs/" + role + ".token")).strip();
+    }
+
+    /** Ends the commands, and the local cluster in the folder {@code cluster}. */
+    void stop() throws Exception {
+        for (Process process : started) {
+            process.destroyForcibly().waitFor();
+        }
+        LocalCluster.down(folder.resolve("cluster"));
+    }
+
+    private Path outputOf(int number) {
+        return folder.resolve("output-" + number);
+    }
+
+    /** The first of a run of free ports, below those that the kernel hands out. */
+    private static int freePorts() {
+        var random = new Random();
+        while (true) {
+            int first = 25_000 + random.nextInt(7000);
+            if (IntStream.range(first, first + PORTS).allMatch(Program::isFree)) {
+                return first;
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}
