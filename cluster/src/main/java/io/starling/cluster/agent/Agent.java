@@ -220,6 +220,7 @@ public final class Agent implements Actor {
                 .setCluster(cluster)
                 .setIncarnation(env.incarnation())
                 .setSentNanos(sentNanos)
+                .setLeaderAgeNanos(sentNanos - leaderNanos)
                 .setWallMicros(env.wallMicros())
                 .setView(view);
         if (all) {

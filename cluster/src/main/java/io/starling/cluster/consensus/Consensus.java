@@ -19,6 +19,9 @@ public interface Consensus {
     /** The nodes that vote, as far as this node knows. */
     List<String> voters();
 
+    /** On the leader: the voters that are not up to date, and the wanted nodes that do not vote yet. */
+    List<String> laggingVoters();
+
     /**
      * On the leader, moves the voters towards these nodes, one safe step at a time. It may be called often. A leader
      * that is not among them hands over first.

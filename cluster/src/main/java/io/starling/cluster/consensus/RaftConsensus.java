@@ -111,6 +111,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public List<String> laggingVoters() {
+        return member != null ? member.laggingVoters() : List.of();
+    }
+
+    @Override
     public void steerTo(List<String> wanted) {
         if (member != null) {
             member.steerTo(wanted);
@@ -130,6 +135,8 @@ public final class RaftConsensus implements Consensus {
             if (member.leads() && !member.seats(from, packet.getFromSeat())) {
                 send(from, standing()); // It was removed while it was away.
             }
+        } else if (packet.getToSeat() != seat().getId() && packet.getKind() == RaftPacket.Kind.APPEND) {
+            send(from, standing()); // The leader should not count on a seat that this node has lost.
         }
     }
 
@@ -150,6 +157,9 @@ public final class RaftConsensus implements Consensus {
         if (recovery != null) {
             recovery.onStanding(from, heard, answersProbe);
             tryToResume(recovery);
+        }
+        if (member != null && (heard.getProbe() != 0 || !member.seats(from, heard.getSeat()))) {
+            member.doubt(from);
         }
         if (member != null && heard.getOffer() != 0) {
             member.onOffer(Rosters.seatFor(from, heard.getOffer(), env.random().nextLong()));

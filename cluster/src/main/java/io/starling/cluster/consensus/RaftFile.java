@@ -152,6 +152,10 @@ final class RaftFile {
     void append(RaftEntry entry) {
         entries.add(entry);
         unflushed.addEntries(entry);
+        if (entry.hasChange()) {
+            // A leader sends before it syncs. A sole voter that forgot a promotion would think itself rolled back.
+            flush();
+        }
     }
 
     void truncateFrom(long index) {

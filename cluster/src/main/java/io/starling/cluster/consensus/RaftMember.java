@@ -150,6 +150,29 @@ final class RaftMember implements RaftThread.Owner {
         }
     }
 
+    /** The node has restarted or lost its seat, so what it once acknowledged may be gone. */
+    void doubt(String name) {
+        if (leads()) {
+            state.leaderState().getFollowerStates().forEach((member, follower) -> {
+                if (((Endpoint) member).node().equals(name)) {
+                    follower.matchIndex(0);
+                }
+            });
+        }
+    }
+
+    List<String> laggingVoters() {
+        if (steering == null) {
+            return List.of();
+        }
+        Set<String> lagging = new TreeSet<>(steering.wanted());
+        lagging.addAll(voters());
+        roster().getVotersList().stream()
+                .filter(voter -> health(voter) == Health.CURRENT)
+                .forEach(voter -> lagging.remove(voter.getNode()));
+        return List.copyOf(lagging);
+    }
+
     void tick() {
         thread.execute(this::steer);
     }
@@ -293,7 +316,7 @@ final class RaftMember implements RaftThread.Owner {
         if (!leads() || ledTerm != state.term()) {
             stopLeading();
         } else if (steering == null) {
-            steering = new Steering(self, this::health);
+            steering = new Steering(self, voters(), this::health);
             machine.onLeading(true);
         }
     }

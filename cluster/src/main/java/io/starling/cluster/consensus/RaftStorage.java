@@ -72,7 +72,7 @@ final class RaftStorage implements RaftStore {
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
-        entries.forEach(entry -> file.append(RaftCodec.encode(entry)));
+        thread.guard(() -> entries.forEach(entry -> file.append(RaftCodec.encode(entry))));
     }
 
     @Override

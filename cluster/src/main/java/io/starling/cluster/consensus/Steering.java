@@ -25,9 +25,10 @@ final class Steering {
     private final Seat self;
     private final Function<Seat, Health> health;
     private final Map<String, Seat> offers = new TreeMap<>();
-    private List<String> wanted = List.of();
+    private List<String> wanted;
 
-    Steering(Seat self, Function<Seat, Health> health) {
+    Steering(Seat self, List<String> wanted, Function<Seat, Health> health) {
+        this.wanted = wanted;
         this.self = self;
         this.health = health;
     }
@@ -102,7 +103,8 @@ final class Steering {
         if (voter.equals(self)) {
             return false;
         } else if (isWanted(voter)) {
-            return silent && offers.containsKey(voter.getNode()); // Its node has lost this seat with its disk.
+            // An offer means that its node has lost this seat.
+            return health.apply(voter) != Health.CURRENT && offers.containsKey(voter.getNode());
         }
         return roster.getVotersCount() > wanted.size() || (silent && replacementReady);
     }

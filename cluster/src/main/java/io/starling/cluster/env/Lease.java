@@ -20,7 +20,7 @@ public final class Lease {
 
     public void onCut(Cut cut) {
         if (cut.getFloor() != 0) {
-            askedNanos = cut.getAskedNanos();
+            askedNanos = cut.getAskedNanos() - cut.getMajorityAgeNanos();
             confirmed = true;
         }
     }

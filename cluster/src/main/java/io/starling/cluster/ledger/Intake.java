@@ -35,6 +35,7 @@ final class Intake {
 
     private static final class Gateway {
         final Peer peer;
+        long admission;
         final long[] lastAccepted = new long[Shards.COUNT];
         final WriteResults.Builder results = WriteResults.newBuilder();
 
@@ -55,9 +56,12 @@ final class Intake {
     void onView(View view) {
         Map<Peer, Gateway> before = members;
         members = new HashMap<>();
-        for (Peer peer : view.getGatewaysList()) {
+        for (int i = 0; i < view.getGatewaysCount(); i++) {
+            Peer peer = view.getGateways(i);
             Gateway known = before.get(peer);
-            members.put(peer, known != null ? known : new Gateway(peer));
+            Gateway gateway = known != null ? known : new Gateway(peer);
+            gateway.admission = i < view.getAdmissionsCount() ? view.getAdmissions(i) : 0;
+            members.put(peer, gateway);
         }
     }
 
@@ -71,6 +75,7 @@ final class Intake {
         boolean forThisProcess = message.getPrimaryIncarnation() == env.incarnation();
         boolean welcome = forThisProcess
                 && member != null
+                && member.admission == message.getAdmission()
                 && newestSnapshot != 0
                 && message.getSnapshot() >= newestSnapshot - MOST_AGE_MICROS
                 && !log.isFull();

@@ -107,7 +107,8 @@ final class Leader {
             wanted = true;
         }
         if (status == null || now - statusNanos > STATUS_NANOS) {
-            status = new StatusReport(state, roster, planner, consensus.voters(), settings.name(), now).build();
+            status = new StatusReport(state, roster, planner, consensus.voters(), settings.name(), now)
+                    .build(consensus.laggingVoters());
             statusNanos = now;
         }
         Sequencer.sendToAgent(
@@ -134,6 +135,7 @@ final class Leader {
             meters.onCut(env.nanos() - proposedNanos);
             Cut cut = Cut.newBuilder()
                     .setSnapshot(state.snapshot())
+                    .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
                     .setBehind(planner.pace.behind())
                     .build();
@@ -187,7 +189,8 @@ final class Leader {
                 asked.put(gateway, presence.sentNanos);
             }
         }
-        proposal = new Proposal(entry.getNonce(), state.snapshot(), settlement.settled(), asked);
+        proposal = new Proposal(
+                entry.getNonce(), state.snapshot(), settlement.settled(), roster.majorityAgeNanos(nowNanos), asked);
         proposedNanos = nowNanos;
         wanted = false;
         consensus.propose(entry.build().toByteString());
@@ -208,5 +211,5 @@ final class Leader {
         });
     }
 
-    private record Proposal(long nonce, long floor, long settled, Map<Peer, Long> asked) {}
+    private record Proposal(long nonce, long floor, long settled, long majorityAgeNanos, Map<Peer, Long> asked) {}
 }

@@ -49,7 +49,6 @@ final class Presence {
     }
 
     void onHeartbeat(Heartbeat beat, long nowNanos, CutTimes cuts) {
-        heardNanos = nowNanos;
         view = beat.getView();
         sentNanos = beat.getSentNanos();
         clockOffsetMicros = beat.getWallMicros() - NANOSECONDS.toMicros(nowNanos);

@@ -12,6 +12,7 @@ import io.starling.cluster.wire.ShardRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class Roster {
 
     /** A process that was silent and came back may well do so again. */
     private static final long PROBATION_MICROS = SECONDS.toMicros(10);
+
+    private static final int FEW_MEMBERS = 32;
+    private static final int MOST_GREET_MILLIS = 500;
 
     private final ClusterState state;
     private final CutTimes cuts;
@@ -71,6 +75,9 @@ final class Roster {
             heard.put(node, presence);
         }
         presence.onHeartbeat(beat, nowNanos, cuts);
+        // A node that cannot hear the leader is as absent as one that cannot be heard.
+        long usualAgeNanos = timeoutNanos() / 5 + greetNanos();
+        presence.heardNanos = nowNanos - Math.max(0, beat.getLeaderAgeNanos() - usualAgeNanos);
         return presence;
     }
 
@@ -134,6 +141,23 @@ final class Roster {
         return LEAST_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_MEMBER * state.members().size();
     }
 
+    /** A member that gets no cuts hears this often that the leader is there: at each heartbeat in a small cluster. */
+    long greetNanos() {
+        return MILLISECONDS.toNanos(
+                Math.min(MOST_GREET_MILLIS, Math.max(0, state.members().size() - FEW_MEMBERS)));
+    }
+
+    /** How long ago the leader was last in touch with a majority. Only meaningful while {@link #hearsMajority}. */
+    long majorityAgeNanos(long nowNanos) {
+        return state.members().keySet().stream()
+                .filter(heard::containsKey)
+                .mapToLong(member -> nowNanos - Objects.requireNonNull(heard.get(member)).heardNanos)
+                .sorted()
+                .skip(state.members().size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Whether the leader may cut. A call also tells that the leader's own thread is running. */
     boolean hearsMajority(long nowNanos) {
         boolean majority = hearsMajority(nowNanos, timeoutNanos());
@@ -173,7 +197,7 @@ final class Roster {
         drains.clear();
         for (Presence presence : heard.values()) {
             if (!state.isMember(presence.record.getPeer()) && nowNanos - presence.heardNanos < timeoutNanos()) {
-                change.addJoined(admit(presence.record));
+                change.addJoined(admit(presence.record).toBuilder().setAdmission(state.version() + 1));
             }
         }
     }

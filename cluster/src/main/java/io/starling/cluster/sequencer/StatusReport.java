@@ -47,7 +47,7 @@ final class StatusReport {
         this.nowNanos = nowNanos;
     }
 
-    ClusterStatus build() {
+    ClusterStatus build(List<String> laggingVoters) {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setClusterId(Long.toHexString(state.cluster()))
                 .setLeader(leader)
@@ -66,6 +66,9 @@ final class StatusReport {
         voters.stream()
                 .filter(voter -> !state.members().containsKey(voter))
                 .forEach(voter -> problems.add("Voter " + voter + " is down."));
+        laggingVoters.stream()
+                .filter(state.members()::containsKey)
+                .forEach(voter -> problems.add("Voter " + voter + " is not up to date yet."));
         state.regions().values().forEach(region -> status.addRegions(describe(region)));
         state.members().values().forEach(member -> status.addNodes(describe(member)));
         return status.addAllProblems(problems.subList(0, Math.min(problems.size(), MOST_PROBLEMS)))

@@ -26,9 +26,6 @@ import java.util.stream.Collectors;
 final class Views {
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(150);
 
-    /** A member that gets no cuts hears this often that the leader is there. */
-    private static final long GREET_NANOS = MILLISECONDS.toNanos(500);
-
     private final Env env;
     private final ClusterState state;
     private final Roster roster;
@@ -56,7 +53,8 @@ final class Views {
 
     void greet(String node) {
         Addressee addressee = addressees.get(node);
-        if (addressee == null || env.nanos() - addressee.greetedNanos > GREET_NANOS) {
+        if (addressee == null
+                || env.nanos() - addressee.greetedNanos > roster.greetNanos() + roster.timeoutNanos() / 10) {
             send(node, lead());
             if (addressee != null) {
                 addressee.greetedNanos = env.nanos();
@@ -74,7 +72,9 @@ final class Views {
                 state.regions().values().stream().map(RegionRecord::getRegion).toList();
         Map<String, List<Region>> regionsByOwner = regions.stream()
                 .collect(Collectors.groupingBy(region -> region.getOwner().getNode()));
-        List<Peer> gateways = gateways(state);
+        List<NodeRecord> gateways = gateways(state).stream()
+                .map(gateway -> state.members().get(gateway.getNode()))
+                .toList();
         state.members().forEach((name, member) -> {
             Content content = new Content(
                     member.getPeer(),
@@ -141,13 +141,20 @@ final class Views {
     }
 
     private record Content(
-            Peer peer, List<Shard> shards, List<Region> regions, List<Peer> gateways, String outage, boolean draining) {
+            Peer peer,
+            List<Shard> shards,
+            List<Region> regions,
+            List<NodeRecord> gateways,
+            String outage,
+            boolean draining) {
         View view(long version) {
             return View.newBuilder()
                     .setVersion(version)
                     .addAllShards(shards)
                     .addAllRegions(regions)
-                    .addAllGateways(gateways)
+                    .addAllGateways(gateways.stream().map(NodeRecord::getPeer).toList())
+                    .addAllAdmissions(
+                            gateways.stream().map(NodeRecord::getAdmission).toList())
                     .setOutage(outage)
                     .setDraining(draining)
                     .build();

@@ -53,6 +53,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final List<Exporter> exporters = new ArrayList<>();
     private final Accounts accounts;
     private WritesReport reported = WritesReport.getDefaultInstance();
+    private long admission;
     private long sentNanos;
     private boolean sendDue;
     private boolean sendTimerSet;
@@ -171,6 +172,13 @@ public final class WriteRouter implements Actor, WritePort {
     private void onView(View view) {
         lease.onView(view);
         news.onView(view);
+        for (int i = 0; i < view.getAdmissionsCount(); i++) {
+            if (view.getGateways(i).getNode().equals(env.self().node()) && view.getAdmissions(i) != admission) {
+                admission = view.getAdmissions(i);
+                String reason = "This node was out of its cluster for a moment. A retry is safe.";
+                Arrays.stream(streams).forEach(stream -> stream.fail(Long.MAX_VALUE, reason));
+            }
+        }
         for (int shard = 0; shard < view.getShardsCount(); shard++) {
             streams[shard].onPlacement(view.getShards(shard));
         }
@@ -243,6 +251,7 @@ public final class WriteRouter implements Actor, WritePort {
         bundle.message
                 .setGatewayIncarnation(env.incarnation())
                 .setPrimaryIncarnation(primary.getIncarnation())
+                .setAdmission(admission)
                 .setSnapshot(news.snapshot());
         Mail.toLedger(env, primary.getNode(), LedgerMessage.newBuilder().setWrites(bundle.message));
         bundle.message.clear();

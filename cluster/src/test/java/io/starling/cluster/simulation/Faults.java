@@ -29,7 +29,9 @@ final class Faults {
     private final Map<String, Runnable> rollBacks = new HashMap<>();
     private final List<String> drained = new ArrayList<>();
     private @Nullable String corrupted;
+    private @Nullable String wildClock;
     private boolean diskMayGoBad;
+    private boolean spoiled;
 
     Faults(Cluster cluster, Consumer<String> log) {
         this.world = cluster.world;
@@ -55,12 +57,17 @@ final class Faults {
 
     /** The cluster is whole. Copies the disks, for a later roll-back. */
     void onWhole() {
+        spoiled = false;
         diskMayGoBad = cluster.names().size() >= 3;
         for (SimNode node : world.nodes()) {
             if (!rollBacks.containsKey(node.name()) || random.nextBoolean()) {
                 rollBacks.put(node.name(), node.backUp());
             }
         }
+    }
+
+    boolean spoiledADisk() {
+        return spoiled;
     }
 
     /** Cuts a minority off a whole cluster, one way or both. */
@@ -106,7 +113,7 @@ final class Faults {
                         () -> cluster.names().forEach(to -> world.network().hold(victim, to)));
             case 10 -> harm("lossy network", () -> world.network().loss(random.nextDouble(0.05)));
             case 11 -> harm("stalling network", () -> world.network().stalls(0.01, millis(random.nextInt(20, 600))));
-            case 12 -> harm("jump the clock of " + victim, () -> node.jumpClock(random.nextLong(-4, 5) * 900_000_000));
+            case 12 -> jumpClock(node);
             case 13 -> harm("slow disk " + victim, () -> node.laneDelay(0, millis(random.nextInt(20, 1_500))));
             case 14 -> harm("full disk " + victim, () -> node.diskFull(true));
             case 15 -> harm("restart " + victim, () -> restart(node));
@@ -127,11 +134,11 @@ final class Faults {
     }
 
     private void spoilDisk(SimNode node) {
-        if (!diskMayGoBad) {
+        if (!diskMayGoBad || spoiled) {
             harm("crash " + node.name(), node::crash);
             return;
         }
-        diskMayGoBad = false;
+        spoiled = true;
         Runnable rollBack = rollBacks.get(node.name());
         int kind = random.nextInt(3);
         if (kind == 0 && rollBack != null) {
@@ -147,6 +154,19 @@ final class Faults {
         } else if (random.nextBoolean()) {
             harm("restart " + node.name(), () -> restart(node));
         }
+    }
+
+    /**
+     * Snapshot time follows the voters' median clock, and a mark's key lasts ten minutes of it. So one clock of three or
+     * more may be wrong by hours, and the others by less than those minutes.
+     */
+    private void jumpClock(SimNode node) {
+        if (wildClock == null && cluster.names().size() >= 3) {
+            wildClock = node.name();
+        }
+        long mostSeconds = node.name().equals(wildClock) ? 10_000 : 60;
+        long seconds = random.nextLong(-mostSeconds, mostSeconds);
+        harm("move the clock of " + node.name() + " by " + seconds + " s", () -> node.jumpClock(seconds * 1_000_000));
     }
 
     private void failDuringSync(SimNode node) {

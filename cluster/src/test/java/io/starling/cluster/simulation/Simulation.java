@@ -153,6 +153,11 @@ final class Simulation {
             }
         }
         note("mend");
+        if (faults.spoiledADisk()) {
+            // Until the cluster has missed the process that it knew, its status may rest on what that one said.
+            faults.mend();
+            world.runFor(millis(600));
+        }
         awaitWhole();
     }
 

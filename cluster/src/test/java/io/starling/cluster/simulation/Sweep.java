@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
-/** Runs a range of seeds on all cores. It takes the first seed and the count, and exits 1 if any fails. */
+/** Runs seeds on all cores, and exits 1 if any fails. It takes the first seed, the count, and maybe a planted bug. */
 public final class Sweep {
     private final LongAdder millis = new LongAdder();
     private final LongAdder writes = new LongAdder();
@@ -28,7 +28,14 @@ public final class Sweep {
                         if (index > 0 && index % 5_000 == 0) {
                             System.out.println(index + " seeds begun");
                         }
-                        sweep.run(first + index, count == 1);
+                        long seed = first + index;
+                        sweep.run(
+                                args.length > 2
+                                        ? new Simulation(
+                                                seed,
+                                                PlantedBug.valueOf(args[2]).newTap())
+                                        : new Simulation(seed),
+                                count == 1);
                     }
                 });
         System.out.printf(
@@ -45,9 +52,9 @@ public final class Sweep {
         System.exit(sweep.failures.sum() == 0 ? 0 : 1);
     }
 
-    private void run(long seed, boolean withStack) {
+    private void run(Simulation simulation, boolean withStack) {
         try {
-            Simulation.Summary summary = new Simulation(seed).run();
+            Simulation.Summary summary = simulation.run();
             millis.add(summary.simulatedMillis());
             writes.add(summary.writes());
             answers.add(summary.answers());

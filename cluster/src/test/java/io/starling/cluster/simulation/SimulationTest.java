@@ -1,0 +1,50 @@
+package io.starling.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SimulationTest {
+    static LongStream seeds() {
+        return LongStream.range(0, 40);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void keepsEveryPromise(long seed) {
+        Simulation.Summary summary = new Simulation(seed).run();
+        assertThat(summary.writes()).isPositive();
+        assertThat(summary.answers()).isPositive();
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        for (long seed = 40; seed < 44; seed++) {
+            assertThat(new Simulation(seed).run()).isEqualTo(new Simulation(seed).run());
+        }
+    }
+
+    /** The early ack trips one of the product's own checks before any client can see the loss. */
+    @ParameterizedTest
+    @CsvSource({
+        "ACK_BEFORE_SECOND_SYNC, named primary",
+        "RESULT_WITHOUT_CERTIFICATE, EXACT:",
+        "OLD_PRIMARY_GOES_ON, DURABLE:"
+    })
+    void catchesAPlantedBug(PlantedBug bug, String complaint) {
+        assertThat(LongStream.range(0, 200)
+                        .mapToObj(seed -> failureOf(seed, bug))
+                        .anyMatch(f -> f.contains(complaint)))
+                .isTrue();
+    }
+
+    private static String failureOf(long seed, PlantedBug bug) {
+        Throwable failure = catchThrowable(new Simulation(seed, bug.newTap())::run);
+        return failure == null ? "" : failure.getMessage();
+    }
+}
