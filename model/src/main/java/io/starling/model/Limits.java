@@ -39,6 +39,9 @@ public final class Limits {
     /** One gRPC message, one query's body, and one watch line. */
     public static final int MESSAGE_BYTES = 16 << 20;
 
+    /** The strings and nested messages in one gRPC message. A write with tags has about five. */
+    public static final int MESSAGE_ENTRIES = 500_000;
+
     /** One line of an HTTP write. The body may have any length. */
     public static final int WRITE_LINE_BYTES = 1 << 20;
 

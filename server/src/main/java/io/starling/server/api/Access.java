@@ -62,7 +62,7 @@ public final class Access implements Authority {
         if (words.size() != 2) {
             throw BadInput.of("%s: write the roles, a space and the token, as in 'read,write TOKEN'", where);
         }
-        Set<Role> roles = EnumSet.noneOf(Role.class);
+        Set<Role> roles = EnumSet.of(Role.STATUS);
         for (String role : Splitter.on(',').split(words.get(0))) {
             switch (role) {
                 case "read" -> roles.add(Role.READ);

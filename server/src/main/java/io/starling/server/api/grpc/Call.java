@@ -10,10 +10,11 @@ import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call. Any thread may send on it; what the client has no window for waits here, and is counted. */
-abstract class Call<T> extends ServerCall.Listener<T> {
+abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
     /** What gRPC itself may hold for one call. */
     private static final int TRANSPORT_BYTES = 512 << 10;
 
@@ -21,14 +22,14 @@ abstract class Call<T> extends ServerCall.Listener<T> {
     static final int OVERHEAD_BYTES = 64;
 
     final Budget.Account memory;
-    private final ServerCall<T, ByteString> call;
+    private final ServerCall<?, ByteString> call;
     private final ArrayDeque<ByteString> waiting = new ArrayDeque<>();
     private volatile long waitingBytes;
     private boolean headersSent;
     private @Nullable Status lastWord;
     private volatile boolean closed;
 
-    Call(ServerCall<T, ByteString> call, Budget budget) {
+    Call(ServerCall<?, ByteString> call, Budget budget) {
         this.call = call;
         this.memory = budget.open();
         call.setOnReadyThreshold(TRANSPORT_BYTES);
@@ -108,9 +109,9 @@ abstract class Call<T> extends ServerCall.Listener<T> {
     }
 
     @Override
-    public final void onMessage(T message) {
+    public final void onMessage(Supplier<T> message) {
         if (!closed) {
-            checked(() -> take(message));
+            checked(() -> take(message.get()));
         }
     }
 

@@ -17,7 +17,7 @@ final class ExportCall extends SingleCall<ExportRequest> {
     private final AtomicBoolean wantsPart = new AtomicBoolean();
     private volatile WritePort.@Nullable Export export;
 
-    ExportCall(ServerCall<ExportRequest, ByteString> call, Budget budget, WritePort writes, Executor workers) {
+    ExportCall(ServerCall<?, ByteString> call, Budget budget, WritePort writes, Executor workers) {
         super(call, budget);
         this.writes = writes;
         this.workers = workers;

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** The methods of {@code starling.v1.Starling}, each with the role that it needs. */
 public final class GrpcService {
@@ -60,7 +61,7 @@ public final class GrpcService {
                         Role.ADMIN,
                         (call, roles) -> new ExportCall(call, memory, ports.writes(), workers)))
                 .addMethod(unary(StarlingGrpc.getGetMethod(), Role.READ, this::get))
-                .addMethod(unary(StarlingGrpc.getStatusMethod(), Role.READ, this::status))
+                .addMethod(unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status))
                 .addMethod(unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain))
                 .build();
     }
@@ -87,7 +88,7 @@ public final class GrpcService {
         call.finish();
     }
 
-    private <T> ServerMethodDefinition<T, ByteString> unary(
+    private <T> ServerMethodDefinition<Supplier<T>, ByteString> unary(
             MethodDescriptor<T, ?> method, Role role, BiConsumer<T, Call<?>> answerer) {
         return method(method, role, (call, roles) -> new SingleCall<>(call, memory) {
             @Override
@@ -97,10 +98,10 @@ public final class GrpcService {
         });
     }
 
-    private <T> ServerMethodDefinition<T, ByteString> method(
-            MethodDescriptor<T, ?> method, Role role, BiFunction<ServerCall<T, ByteString>, Set<Role>, Call<T>> start) {
-        MethodDescriptor<T, ByteString> encoded =
-                method.toBuilder(method.getRequestMarshaller(), new Encoded()).build();
+    private <T> ServerMethodDefinition<Supplier<T>, ByteString> method(
+            MethodDescriptor<T, ?> method, Role role, BiFunction<ServerCall<?, ByteString>, Set<Role>, Call<T>> start) {
+        MethodDescriptor<Supplier<T>, ByteString> encoded =
+                method.toBuilder(new Guarded<>(method.getRequestMarshaller()), new Encoded()).build();
         return ServerMethodDefinition.create(encoded, (call, headers) -> {
             Set<Role> roles = authority.rolesOf(headers.get(AUTHORIZATION));
             if (!roles.contains(role)) {

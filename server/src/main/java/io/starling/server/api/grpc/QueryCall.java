@@ -1,5 +1,6 @@
 package io.starling.server.api.grpc;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.grpc.ServerCall;
 import io.starling.api.v1.Answer;
@@ -8,7 +9,10 @@ import io.starling.api.v1.Query;
 import io.starling.cluster.port.QueryPort;
 import io.starling.model.QueryRules;
 import io.starling.server.api.guard.Budget;
+import java.util.Iterator;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** A one-shot query, whose answer goes out in parts that fit any client's default message size. */
 final class QueryCall extends SingleCall<Query> {
@@ -19,8 +23,9 @@ final class QueryCall extends SingleCall<Query> {
 
     private final QueryPort queries;
     private final Executor workers;
+    private final AtomicReference<@Nullable Iterator<Answer>> paused = new AtomicReference<>();
 
-    QueryCall(ServerCall<Query, ByteString> call, Budget budget, QueryPort queries, Executor workers) {
+    QueryCall(ServerCall<?, ByteString> call, Budget budget, QueryPort queries, Executor workers) {
         super(call, budget);
         this.queries = queries;
         this.workers = workers;
@@ -30,10 +35,31 @@ final class QueryCall extends SingleCall<Query> {
     void answer(Query query) {
         QueryRules.check(query);
         Executor assembler = query.hasNearest() && query.getNearest().getK() <= SMALL_K ? Runnable::run : workers;
-        queries.query(query, reply(answer -> assembler.execute(() -> sendParts(answer.get()))));
+        queries.query(query, reply(answer -> assembler.execute(() -> sendSome(Iterators.singletonIterator(answer.get())))));
     }
 
-    private void sendParts(Answer answer) {
+    @Override
+    void drained() {
+        Iterator<Answer> parts = waitingBytes() == 0 ? paused.getAndSet(null) : null;
+        if (parts != null) {
+            workers.execute(() -> sendSome(parts));
+        }
+    }
+
+    /** Assembles parts only as fast as the client takes them. */
+    private void sendSome(Iterator<Answer> parts) {
+        while (parts.hasNext() && !isClosed()) {
+            if (waitingBytes() > 0) {
+                paused.set(parts);
+                drained();
+                return;
+            }
+            sendCut(parts.next());
+        }
+        finish();
+    }
+
+    private void sendCut(Answer answer) {
         Answer.Builder part =
                 Answer.newBuilder().setSnapshot(answer.getSnapshot()).setStale(answer.getStale());
         int bytes = 0;
@@ -47,6 +73,5 @@ final class QueryCall extends SingleCall<Query> {
             bytes += member.getSerializedSize();
         }
         send(part.build());
-        finish();
     }
 }

@@ -10,7 +10,7 @@ import io.starling.server.api.guard.Budget;
 abstract class SingleCall<T> extends Call<T> {
     private boolean asked;
 
-    SingleCall(ServerCall<T, ByteString> call, Budget budget) {
+    SingleCall(ServerCall<?, ByteString> call, Budget budget) {
         super(call, budget);
     }
 

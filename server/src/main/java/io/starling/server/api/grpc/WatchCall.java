@@ -16,7 +16,7 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     private QueryPort.@Nullable Stream stream;
     private boolean paused;
 
-    WatchCall(ServerCall<WatchRequest, ByteString> call, Budget budget) {
+    WatchCall(ServerCall<?, ByteString> call, Budget budget) {
         super(call, budget);
     }
 

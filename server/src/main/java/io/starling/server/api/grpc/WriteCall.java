@@ -28,7 +28,7 @@ final class WriteCall extends Call<WriteRequest> {
     private boolean paused;
     private boolean halfClosed;
 
-    WriteCall(ServerCall<WriteRequest, ByteString> call, Budget budget, WritePort writes, Set<Role> roles) {
+    WriteCall(ServerCall<?, ByteString> call, Budget budget, WritePort writes, Set<Role> roles) {
         super(call, budget);
         this.writes = writes;
         this.roles = roles;

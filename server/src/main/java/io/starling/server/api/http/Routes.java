@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -88,7 +89,7 @@ final class Routes {
             case "/v1/write" -> new Route(POST, Role.WRITE, this::write);
             case "/v1/query" -> new Route(POST, Role.READ, this::query);
             case "/v1/watch" -> new Route(POST, Role.READ, this::watch);
-            case "/v1/status" -> new Route(GET, Role.READ, this::status);
+            case "/v1/status" -> new Route(GET, Role.STATUS, this::status);
             case "/v1/drain" -> new Route(POST, Role.ADMIN, this::drain);
             case "/metrics" -> new Route(GET, Role.READ, this::metrics);
             case "/readyz" -> new Route(GET, null, this::ready);
@@ -145,7 +146,7 @@ final class Routes {
                     .query(
                             query,
                             exchange.reply(
-                                    answer -> exchange.answer(output -> output.results.answer(query, answer.get()))));
+                                    answer -> exchange.answer(output -> output.results.answer(query, Iterators.singletonIterator(answer.get())))));
         }));
     }
 

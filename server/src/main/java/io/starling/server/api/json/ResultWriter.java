@@ -1,6 +1,7 @@
 package io.starling.server.api.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.starling.api.v1.Answer;
@@ -13,6 +14,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +35,18 @@ public final class ResultWriter {
 
     /** The line that answers a one-shot query. */
     public void answer(Query query, Answer answer) throws IOException {
+        answer(query, List.of(answer).iterator());
+    }
+
+    /** The same, from one or more parts. It holds one part at a time. */
+    public void answer(Query query, Iterator<Answer> parts) throws IOException {
+        Answer first = parts.next();
         json.writeStartObject();
-        snapshot(answer.getSnapshot(), answer.getStale());
-        members("objects", answer.getMembersList(), answer.getSnapshot(), !query.hasWithin());
+        snapshot(first.getSnapshot(), first.getStale());
+        Iterator<Member> members = Iterators.concat(
+                first.getMembersList().iterator(),
+                Iterators.concat(Iterators.transform(parts, part -> part.getMembersList().iterator())));
+        members("objects", () -> members, first.getSnapshot(), !query.hasWithin());
         endLine();
     }
 

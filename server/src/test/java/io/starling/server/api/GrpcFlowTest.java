@@ -1,0 +1,83 @@
+package io.starling.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.QueryPort;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(Served.PATIENCE_SECONDS)
+class GrpcFlowTest {
+    private final ScriptedPorts cluster = new ScriptedPorts();
+
+    @Test
+    void aLargeAnswerComesWholeInPartsThatADefaultClientTakes() throws Exception {
+        Answer.Builder answer = Answer.newBuilder().setSnapshot(9);
+        for (int i = 0; i < 100_000; i++) {
+            answer.addMembers(Member.newBuilder().setId("x".repeat(50) + i));
+        }
+        cluster.answer = answer.build();
+        try (var served = new Served(cluster.ports())) {
+            var stub = StarlingGrpc.newBlockingStub(served.grpc());
+            var circle = Circle.newBuilder().setLon(0).setLat(0);
+            assertThatThrownBy(() -> stub.query(
+                                    Query.newBuilder().setCircle(circle).build())
+                            .next())
+                    .hasMessage("INVALID_ARGUMENT: circle.meters is missing");
+            List<Member> members = new ArrayList<>();
+            stub.query(Query.newBuilder().setCircle(circle.setMeters(1)).build())
+                    .forEachRemaining(part -> {
+                        assertThat(part.getSnapshot()).isEqualTo(9);
+                        members.addAll(part.getMembersList());
+                    });
+            assertThat(members.equals(answer.getMembersList())).isTrue();
+        }
+    }
+
+    @Test
+    void aMessageOfVeryManyEntriesIsRefusedBeforeItIsParsed() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).write();
+            var write = Write.newBuilder().setId("x".repeat(60)).build();
+            call.write(WriteRequest.newBuilder().addAllWrites(Collections.nCopies(50_000, write)).build());
+            assertThat(call.read().getOutcomesCount()).isEqualTo(50_000);
+            call.write(WriteRequest.newBuilder()
+                    .addAllWrites(Collections.nCopies(2_000_000, Write.getDefaultInstance()))
+                    .build());
+            assertThatThrownBy(call::read).hasMessageContainingAll("INVALID_ARGUMENT", "limit of 500000");
+        }
+    }
+
+    @Test
+    void aSubscriberThatDoesNotReadShowsAsBacklogAndThenGetsEveryFrameInOrder() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).watch();
+            QueryPort.Subscriber gateway = cluster.subscribers.take();
+            var frame = WatchFrame.newBuilder().addReceipts(Receipt.newBuilder().setName("x".repeat(100_000)));
+            for (int i = 0; i < 300; i++) {
+                gateway.frame(frame.setSnapshot(i).build().toByteString());
+            }
+            assertThat(gateway.backlogBytes()).isGreaterThan(10_000_000);
+            for (int i = 0; i < 300; i++) {
+                assertThat(call.read().getSnapshot()).isEqualTo(i);
+            }
+            assertThat(gateway.backlogBytes()).isZero();
+            gateway.ended("draining");
+            assertThatThrownBy(call::read).hasMessage("UNAVAILABLE: draining");
+            cluster.streamClosed.await();
+        }
+    }
+}

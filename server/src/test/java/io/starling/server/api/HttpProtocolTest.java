@@ -1,0 +1,190 @@
+package io.starling.server.api;
+
+import static io.starling.server.api.Served.rawPost;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Member;
+import io.starling.model.Limits;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(Served.PATIENCE_SECONDS)
+class HttpProtocolTest {
+    private static final String NEAREST = "{\"nearest\":{\"lon\":1,\"lat\":2,\"k\":1}}";
+
+    private final ScriptedPorts cluster = new ScriptedPorts();
+    private Served served;
+
+    @BeforeEach
+    void start() throws Exception {
+        served = new Served(cluster.ports(), Access.open(), null, 4 << 20, 100);
+    }
+
+    @AfterEach
+    void stop() {
+        served.close();
+    }
+
+    private static String update(int seq) {
+        return "{\"op\":\"update\",\"id\":\"car-" + seq + "\",\"seq\":" + seq + ",\"lon\":1,\"lat\":2}\n";
+    }
+
+    private static String updates(int count) {
+        return IntStream.range(0, count).mapToObj(HttpProtocolTest::update).collect(Collectors.joining());
+    }
+
+    private static void assertAllApplied(String response, int count) {
+        List<String> lines =
+                response.lines().filter(line -> line.startsWith("{")).toList();
+        assertThat(lines.size()).isEqualTo(count);
+        for (int i = 0; i < count; i++) {
+            assertThat(lines.get(i))
+                    .isEqualTo("{\"id\":\"car-" + i + "\",\"outcome\":\"applied\",\"snapshot\":" + i + "}");
+        }
+    }
+
+    @Test
+    void aClientThatReadsOnlyAfterSendingGetsRepliesFarOverTheMemoryBudget() throws Exception {
+        assertAllApplied(served.raw(rawPost("/v1/write", updates(400_000))), 400_000);
+    }
+
+    @Test
+    void repliesKeepTheirOrderWhenBatchesAreAcknowledgedBackwards() throws Exception {
+        var held = new LinkedBlockingQueue<Runnable>();
+        cluster.acknowledger = held::add;
+        var response = new CompletableFuture<String>();
+        new Thread(() -> {
+                    try {
+                        response.complete(served.raw(rawPost("/v1/write", updates(100_000))));
+                    } catch (Exception failure) {
+                        response.completeExceptionally(failure);
+                    }
+                })
+                .start();
+        for (long released = 0; released < 100_000; ) {
+            Thread.sleep(30);
+            long taken = cluster.writes.get();
+            assertThat(taken - released).as("writes in flight").isLessThan(25_000);
+            List<Runnable> batches = new ArrayList<>();
+            held.drainTo(batches);
+            Collections.reverse(batches);
+            batches.forEach(Runnable::run);
+            released = taken == 100_000 ? taken : Math.max(taken, cluster.writes.get());
+        }
+        assertAllApplied(response.get(), 100_000);
+    }
+
+    @Test
+    void blankLinesCrlfAByteOrderMarkAndAMissingLastLineEndAreFine() throws Exception {
+        String body = "\ufeff" + update(0).replace("\n", "\r\n") + "\n  \r\n"
+                + update(1).strip();
+        assertAllApplied(served.post("/v1/write", body).body(), 2);
+    }
+
+    @Test
+    void aLineOverTheLimitFailsAloneAndNamesIt() throws Exception {
+        String huge = "{\"id\":\"big\",\"x\":\"" + "x".repeat(Limits.WRITE_LINE_BYTES) + "\"}\n";
+        assertThat(served.post("/v1/write", update(0) + huge + update(1)).body().lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("applied"),
+                        line -> assertThat(line).contains("\"big\"", "invalid", "limit of 1048576 bytes"),
+                        line -> assertThat(line).contains("applied"));
+    }
+
+    @Test
+    void chunkedBodiesMayBreakAnywhereAndPipelinedRequestsAreAnsweredInOrder() throws Exception {
+        String chunks =
+                update(7).chars().mapToObj(c -> "1\r\n" + (char) c + "\r\n").collect(Collectors.joining());
+        String response = served.raw(
+                "POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks + "0\r\n\r\n"
+                        + "POST /nowhere HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc"
+                        + "GET /v1/write HTTP/1.1\r\n\r\nHEAD /metrics HTTP/1.1\r\n\r\nGET /readyz?x=1 HTTP/1.1\r\n\r\n");
+        assertThat(response)
+                .containsSubsequence("200 OK", "car-7", "404 Not", "405 Method", "allow: POST", "200 OK", "\"ready\"")
+                .doesNotContain("up 1");
+    }
+
+    @Test
+    void aWaitingClientIsInvitedOrRefusedBeforeItSendsItsBody() throws Exception {
+        String head = "POST /v1/query HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: ";
+        try (Socket socket = served.connect()) {
+            socket.getOutputStream().write((head + NEAREST.length() + "\r\n\r\n").getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                    .isEqualTo("HTTP/1.1 100");
+            socket.getOutputStream().write(NEAREST.getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("200 OK", "objects");
+        }
+        try (Socket socket = served.connect()) {
+            socket.getOutputStream().write((head + "999999999\r\n\r\n").getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                    .isEqualTo("HTTP/1.1 413");
+        }
+    }
+
+    @Test
+    void brokenHttpGetsAnError() throws Exception {
+        assertThat(served.raw("hello there\r\n\r\n")).contains("400 Bad", "not valid HTTP");
+        assertThat(served.raw("GET / HTTP/1.1\r\nX: " + "x".repeat(40_000) + "\r\n\r\n"))
+                .contains("431", "limit of 32768");
+        assertThat(served.raw("POST /v1/query HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+                .contains("400 Bad", "chunked");
+        assertThat(served.post("/v1/write", "x", "Content-Encoding", "gzip").statusCode())
+                .isEqualTo(415);
+    }
+
+    @Test
+    void aBodyOverTheNodesBudgetIsRefusedAndGivesItsMemoryBack() throws Exception {
+        for (int i = 0; i < 3; i++) {
+            assertThat(served.raw(rawPost("/v1/query", " ".repeat(3 << 20) + NEAREST)))
+                    .contains("503", "limit of 4194304 bytes");
+            assertThat(served.raw(rawPost("/v1/query", " ".repeat(100_000) + NEAREST)))
+                    .contains("200 OK");
+        }
+    }
+
+    @Test
+    void connectionsOverTheLimitAreToldSo() throws Exception {
+        try (var small = new Served(cluster.ports(), Access.open(), null, 1 << 20, 1);
+                var first = small.watch("")) {
+            assertThat(first.id).hasSize(24);
+            assertThat(small.raw("GET /readyz HTTP/1.1\r\n\r\n")).contains("503", "limit of 1 connections");
+        }
+    }
+
+    @Test
+    void aNodeThatCannotAnswerSaysWhy() throws Exception {
+        cluster.outage = Optional.of("cut off");
+        for (var response : List.of(
+                served.get("/readyz"),
+                served.get("/v1/objects/a"),
+                served.post("/v1/query", NEAREST),
+                served.post("/v1/watch", ""))) {
+            assertThat(response.statusCode()).isEqualTo(503);
+            assertThat(response.body()).isEqualTo("{\"error\":\"cut off\"}\n");
+        }
+    }
+
+    @Test
+    void numbersHaveNoExponent() throws Exception {
+        cluster.answer = Answer.newBuilder()
+                .addMembers(
+                        Member.newBuilder().setLonE7(-1).setLatE7(900_000_000).setMeters(2.00151144e7))
+                .build();
+        assertThat(served.post("/v1/query", NEAREST).body())
+                .contains("\"lon\":-0.0000001,\"lat\":90.0,\"meters\":20015114.4,");
+    }
+}

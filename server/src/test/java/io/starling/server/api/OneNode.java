@@ -1,0 +1,42 @@
+package io.starling.server.api;
+
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.Node;
+import io.starling.cluster.port.Ports;
+import io.starling.server.disk.DataFolder;
+import io.starling.server.metrics.NoMeters;
+import io.starling.server.runtime.TestNode;
+import io.starling.server.runtime.ThreadPlatform;
+import io.starling.server.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+
+/** A real cluster of one node in this process, with threads and a disk. */
+final class OneNode implements AutoCloseable {
+    final Ports ports;
+    private final DataFolder folder;
+    private final ThreadPlatform platform;
+
+    OneNode(Path data) throws Exception {
+        String name = TestNode.freeName();
+        folder = DataFolder.open(data, "test", name);
+        platform = new ThreadPlatform(
+                new Transport("test", name, null), 2, folder::diskOf, actor -> new NoMeters(), (actor, failure) -> {
+                    throw new AssertionError(actor + " failed", failure);
+                });
+        var settings = new NodeSettings(
+                name, List.of(name), "api:1", "machine", "", 1, EnumSet.allOf(NodeSettings.Role.class));
+        ports = Node.start(settings, platform).ports().orElseThrow();
+        while (ports.queries().unready().isPresent()) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        platform.close();
+        folder.close();
+    }
+}

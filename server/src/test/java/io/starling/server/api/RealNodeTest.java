@@ -1,0 +1,195 @@
+package io.starling.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Both interfaces in front of a real node. Each test keeps to its own part of the globe. */
+@Timeout(Served.PATIENCE_SECONDS)
+class RealNodeTest {
+    private static final Pattern EXAMPLE =
+            Pattern.compile("(?m)^\\$ curl (?:-N )?localhost:\\d+(\\S+)(?: --data-binary '([^']*)')?\n((?:\\{.*\n)*)"
+                    + "|^# The stream goes on:\n((?:\\{.*\n)+)");
+
+    private static OneNode node;
+    private static Served served;
+
+    @BeforeAll
+    @Timeout(Served.PATIENCE_SECONDS)
+    static void start(@TempDir Path data) throws Exception {
+        node = new OneNode(data);
+        served = new Served(node.ports);
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        served.close();
+        node.close();
+    }
+
+    @Test
+    void theReferencesExamplesGiveWhatItShows() throws Exception {
+        String reference = Files.readString(Path.of("../docs/api.md"));
+        Served.Watcher stream = null;
+        int commands = 0;
+        for (Matcher example = EXAMPLE.matcher(reference); example.find(); ) {
+            String path = example.group(1);
+            String body = example.group(2);
+            commands += path == null ? 0 : 1;
+            if (path == null) {
+                expectOn(stream, example.group(4));
+            } else if (path.equals("/v1/watch")) {
+                stream = served.watch(body);
+                expectOn(stream, example.group(3).replaceFirst("\\{\"stream\".*\n", ""));
+            } else {
+                path = path.startsWith("/v1/watch/") ? "/v1/watch/" + stream.id : path;
+                var response = body == null ? served.get(path) : served.post(path, body);
+                assertThat(timeless(response.body())).as(example.group()).isEqualTo(timeless(example.group(3)));
+            }
+        }
+        stream.close();
+        assertThat(commands)
+                .isEqualTo(
+                        reference.lines().filter(line -> line.startsWith("$ ")).count());
+    }
+
+    /** The reference leaves most progress lines out. */
+    private static void expectOn(Served.Watcher stream, String lines) throws Exception {
+        for (String wanted : lines.lines().toList()) {
+            if (wanted.startsWith("{\"progress\"")) {
+                while (!timeless(stream.line()).equals(timeless(wanted))) {}
+            } else {
+                assertThat(timeless(stream.news())).isEqualTo(timeless(wanted));
+            }
+        }
+    }
+
+    /** On a busy machine a result may rightly be stale, so that is masked with the times. */
+    private static String timeless(String lines) {
+        return lines.replaceAll("\"(snapshot|progress|ageMs|expires|stale)\":\\w+", "$1");
+    }
+
+    private static List<String> all(String field, String json) {
+        return Pattern.compile("\"" + field + "\":\"([^\"]*)\"")
+                .matcher(json)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    /** Takes JSON with single quotes, and returns the outcomes. */
+    private static List<String> write(String... lines) throws Exception {
+        return all(
+                "outcome",
+                served.post("/v1/write", String.join("\n", lines).replace('\'', '"'))
+                        .body());
+    }
+
+    private static String at(String id, int seq, double lon, double lat, String more) {
+        return "{'op':'update','id':'" + id + "','seq':" + seq + ",'lon':" + lon + ",'lat':" + lat + more + "}";
+    }
+
+    /** Asks once and as a standing query, which must agree. */
+    private static List<String> ask(String fields) throws Exception {
+        String json = fields.replace('\'', '"');
+        List<String> once = all("id", served.post("/v1/query", "{" + json + "}").body());
+        try (var stream = served.watch("{\"op\":\"watch\",\"query\":\"q\"," + json + "}")) {
+            assertThat(stream.news()).contains("accepted");
+            List<String> standing = all("id", stream.news());
+            assertThat(standing).containsExactlyInAnyOrderElementsOf(once);
+            assertThat(!json.contains("nearest") || standing.equals(once)).isTrue();
+        }
+        return once;
+    }
+
+    @Test
+    void nearestRanksByMetresAcrossTheMeridianThenByIdBytesAndFiltersFirst() throws Exception {
+        write(
+                at("east", 1, -179.9995, 70, ",'tags':['van']"),
+                at("north", 1, 179.9995, 70.0006, ",'tags':['van']"),
+                at("\uff5e", 1, 179.9995, 70.0001, ""),
+                at("\ud83d\ude95", 1, 179.9995, 70.0001, ""));
+        String nearest = "'nearest':{'lon':179.9995,'lat':70,'maxMeters':500,'k':";
+        assertThat(ask(nearest + "3}")).containsExactly("\uff5e", "\ud83d\ude95", "east");
+        assertThat(ask(nearest + "1},'filter':{'any':['van']},'exclude':['east']"))
+                .containsExactly("north");
+    }
+
+    @Test
+    void anAreaHoldsItsBoundaryButNotItsHole() throws Exception {
+        write(at("edge", 1, 40, 11, ""), at("hole", 1, 42, 12, ""), at("rim", 1, 41, 12, ""), at("out", 1, 45, 12, ""));
+        assertThat(ask("'within':{'geometry':{'coordinates':[[[40,10],[40,14],[44,14],[44,10],[40,10]],"
+                        + "[[41,11],[43,11],[43,13],[41,13],[41,11]]],'type':'Polygon'},'type':'Feature'}"))
+                .containsExactlyInAnyOrder("edge", "rim");
+    }
+
+    @Test
+    void lateAndBadLinesChangeNothingAndFailAlone() throws Exception {
+        assertThat(write(
+                        at("late", 5, -60, -30, ""),
+                        at("late", 4, -61, -30, ""),
+                        at("late", 6, -30, -120, ""),
+                        "{'op':'update','id':'late','seq':7,",
+                        at("late", 5, -60, -30, ""),
+                        "{'op':'remove','id':'gone','seq':9}",
+                        at("gone", 8, -60, -30, "")))
+                .containsExactly("applied", "superseded", "invalid", "invalid", "duplicate", "applied", "superseded");
+        assertThat(ask("'circle':{'lon':-60,'lat':-30,'meters':1}")).containsExactly("late");
+    }
+
+    @Test
+    void anObjectExpiresAndAnotherIsSeenAhead() throws Exception {
+        write(at("brief", 1, 100, 0, ",'ttlSeconds':0.2"), at("coming", 1, 100.009, 0, ",'speed':20,'heading':270"));
+        while (served.get("/v1/objects/brief").statusCode() == 200) {
+            Thread.sleep(20);
+        }
+        assertThat(ask("'circle':{'lon':100,'lat':0,'meters':50}")).isEmpty();
+        assertThat(ask("'circle':{'lon':100,'lat':0,'meters':50},'aheadSeconds':50"))
+                .containsExactly("coming");
+    }
+
+    @Test
+    void whatGrpcWritesHttpReadsUnderItsEncodedId() throws Exception {
+        String id = "a/b+c é?%";
+        var channel = served.grpc();
+        var call = StarlingGrpc.newBlockingV2Stub(channel).write();
+        call.write(WriteRequest.newBuilder()
+                .addWrites(Write.newBuilder().setId(id).setSeq(1).setLon(-100).setLat(40))
+                .addWrites(Write.newBuilder()
+                        .setId(id)
+                        .setSeq(2)
+                        .setLon(Double.NaN)
+                        .setLat(40))
+                .build());
+        call.halfClose();
+        assertThat(call.read().getOutcomesList()).containsExactly(Outcome.APPLIED, Outcome.INVALID);
+        assertThat(call.read()).isNull();
+        assertThat(all("id", served.get("/v1/objects/a%2Fb+c%20%C3%A9%3F%25").body()))
+                .containsExactly(id);
+        assertThat(served.get("/v1/objects/%ff").statusCode()).isEqualTo(400);
+        var stub = StarlingGrpc.newBlockingStub(channel);
+        StoredObject stored =
+                stub.get(GetRequest.newBuilder().setId(id).build()).getObject();
+        List<StoredObject> exported = new ArrayList<>();
+        stub.export(ExportRequest.getDefaultInstance())
+                .forEachRemaining(part -> exported.addAll(part.getObjectsList()));
+        assertThat(exported).contains(stored);
+    }
+}

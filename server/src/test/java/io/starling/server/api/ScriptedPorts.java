@@ -1,0 +1,106 @@
+package io.starling.server.api;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchRequest;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.AdminPort;
+import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.WritePort;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A cluster that applies every write, and whose answers and frames the test writes itself. */
+final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
+    final AtomicLong writes = new AtomicLong();
+    final BlockingQueue<Subscriber> subscribers = new LinkedBlockingQueue<>();
+    final BlockingQueue<WatchRequest> watchRequests = new LinkedBlockingQueue<>();
+    final CountDownLatch streamClosed = new CountDownLatch(1);
+    volatile Executor acknowledger = Runnable::run;
+    volatile Answer answer = Answer.getDefaultInstance();
+    volatile Optional<String> outage = Optional.empty();
+
+    Ports ports() {
+        return new Ports(this, this, this);
+    }
+
+    @Override
+    public void write(WriteRequest request, Consumer<WriteReply> reply) {
+        var applied = WriteReply.newBuilder().setNumber(request.getNumber());
+        request.getWritesList()
+                .forEach(write -> applied.addOutcomes(Outcome.APPLIED).addSnapshots(write.getSeq()));
+        acknowledger.execute(() -> reply.accept(applied.build()));
+        writes.addAndGet(request.getWritesCount());
+    }
+
+    @Override
+    public void get(String id, Reply<GetReply> reply) {
+        outage.ifPresentOrElse(reply::unavailable, () -> reply.done(GetReply.getDefaultInstance()));
+    }
+
+    @Override
+    public Export export() {
+        return new Export() {
+            @Override
+            public void next(Reply<ExportPart> reply) {
+                reply.done(ExportPart.getDefaultInstance());
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public void query(Query query, Reply<Supplier<Answer>> reply) {
+        outage.ifPresentOrElse(reply::unavailable, () -> reply.done(() -> answer));
+    }
+
+    @Override
+    public Stream open(Subscriber subscriber) {
+        subscribers.add(subscriber);
+        return new Stream() {
+            @Override
+            public void submit(WatchRequest request) {
+                watchRequests.add(request);
+            }
+
+            @Override
+            public void close() {
+                streamClosed.countDown();
+            }
+        };
+    }
+
+    @Override
+    public Optional<String> unready() {
+        return outage;
+    }
+
+    @Override
+    public void status(Reply<ClusterStatus> reply) {
+        reply.done(ClusterStatus.newBuilder()
+                .addNodes(NodeStatus.newBuilder().setName("n:1"))
+                .build());
+    }
+
+    @Override
+    public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
+        status(reply);
+    }
+}

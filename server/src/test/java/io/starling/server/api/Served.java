@@ -1,0 +1,142 @@
+package io.starling.server.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.starling.cluster.port.Ports;
+import io.starling.server.net.Sockets;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The public port on loopback with one event loop, and ways to call it. */
+final class Served implements AutoCloseable {
+    /** Only a broken test waits this long. */
+    static final int PATIENCE_SECONDS = 60;
+
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    final int port;
+    private final EventLoopGroup loop = Sockets.newGroup("test-api", 1);
+    private final ApiServer server;
+    private final List<ManagedChannel> channels = new ArrayList<>();
+
+    Served(Ports ports) throws IOException {
+        this(ports, Access.open(), null, 64 << 20, 100);
+    }
+
+    Served(Ports ports, Access access, SslContext tls, long bufferBytes, int connections) throws IOException {
+        var address = new InetSocketAddress("127.0.0.1", 0);
+        server = ApiServer.start(ports, address, access, tls, loop, () -> "up 1\n", bufferBytes, connections);
+        port = server.address().getPort();
+    }
+
+    HttpResponse<String> get(String path, String... headers) throws Exception {
+        return HTTP.send(request(path, headers).build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    HttpResponse<String> post(String path, String body, String... headers) throws Exception {
+        return HTTP.send(
+                request(path, headers)
+                        .POST(HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
+    Socket connect() throws IOException {
+        var socket = new Socket("127.0.0.1", port);
+        socket.setSoTimeout(PATIENCE_SECONDS * 1000);
+        return socket;
+    }
+
+    /** Sends all the bytes, one for each char, shuts that side down, and only then reads all that comes back. */
+    String raw(String bytes) throws IOException {
+        try (Socket socket = connect()) {
+            socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    /** HTTP/1.0, so that the reply is not chunked. */
+    static String rawPost(String path, String body) {
+        return "POST " + path + " HTTP/1.0\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    Watcher watch(String body) throws Exception {
+        var request = request("/v1/watch").POST(HttpRequest.BodyPublishers.ofString(body));
+        return new Watcher(HTTP.send(request.build(), HttpResponse.BodyHandlers.ofInputStream())
+                .body());
+    }
+
+    ManagedChannel grpc() {
+        var channel =
+                NettyChannelBuilder.forAddress("127.0.0.1", port).usePlaintext().build();
+        channels.add(channel);
+        return channel;
+    }
+
+    private HttpRequest.Builder request(String path, String... headers) {
+        var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                .timeout(Duration.ofSeconds(PATIENCE_SECONDS));
+        return headers.length == 0 ? request : request.headers(headers);
+    }
+
+    @Override
+    public void close() {
+        channels.forEach(ManagedChannel::shutdownNow);
+        server.close();
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    /** An open {@code /v1/watch}. */
+    final class Watcher implements AutoCloseable {
+        final String id;
+        private final InputStream in;
+        private final BufferedReader lines;
+
+        Watcher(InputStream in) throws IOException {
+            this.in = in;
+            lines = new BufferedReader(new InputStreamReader(in, UTF_8));
+            id = lines.readLine().replaceAll("\\{\"stream\":\"(.*)\"}", "$1");
+        }
+
+        String line() throws IOException {
+            return lines.readLine();
+        }
+
+        /** The next line that is not progress. */
+        String news() throws IOException {
+            String line = line();
+            while (line != null && line.startsWith("{\"progress\"")) {
+                line = line();
+            }
+            return line;
+        }
+
+        HttpResponse<String> send(String body) throws Exception {
+            return post("/v1/watch/" + id, body);
+        }
+
+        @Override
+        public void close() throws IOException {
+            in.close();
+        }
+    }
+}
