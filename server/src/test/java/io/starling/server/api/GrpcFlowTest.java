@@ -52,7 +52,9 @@ class GrpcFlowTest {
         try (var served = new Served(cluster.ports())) {
             var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).write();
             var write = Write.newBuilder().setId("x".repeat(60)).build();
-            call.write(WriteRequest.newBuilder().addAllWrites(Collections.nCopies(50_000, write)).build());
+            call.write(WriteRequest.newBuilder()
+                    .addAllWrites(Collections.nCopies(50_000, write))
+                    .build());
             assertThat(call.read().getOutcomesCount()).isEqualTo(50_000);
             call.write(WriteRequest.newBuilder()
                     .addAllWrites(Collections.nCopies(2_000_000, Write.getDefaultInstance()))

@@ -100,8 +100,9 @@ public final class GrpcService {
 
     private <T> ServerMethodDefinition<Supplier<T>, ByteString> method(
             MethodDescriptor<T, ?> method, Role role, BiFunction<ServerCall<?, ByteString>, Set<Role>, Call<T>> start) {
-        MethodDescriptor<Supplier<T>, ByteString> encoded =
-                method.toBuilder(new Guarded<>(method.getRequestMarshaller()), new Encoded()).build();
+        MethodDescriptor<Supplier<T>, ByteString> encoded = method.toBuilder(
+                        new Guarded<>(method.getRequestMarshaller()), new Encoded())
+                .build();
         return ServerMethodDefinition.create(encoded, (call, headers) -> {
             Set<Role> roles = authority.rolesOf(headers.get(AUTHORIZATION));
             if (!roles.contains(role)) {

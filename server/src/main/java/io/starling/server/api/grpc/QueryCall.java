@@ -35,7 +35,8 @@ final class QueryCall extends SingleCall<Query> {
     void answer(Query query) {
         QueryRules.check(query);
         Executor assembler = query.hasNearest() && query.getNearest().getK() <= SMALL_K ? Runnable::run : workers;
-        queries.query(query, reply(answer -> assembler.execute(() -> sendSome(Iterators.singletonIterator(answer.get())))));
+        queries.query(
+                query, reply(answer -> assembler.execute(() -> sendSome(Iterators.singletonIterator(answer.get())))));
     }
 
     @Override

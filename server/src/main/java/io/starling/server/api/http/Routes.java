@@ -145,8 +145,8 @@ final class Routes {
             ports.queries()
                     .query(
                             query,
-                            exchange.reply(
-                                    answer -> exchange.answer(output -> output.results.answer(query, Iterators.singletonIterator(answer.get())))));
+                            exchange.reply(answer -> exchange.answer(output ->
+                                    output.results.answer(query, Iterators.singletonIterator(answer.get())))));
         }));
     }
 

@@ -45,7 +45,8 @@ public final class ResultWriter {
         snapshot(first.getSnapshot(), first.getStale());
         Iterator<Member> members = Iterators.concat(
                 first.getMembersList().iterator(),
-                Iterators.concat(Iterators.transform(parts, part -> part.getMembersList().iterator())));
+                Iterators.concat(
+                        Iterators.transform(parts, part -> part.getMembersList().iterator())));
         members("objects", () -> members, first.getSnapshot(), !query.hasWithin());
         endLine();
     }

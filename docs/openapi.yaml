@@ -1,0 +1,341 @@
+openapi: 3.1.0
+info:
+  title: Starling
+  version: "1"
+  description: >
+    The HTTP interface. api.md gives the meanings and the limits. For application/x-ndjson, a schema describes one line.
+    Lengths count UTF-8 bytes.
+servers:
+  - url: http://localhost:7000
+security:
+  - {}
+  - token: []
+paths:
+  /v1/write:
+    post:
+      operationId: write
+      summary: Updates, removes and marks objects. Needs the role write.
+      requestBody:
+        content:
+          application/x-ndjson:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/Update"
+                - $ref: "#/components/schemas/Remove"
+                - $ref: "#/components/schemas/Mark"
+      responses:
+        "200":
+          description: One line for each write, in order.
+          content:
+            application/x-ndjson:
+              schema:
+                anyOf:
+                  - $ref: "#/components/schemas/Outcome"
+                  - $ref: "#/components/schemas/Error"
+        default: {$ref: "#/components/responses/Error"}
+  /v1/query:
+    post:
+      operationId: query
+      summary: Answers a query once. Needs the role read.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Query", unevaluatedProperties: false}
+      responses:
+        "200":
+          description: The whole result.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/watch:
+    post:
+      operationId: watch
+      summary: Opens a stream of standing queries. Needs the role read.
+      requestBody: {$ref: "#/components/requestBodies/WatchLines"}
+      responses:
+        "200":
+          description: Lines, until the caller hangs up.
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/StreamLine"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/watch/{stream}:
+    post:
+      operationId: steer
+      summary: Sends more lines to an open stream on the same node. Needs the role read.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/WatchLines"}
+      responses:
+        "200":
+          description: The stream has the lines. Receipts and errors come on it.
+          content:
+            application/json:
+              schema: {type: object, required: [lines], properties: {lines: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/objects/{id}:
+    get:
+      operationId: getObject
+      summary: Gives one object, or 404. Needs the role read.
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: The object.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Object"
+                required: [epoch, marks, snapshot]
+                properties:
+                  speed: {type: number}
+                  heading: {type: number}
+                  expires: {$ref: "#/components/schemas/Snapshot"}
+                  snapshot: {$ref: "#/components/schemas/Snapshot"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: Gives the cluster's state. Any token will do.
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/drain:
+    post:
+      operationId: drain
+      summary: Starts or ends a node's drain. Needs the role admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node]
+              additionalProperties: false
+              properties: {node: {type: string}, undo: {type: boolean}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: ready
+      summary: Tells whether this node can answer.
+      security: []
+      responses:
+        "200": {description: It can.}
+        "503": {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics. Needs the role read.
+      responses:
+        "200":
+          description: The text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  requestBodies:
+    WatchLines:
+      content:
+        application/x-ndjson:
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Watch"
+              - $ref: "#/components/schemas/Unwatch"
+              - $ref: "#/components/schemas/Ping"
+  responses:
+    Error:
+      description: 400 bad input, 401 or 403 no access, 404 absent, 413 too large, 503 this node cannot answer.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Status:
+      description: ClusterStatus of admin.proto, with names in lowerCamelCase.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              clusterId: {type: string}
+              leader: {type: string}
+              snapshot: {$ref: "#/components/schemas/Snapshot"}
+              problems: {type: array, items: {type: string}}
+              nodes: {type: array, items: {type: object}}
+              shards: {type: array, items: {type: object}}
+              regions: {type: array, items: {type: object}}
+  schemas:
+    Error: {type: object, required: [error], properties: {error: {type: string}}}
+    Id: {type: string, minLength: 1, maxLength: 64}
+    Name: {type: string, minLength: 1, maxLength: 256}
+    Tag: {type: string, minLength: 1, maxLength: 128}
+    Tags: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Tag"}}
+    FilterTags: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/Tag"}}
+    Count: {type: integer, format: int64, minimum: 0}
+    Snapshot: {type: integer, format: int64, description: Microseconds since 1970.}
+    Lon: {type: number, minimum: -180, maximum: 180}
+    Lat: {type: number, minimum: -90, maximum: 90}
+    At: {type: number, description: A trace line's time in milliseconds. The server skips it.}
+    Filter:
+      type: object
+      additionalProperties: false
+      properties:
+        all: {$ref: "#/components/schemas/FilterTags"}
+        any: {$ref: "#/components/schemas/FilterTags"}
+        none: {$ref: "#/components/schemas/FilterTags"}
+    Update:
+      type: object
+      required: [op, id, seq, lon, lat]
+      additionalProperties: false
+      properties:
+        op: {const: update}
+        at: {$ref: "#/components/schemas/At"}
+        id: {$ref: "#/components/schemas/Id"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        seq: {$ref: "#/components/schemas/Count"}
+        lon: {$ref: "#/components/schemas/Lon"}
+        lat: {$ref: "#/components/schemas/Lat"}
+        speed: {type: number, minimum: 0}
+        heading: {type: number, minimum: 0, maximum: 360}
+        tags: {$ref: "#/components/schemas/Tags"}
+        ttlSeconds: {type: number, exclusiveMinimum: 0, maximum: 315360000}
+    Remove:
+      type: object
+      required: [op, id, seq]
+      additionalProperties: false
+      properties:
+        op: {const: remove}
+        at: {$ref: "#/components/schemas/At"}
+        id: {$ref: "#/components/schemas/Id"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        seq: {$ref: "#/components/schemas/Count"}
+    Mark:
+      type: object
+      required: [op, id, key]
+      additionalProperties: false
+      properties:
+        op: {const: mark}
+        at: {$ref: "#/components/schemas/At"}
+        id: {$ref: "#/components/schemas/Id"}
+        key: {type: string, minLength: 1, maxLength: 128}
+        add: {$ref: "#/components/schemas/Tags"}
+        drop: {$ref: "#/components/schemas/Tags"}
+        if: {$ref: "#/components/schemas/Filter"}
+    Outcome:
+      type: object
+      required: [id, outcome]
+      properties:
+        id: {type: [string, "null"]}
+        outcome: {enum: [applied, duplicate, superseded, conflict, invalid, refused, unknown]}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        seq: {$ref: "#/components/schemas/Count"}
+        retryAfterMs: {type: integer}
+        error: {type: string}
+    Query:
+      type: object
+      oneOf: [{required: [nearest]}, {required: [circle]}, {required: [within]}]
+      properties:
+        nearest:
+          type: object
+          required: [lon, lat, k]
+          additionalProperties: false
+          properties:
+            lon: {$ref: "#/components/schemas/Lon"}
+            lat: {$ref: "#/components/schemas/Lat"}
+            k: {type: integer, minimum: 1, maximum: 1000}
+            maxMeters: {type: number, minimum: 0}
+        circle:
+          type: object
+          required: [lon, lat, meters]
+          additionalProperties: false
+          properties:
+            lon: {$ref: "#/components/schemas/Lon"}
+            lat: {$ref: "#/components/schemas/Lat"}
+            meters: {type: number, minimum: 0}
+        within:
+          type: object
+          description: GeoJSON (RFC 7946) that holds only polygons.
+          required: [type]
+          properties:
+            type: {enum: [Polygon, MultiPolygon, Feature, FeatureCollection, GeometryCollection]}
+        filter: {$ref: "#/components/schemas/Filter"}
+        exclude: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
+        aheadSeconds: {type: number, minimum: 0, maximum: 120}
+        sampleOneIn: {type: integer, format: int32, minimum: 1}
+    Object:
+      type: object
+      required: [id, seq, lon, lat, tags, ageMs]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        seq: {$ref: "#/components/schemas/Count"}
+        lon: {$ref: "#/components/schemas/Lon"}
+        lat: {$ref: "#/components/schemas/Lat"}
+        meters: {type: number}
+        tags: {$ref: "#/components/schemas/Tags"}
+        marks: {$ref: "#/components/schemas/Tags"}
+        speedClass: {type: integer}
+        ageMs: {type: integer, format: int64}
+    Objects: {type: array, items: {$ref: "#/components/schemas/Object"}}
+    Answer:
+      type: object
+      required: [snapshot, stale, objects]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        stale: {type: boolean}
+        objects: {$ref: "#/components/schemas/Objects"}
+    Watch:
+      $ref: "#/components/schemas/Query"
+      required: [op, query]
+      unevaluatedProperties: false
+      properties:
+        op: {const: watch}
+        at: {$ref: "#/components/schemas/At"}
+        query: {$ref: "#/components/schemas/Name"}
+        version: {$ref: "#/components/schemas/Count"}
+        moves: {type: boolean}
+        changes: {type: boolean}
+    Unwatch:
+      type: object
+      required: [op, query]
+      additionalProperties: false
+      properties:
+        op: {const: unwatch}
+        at: {$ref: "#/components/schemas/At"}
+        query: {$ref: "#/components/schemas/Name"}
+    Ping:
+      type: object
+      required: [op, token]
+      additionalProperties: false
+      properties:
+        op: {const: ping}
+        at: {$ref: "#/components/schemas/At"}
+        token: {$ref: "#/components/schemas/Count"}
+    StreamLine:
+      type: object
+      oneOf:
+        - required: [stream]
+        - required: [query, accepted]
+        - required: [query, snapshot, stale, objects]
+        - required: [query, snapshot, stale, entered, moved, left]
+        - required: [progress, stale, except]
+        - required: [error]
+      properties:
+        stream: {type: string}
+        query: {type: [string, "null"]}
+        version: {type: integer, format: int64}
+        accepted: {const: true}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        stale: {type: boolean}
+        objects: {$ref: "#/components/schemas/Objects"}
+        entered: {$ref: "#/components/schemas/Objects"}
+        moved: {$ref: "#/components/schemas/Objects"}
+        left: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        progress: {$ref: "#/components/schemas/Snapshot"}
+        except: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        pong: {$ref: "#/components/schemas/Count"}
+        error: {type: string}
