@@ -31,7 +31,7 @@ record LocalNode(Path folder) {
     }
 
     /** Starts a process that outlives this one and its terminal. Each shell replaces itself, so the id is the JVM's. */
-    ProcessHandle start(List<String> options, Map<String, String> environment) throws IOException {
+    Process start(List<String> options, Map<String, String> environment) throws IOException {
         String home = System.getProperty("starling.home");
         if (home == null) {
             throw new IllegalStateException("Nodes can only be started through the starling script.");
@@ -49,7 +49,7 @@ record LocalNode(Path folder) {
         builder.environment().putAll(environment);
         Process process = builder.start();
         Files.writeString(folder.resolve("pid"), process.pid() + "\n");
-        return process.toHandle();
+        return process;
     }
 
     void forgetProcess() throws IOException {

@@ -8,9 +8,10 @@ import java.util.Objects;
 /** Divides this machine among local nodes. Left alone, each JVM would size itself as if it had all of it. */
 record Machine(int cores, long memoryMb) {
     /** What an idle node needs. */
-    private static final long NODE_MB = 90;
+    private static final long NODE_MB = 64;
 
     private static final int MOST_NODES_PER_CORE = 40;
+    private static final int CROWDED_NODES_PER_CORE = 4;
     private static final long LEAST_HEAP_MB = 768;
 
     static Machine current() {
@@ -34,15 +35,18 @@ record Machine(int cores, long memoryMb) {
     }
 
     /** The variables by which the launcher picks a node's JVM flags. The user's own flags come last, and so win. */
-    Map<String, String> environmentOf(int node, int nodes) {
+    Map<String, String> environmentOf(int node, int nodes, String jvmFlag) {
         int share = coresOf(node, nodes);
         long heapMb =
                 Math.max(LEAST_HEAP_MB, memoryMb / 2 / (node < Layout.MOST_GATEWAYS ? Math.min(nodes, 16) : nodes));
+        // The optimizing compiler's work is the same in every JVM, and in a crowd it costs more than it saves.
+        boolean crowded = node >= Layout.MOST_GATEWAYS && nodes > CROWDED_NODES_PER_CORE * cores;
+        String compiler = crowded ? "-XX:TieredStopAtLevel=1" : "";
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
         return Map.of(
                 "STARLING_NODE_SIZE",
                 share > 1 ? "large" : "small",
                 "STARLING_JAVA_OPTS",
-                "-XX:ActiveProcessorCount=" + share + " -Xmx" + heapMb + "m " + own);
+                String.join(" ", "-XX:ActiveProcessorCount=" + share, "-Xmx" + heapMb + "m", compiler, jvmFlag, own));
     }
 }

@@ -20,7 +20,7 @@ final class Startup {
     private final Layout layout;
     private final Machine machine;
     private final Consumer<String> progress;
-    private final Map<Integer, ProcessHandle> started = new HashMap<>();
+    private final Map<Integer, Process> started = new HashMap<>();
     private final List<Integer> notListening = new ArrayList<>();
     private final long startNanos = System.nanoTime();
     private long progressNanos = startNanos;
@@ -35,13 +35,20 @@ final class Startup {
     void run() throws IOException, InterruptedException {
         requireFreePorts();
         layout.write(folder);
-        // Hundreds of JVMs that start at once would starve the nodes that are up, and get those removed as silent.
-        int atOnce = Math.max(Layout.MOST_GATEWAYS, machine.cores() / 2);
+        List<Integer> down = new ArrayList<>();
         for (int node = 0; node < layout.nodes(); node++) {
             if (LocalNode.of(folder, node).process().isEmpty()) {
-                awaitListening(atOnce - 1);
-                start(node);
+                down.add(node);
             }
+        }
+        String archiveFlag = down.size() < ClassArchive.WORTHWHILE_NODES
+                ? ""
+                : ClassArchive.make(folder, layout.name(down.get(down.size() - 1)));
+        // Hundreds of JVMs that start at once would starve the nodes that are up, and get those removed as silent.
+        int atOnce = Math.max(Layout.MOST_GATEWAYS, machine.cores() / 2);
+        for (int node : down) {
+            awaitListening(atOnce - 1);
+            start(node, archiveFlag);
         }
         try (var readiness = new Readiness(layout)) {
             awaitListening(0);
@@ -70,14 +77,15 @@ final class Startup {
         }
     }
 
-    private void start(int node) throws IOException {
+    private void start(int node, String jvmFlag) throws IOException {
         var options =
                 new ArrayList<>(List.of("--name", layout.name(node), "--seeds", String.join(",", layout.seeds())));
         options.addAll(List.of("--cluster", layout.cluster(), "--machine", "node-" + node));
         if (node < Layout.MOST_GATEWAYS) {
             options.addAll(List.of("--api", layout.gateways().get(node)));
         }
-        started.put(node, LocalNode.of(folder, node).start(options, machine.environmentOf(node, layout.nodes())));
+        started.put(
+                node, LocalNode.of(folder, node).start(options, machine.environmentOf(node, layout.nodes(), jvmFlag)));
         notListening.add(node);
     }
 

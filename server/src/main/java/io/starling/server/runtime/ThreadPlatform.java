@@ -72,6 +72,8 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Override
     public void close() {
         stopped = true;
+        // The listener goes first, since it hands connections to the other loops.
+        loopOf(Address.AGENT).shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         loops.values().forEach(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
         loops.values().forEach(loop -> loop.terminationFuture().awaitUninterruptibly());
     }
