@@ -106,20 +106,24 @@ final class Recovery {
             for (ByteBuffer bytes = reader.next(); bytes != null; bytes = reader.next()) {
                 LogRecord record = LogRecord.parseFrom(bytes);
                 LedgerFiles.checkFormat(name, record.getFormat());
+                if (record.getSegment() != segment) {
+                    return;
+                }
                 for (LogFact fact : record.getFactsList()) {
                     Copy changed = replay(fact);
                     if (changed != null) {
                         changed.unsavedSegment = Math.min(changed.unsavedSegment, segment);
                     }
                 }
+                if (record.getLast()) {
+                    return;
+                }
             }
-            if (reader.torn()) {
-                LOG.warn(
-                        "{} is torn or corrupt from byte {} of {}, as after a power cut. The rest of it is skipped.",
-                        name,
-                        reader.offset(),
-                        file.size());
-            }
+            LOG.info(
+                    "{} ends at byte {} of {} without a last record: the node stopped there, or the rest is damaged.",
+                    name,
+                    reader.offset(),
+                    file.size());
         } catch (InvalidProtocolBufferException e) {
             LOG.error("{} holds a record that cannot be read ({}). The rest of it is skipped.", name, e.getMessage());
         }

@@ -1,21 +1,14 @@
 package io.starling.cluster.ledger;
 
-import com.google.protobuf.CodedOutputStream;
-import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The one write-ahead log of all a node's copies. One sync at a time makes all that has gathered durable. */
 final class SharedLog {
@@ -23,6 +16,7 @@ final class SharedLog {
     private static final long SYNC_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final long MOST_WAITING_BYTES = 32 << 20;
+    private static final int MOST_SPARES = 2;
     private static final long LEAST_SEGMENT_BYTES = 16 << 10;
     private static final long MOST_SEGMENT_BYTES = 64 << 20;
     private static final long LEAST_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -38,8 +32,12 @@ final class SharedLog {
     /** The segments that are no longer written, oldest first. */
     private final ArrayDeque<Long> finished;
 
+    /** Needless segments. To overwrite a file's blocks spares each sync the file system's own journal. */
+    private final ArrayDeque<Long> spares = new ArrayDeque<>();
+
     private LogRecord.Builder waiting = LogRecord.newBuilder();
     private long waitingBytes;
+    private boolean segmentOpen;
     private boolean wanted;
     private boolean syncing;
     private boolean timerSet;
@@ -91,11 +89,11 @@ final class SharedLog {
         return loggedBytes;
     }
 
-    /** Hands over the finished segments before this one, to be deleted. */
+    /** No copy needs the segments before this one. Keeps a few for reuse, and returns the others, to be deleted. */
     List<Long> takeSegmentsBefore(long needed) {
         List<Long> taken = new ArrayList<>();
         while (!finished.isEmpty() && finished.getFirst() < needed) {
-            taken.add(finished.removeFirst());
+            (spares.size() < MOST_SPARES ? spares : taken).add(finished.removeFirst());
         }
         return taken;
     }
@@ -118,7 +116,6 @@ final class SharedLog {
     }
 
     private void sync() {
-        LogRecord record = waiting.setFormat(LedgerFiles.FORMAT).build();
         List<Runnable> nowDurable = new ArrayList<>(copies.count());
         for (Copy copy : copies) {
             CopyReport state = copy.state();
@@ -128,22 +125,26 @@ final class SharedLog {
         loggedBytes += waitingBytes;
         segmentBytes += waitingBytes;
         bytesCounter.accept((double) waitingBytes);
+        LogRecord record = waiting.setFormat(LedgerFiles.FORMAT)
+                .setSegment(segment)
+                .setLast(isSegmentFull())
+                .build();
+        Long spare = segmentOpen ? null : spares.poll();
+        segmentOpen = !record.getLast();
         waiting = LogRecord.newBuilder();
         waitingBytes = 0;
         wanted = false;
         syncing = true;
-        long target = segment;
-        boolean last = isSegmentFull();
-        if (last) {
+        if (record.getLast()) {
             segment++;
             segmentBytes = 0;
             segmentStartNanos = syncStartNanos;
         }
-        lane.submit(() -> writer.write(target, record, last), () -> {
+        lane.submit(() -> writer.write(record, spare), () -> {
             syncing = false;
             syncSeconds.accept((env.nanos() - syncStartNanos) / 1e9);
-            if (last) {
-                finished.add(target);
+            if (record.getLast()) {
+                finished.add(record.getSegment());
             }
             nowDurable.forEach(Runnable::run);
             onSynced.run();
@@ -154,47 +155,5 @@ final class SharedLog {
         return segmentBytes >= MOST_SEGMENT_BYTES
                 || (syncStartNanos - segmentStartNanos >= LEAST_SEGMENT_NANOS
                         && segmentBytes >= LEAST_SEGMENT_BYTES + copies.tableBytes() / 4);
-    }
-
-    /** The part that runs on the lane. */
-    private static final class SegmentWriter {
-        private static final int MOST_KEPT_BUFFER_BYTES = 4 << 20;
-
-        private final Disk disk;
-        private Disk.@Nullable File file;
-        private long offset;
-        private ByteBuffer payload = ByteBuffer.allocate(0);
-        private ByteBuffer framed = ByteBuffer.allocate(0);
-
-        SegmentWriter(Disk disk) {
-            this.disk = disk;
-        }
-
-        void write(long segment, LogRecord record, boolean last) {
-            Disk.File open = file != null ? file : disk.open(LedgerFiles.segment(segment));
-            int bytes = frame(record);
-            open.write(offset, framed);
-            open.sync();
-            if (last) {
-                open.close();
-            }
-            file = last ? null : open;
-            offset = last ? 0 : offset + bytes;
-        }
-
-        private int frame(LogRecord record) {
-            int size = record.getSerializedSize();
-            if (size > payload.capacity() || payload.capacity() > MOST_KEPT_BUFFER_BYTES) {
-                payload = ByteBuffer.allocate(size + size / 2);
-                framed = ByteBuffer.allocate(payload.capacity() + Records.HEADER_BYTES);
-            }
-            try {
-                record.writeTo(CodedOutputStream.newInstance(payload.array(), 0, size));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            Records.frame(framed.clear(), payload.clear().limit(size));
-            return framed.flip().limit();
-        }
     }
 }
