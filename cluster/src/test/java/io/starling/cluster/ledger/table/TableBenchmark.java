@@ -26,7 +26,10 @@ final class TableBenchmark {
         List<Table> tables =
                 IntStream.range(0, TABLES).mapToObj(i -> new Table(i, i)).toList();
         for (Table table : tables) {
-            applier.apply(table, pack(IntStream.range(0, IDS).mapToObj(id -> update(id, 0)).toList()), 1);
+            applier.apply(
+                    table,
+                    pack(IntStream.range(0, IDS).mapToObj(id -> update(id, 0)).toList()),
+                    1);
         }
         int seq = 0;
         for (int round = 0; round < 6; round++) {
@@ -34,7 +37,9 @@ final class TableBenchmark {
             long packNanos = 0;
             for (int i = 0; i < ENTRIES; i++) {
                 int next = ++seq;
-                List<Write> writes = random.ints(ENTRY_ROWS, 0, IDS).mapToObj(id -> update(id, next)).toList();
+                List<Write> writes = random.ints(ENTRY_ROWS, 0, IDS)
+                        .mapToObj(id -> update(id, next))
+                        .toList();
                 long before = System.nanoTime();
                 entries.add(pack(writes));
                 packNanos += System.nanoTime() - before;
@@ -62,7 +67,8 @@ final class TableBenchmark {
     private static Write update(int id, int seq) {
         var write = Write.newBuilder().setId("vehicle-0000-0000-0000-" + id).setSeq(seq);
         write.setLon(13.4).setLat(52.5).setSpeed(10).setHeading(90).setTtlSeconds(30);
-        return write.setTags(Tags.newBuilder().addValues(id % 3 == 0 ? "free" : "busy")).build();
+        return write.setTags(Tags.newBuilder().addValues(id % 3 == 0 ? "free" : "busy"))
+                .build();
     }
 
     private static ByteString pack(List<Write> writes) {
