@@ -126,7 +126,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         server.shutdownNow();
     }
 
-    private static <T> StreamObserver<T> reader(StreamObserver<?> out, Runnable onEnd, Consumer<T> onMessage) {
+    static <T> StreamObserver<T> reader(StreamObserver<?> out, Runnable onEnd, Consumer<T> onMessage) {
         ((ServerCallStreamObserver<?>) out).setOnCancelHandler(onEnd);
         return new StreamObserver<>() {
             @Override

@@ -1,10 +1,12 @@
 package io.starling.cli.backup;
 
+import io.grpc.Status;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cli.trace.Tally;
 import io.starling.client.StarlingClient;
+import io.starling.client.StarlingException;
 import io.starling.model.BadInput;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -18,6 +20,8 @@ import java.util.function.Consumer;
 
 /** Copies a cluster to a backup file and back. */
 public final class Backups {
+    private static final int ATTEMPTS = 5;
+
     private Backups() {}
 
     /** An earlier file of that name stays until the new one is whole and on disk. */
@@ -30,6 +34,21 @@ public final class Backups {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw BadInput.of("Cannot write %s: it is not an ordinary file", file);
         }
+        // An export cannot outlive its gateway or a failover, so the only way on is to start at a new snapshot.
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return saveOnce(client, file, folder, progress);
+            } catch (StarlingException e) {
+                if (e.code() != Status.Code.UNAVAILABLE || attempt == ATTEMPTS) {
+                    throw e;
+                }
+                progress.accept("Starting again, because the export broke off. " + e.getMessage());
+            }
+        }
+    }
+
+    private static BackupFile.Summary saveOnce(StarlingClient client, Path file, Path folder, Consumer<String> progress)
+            throws IOException, InterruptedException {
         Path partial = Files.createTempFile(folder, "starling-backup-", ".partial");
         partial.toFile().deleteOnExit();
         try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE);
