@@ -86,7 +86,7 @@ final class OpenLedger {
             watcher.opened(copy.shard, copy.table, copy.reached);
         }
         report();
-        env.repeat(TICK_NANOS, this::tick);
+        env.schedule(TICK_NANOS, this::tick);
     }
 
     void onMessage(Address from, LedgerMessage message) {
@@ -254,6 +254,8 @@ final class OpenLedger {
     }
 
     private void tick() {
+        // In a large cluster most nodes have no copy, and only need to report.
+        env.schedule(copies.count() == 0 ? 2 * TICK_NANOS : TICK_NANOS, this::tick);
         long nowNanos = env.nanos();
         shipper.tick();
         for (Copy copy : copies) {
