@@ -13,6 +13,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -42,7 +43,7 @@ final class Served implements AutoCloseable {
     }
 
     Served(Ports ports, Access access, SslContext tls, long bufferBytes, int connections) throws IOException {
-        var address = new InetSocketAddress("127.0.0.1", 0);
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = ApiServer.start(ports, address, access, tls, loop, () -> "up 1\n", bufferBytes, connections);
         port = server.address().getPort();
     }
@@ -60,7 +61,7 @@ final class Served implements AutoCloseable {
     }
 
     Socket connect() throws IOException {
-        var socket = new Socket("127.0.0.1", port);
+        var socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(PATIENCE_SECONDS * 1000);
         return socket;
     }

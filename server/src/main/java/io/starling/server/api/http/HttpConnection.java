@@ -90,10 +90,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(part);
             }
         }
-        if (inputEnded && (exchange == null || !exchange.isReceived())) {
+        // To resume reading after the end of the input makes Netty close the channel, with answers still to come.
+        if (!inputEnded) {
+            boolean room = ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent());
+            context.channel().config().setAutoRead(room);
+        } else if (exchange == null || (exchange.isSent() && !exchange.isReceived())) {
             context.close();
+        } else if (!exchange.isReceived()) {
+            refuseBody(exchange, "the body is cut off");
         }
-        context.channel().config().setAutoRead(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
+    }
+
+    private static void refuseBody(Exchange exchange, String reason) {
+        exchange.response.closeAfterwards();
+        exchange.run(() -> {
+            throw new Refusal(HttpResponseStatus.BAD_REQUEST, reason);
+        });
     }
 
     /** Drops an exchange that is complete. Returns whether the connection goes on. */
@@ -125,13 +137,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         if (content.decoderResult().isSuccess() || part instanceof HttpRequest) {
             exchange.onContent(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent);
-        } else if (exchange.response.isStarted()) {
-            context.close();
         } else {
-            exchange.response.closeAfterwards();
-            exchange.run(() -> {
-                throw new Refusal(HttpResponseStatus.BAD_REQUEST, "the body's chunked encoding is broken");
-            });
+            refuseBody(exchange, "the body is cut off, or its chunked encoding is broken");
         }
     }
 }

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 final class JsonInput {
     /** Jackson's advice to programmers, which means nothing to a caller. */
     private static final Pattern JACKSON_ADVICE = Pattern.compile(
-            ", from `[^`]*`|(: enable `| \\(not recognized| \\(for \\w+ starting at| \\(start marker).*");
+            ", from `[^`]*`|(: enable `| \\(consider enabling| \\(not recognized| \\(for \\w+ starting at| \\(start marker).*");
 
     private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
