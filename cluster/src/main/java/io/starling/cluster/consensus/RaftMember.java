@@ -94,7 +94,10 @@ final class RaftMember implements RaftThread.Owner {
     /** Members that start together would split the vote if all campaigned at once, so the others wait a round. */
     void start(boolean campaign) {
         muted = !campaign;
-        CompletableFuture<?> unused = node.start(); // A failure terminates the library, which afterStep notices.
+        // Called from outside a step, the library would catch what the step throws.
+        thread.execute(() -> {
+            CompletableFuture<?> unused = node.start(); // A failure terminates the library, which afterStep notices.
+        });
         muted = false;
     }
 

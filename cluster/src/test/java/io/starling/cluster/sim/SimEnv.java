@@ -25,6 +25,7 @@ final class SimEnv implements Env, Meters {
     private final ArrayDeque<Runnable> mailbox = new ArrayDeque<>();
     private @Nullable Actor actor;
     private boolean waking;
+    private long stalledUntilNanos;
 
     SimEnv(SimNode node, SimNode.Incarnation process, Address self) {
         this.node = node;
@@ -36,6 +37,10 @@ final class SimEnv implements Env, Meters {
 
     void start(Actor constructed) {
         actor = constructed;
+    }
+
+    void stall(long nanos) {
+        stalledUntilNanos = world.nanos() + nanos;
     }
 
     void receive(Address from, Envelope message) {
@@ -53,7 +58,8 @@ final class SimEnv implements Env, Meters {
     private void wake() {
         if (!waking) {
             waking = true;
-            process.after(1 + world.random().nextLong(MAX_WAKE_NANOS), this::burst);
+            long delayNanos = 1 + world.random().nextLong(MAX_WAKE_NANOS);
+            process.after(Math.max(delayNanos, stalledUntilNanos - world.nanos()), this::burst);
         }
     }
 

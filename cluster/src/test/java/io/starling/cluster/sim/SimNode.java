@@ -132,6 +132,13 @@ public final class SimNode implements Platform {
         running().paused = true;
     }
 
+    /** Holds up one actor, if it runs, while the node's others go on. */
+    public void stall(int slot, long nanos) {
+        if (process != null && process.actors.containsKey(slot)) {
+            process.actors.get(slot).stall(nanos);
+        }
+    }
+
     public void resume() {
         if (process != null && process.paused) {
             Incarnation woken = process;

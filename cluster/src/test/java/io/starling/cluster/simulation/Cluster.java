@@ -46,7 +46,7 @@ final class Cluster {
             }
         }
 
-        /** Fails if the gateway should be refusing at this time. */
+        /** Fails if the gateway should refuse what it is asked at this time. */
         void served(String what, long atNanos) {
             Long sinceNanos = cutOffNanos.get(machine.name());
             if (sinceNanos != null && atNanos - sinceNanos > REFUSE_WITHIN_NANOS) {
@@ -134,8 +134,8 @@ final class Cluster {
         onAnyNode(node -> node.admin().status(keepStatus()));
     }
 
-    void drain(String name, boolean undo) {
-        var request = DrainRequest.newBuilder().setNode(name).setUndo(undo).build();
+    void drain(DrainRequest.Builder change) {
+        DrainRequest request = change.build();
         onAnyNode(node -> node.admin().drain(request, keepStatus()));
     }
 

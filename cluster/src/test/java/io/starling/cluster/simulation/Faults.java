@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import static io.starling.cluster.sim.World.millis;
 
+import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.SimDisk;
@@ -97,7 +98,7 @@ final class Faults {
     void strike(String victim) {
         SimNode node = world.node(victim);
         String other = anyNode();
-        switch (random.nextInt(20)) {
+        switch (random.nextInt(24)) {
             case 0, 1 -> harm("crash " + victim, node::crash);
             case 2 -> harm("power cut " + victim, node::powerLoss);
             case 3 -> harm("power cut everywhere", this::cutAllPower);
@@ -118,6 +119,12 @@ final class Faults {
             case 14 -> harm("full disk " + victim, () -> node.diskFull(true));
             case 15 -> harm("restart " + victim, () -> restart(node));
             case 16 -> reshape(victim);
+            case 17, 18, 19 -> stallOneActor(node);
+            case 20 ->
+                harm(
+                        "rest " + victim,
+                        () -> cluster.drain(
+                                DrainRequest.newBuilder().setNode(victim).setBrief(true)));
             default -> spoilDisk(node);
         }
     }
@@ -127,7 +134,9 @@ final class Faults {
         int size = cluster.names().size();
         if (size > 3 + drained.size() && !drained.contains(victim) && random.nextBoolean()) {
             drained.add(victim);
-            harm("drain " + victim, () -> cluster.drain(victim, false));
+            harm(
+                    "drain " + victim,
+                    () -> cluster.drain(DrainRequest.newBuilder().setNode(victim)));
         } else if (size < MAX_NODES) {
             log.accept("join " + cluster.join());
         }
@@ -169,6 +178,21 @@ final class Faults {
         harm("move the clock of " + node.name() + " by " + seconds + " s", () -> node.jumpClock(seconds * 1_000_000));
     }
 
+    private void stallOneActor(SimNode node) {
+        int slot = random.nextInt(Address.FIRST_HOST + 2);
+        int millis = random.nextInt(random.nextBoolean() ? 100 : 1_500);
+        harm(
+                "stall actor " + slot + " of " + node.name() + " for " + millis + " ms",
+                () -> node.stall(slot, millis(millis)));
+    }
+
+    /** Takes a node away for longer than the cluster waits, so that its copies and its vote go to others. */
+    void takeAway(String victim) {
+        harm(
+                "take away " + victim,
+                random.nextBoolean() ? world.node(victim)::powerLoss : () -> pause(world.node(victim)));
+    }
+
     private void failDuringSync(SimNode node) {
         boolean everywhere = random.nextInt(3) == 0;
         node.disk(random.nextInt(3) == 0 ? Address.SEQUENCER : Address.LEDGER)
@@ -196,6 +220,10 @@ final class Faults {
 
     /** Ends every fault, and starts the nodes that are down. */
     void mend() {
+        cluster.status().getNodesList().stream()
+                .filter(node -> node.getDraining() && !drained.contains(node.getName()))
+                .forEach(node -> cluster.drain(
+                        DrainRequest.newBuilder().setNode(node.getName()).setUndo(true)));
         cluster.cutOffNanos.clear();
         world.network().heal();
         world.network().loss(0);

@@ -102,13 +102,14 @@ final class Readers {
 
     private <T> Reply<T> await(Gateway gateway, Consumer<T> onValue, Runnable onRefusal) {
         awaited.add(gateway);
+        long askedNanos = world.nanos();
         return new Reply<>() {
             private boolean replied;
 
             @Override
             public void done(T value) {
                 once();
-                gateway.served("an answer", world.nanos());
+                gateway.served("an answer to a read", askedNanos);
                 onValue.accept(value);
             }
 

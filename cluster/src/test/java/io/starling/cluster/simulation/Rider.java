@@ -1,5 +1,6 @@
 package io.starling.cluster.simulation;
 
+import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -22,9 +23,15 @@ final class Rider {
         this.inputs = inputs;
         this.history = history;
         this.random = cluster.world.random().split();
-        this.names = random.nextInt(1, 10);
+        // Hundreds of queries on one spot make the cluster mirror a region.
+        boolean crowd = random.nextInt(200) == 0;
+        this.names = crowd ? 400 : random.nextInt(1, 10);
+        Query shared = inputs.query();
         for (int i = 0; i < names; i++) {
-            revise("q" + i);
+            Watch watch = revise("q" + i);
+            if (crowd) {
+                watches.put(watch.getName(), watch.toBuilder().setQuery(shared).build());
+            }
         }
     }
 

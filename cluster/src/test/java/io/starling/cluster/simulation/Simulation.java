@@ -70,9 +70,14 @@ final class Simulation {
         try {
             note(cluster.names().size() + " nodes");
             startClients();
+            if (random.nextInt(8) == 0) {
+                world.runFor(random.nextLong(millis(440), millis(520))); // The founding.
+                faults.strike(faults.anyNode());
+                world.runFor(random.nextLong(millis(300)));
+            }
             awaitWhole();
             for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
-                bout(bouts == 1);
+                bout();
             }
             loaded = false;
             proveProgress();
@@ -130,17 +135,20 @@ final class Simulation {
     }
 
     /** Starts from a whole cluster, and ends with one. */
-    private void bout(boolean last) {
+    private void bout() {
         faults.onWhole();
-        int style = random.nextInt(12);
-        if (style == 0 && !last) {
+        int style = random.nextInt(48);
+        if (style == 0) {
             note("calm");
             world.runFor(millis(6_000)); // Regions merge only after seconds without change.
-        } else if (style < 3 && cluster.names().size() >= 3) {
+        } else if (style > 1 && style < 10 && cluster.names().size() >= 3) {
             faults.cutOffMinority(victim());
             world.runFor(millis(random.nextInt(1_100, 1_800)));
         } else {
-            if (style < 6) {
+            if (style == 1) {
+                faults.takeAway(victim());
+                world.runFor(random.nextLong(millis(8_300), millis(10_000)));
+            } else if (style < 22) {
                 faults.reshape(faults.anyNode());
             }
             for (int count = random.nextInt(1, 5); count > 0; count--) {

@@ -223,7 +223,7 @@ final class Writers {
                 } else if (outcome == Outcome.UNKNOWN) {
                     requeue(errand);
                 } else {
-                    gateway.served("an outcome", world.nanos());
+                    gateway.served("an outcome to a write", arrivedNanos);
                     onOutcome(errand, outcome, reply.getSnapshots(i), settledBefore[i]);
                 }
             }
