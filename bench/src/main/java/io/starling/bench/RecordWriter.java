@@ -73,6 +73,11 @@ final class RecordWriter implements Evidence, AutoCloseable {
     }
 
     @Override
+    public double wantedShare() {
+        return (double) WINDOW_MICROS / periodMicros;
+    }
+
+    @Override
     public void answered(Sample sample) {
         write(Entry.newBuilder().setSample(sample));
     }

@@ -24,7 +24,9 @@ public final class Load implements AutoCloseable {
     private static final int REPORTS_PER_THREAD = 700_000;
     private static final int QUERIES_PER_THREAD = 80_000;
     private static final int MOST_BYTES_PER_REPORT = 130;
-    private static final double CHECKS_PER_SECOND = 700;
+    private static final double LEAST_CHECKS_PER_SECOND = 500;
+private static final double MOST_CHECKS_PER_SECOND = 4000;
+private static final double CHECKS_PER_RUN = 14_000;
 
     /** The parts' clocks may be this far apart. */
     private static final int SKEW_SECONDS = 5;
@@ -92,8 +94,8 @@ public final class Load implements AutoCloseable {
         Stage stage = new Stage(city, part, client, time, timeline, evidence, new Promises(evidence));
         Subscribers subscribers = new Subscribers(stage, lanes);
         Reporters reporters = new Reporters(stage, new FreshnessProbes(stage, subscribers, lanes));
-        OneShots oneShots = new OneShots(stage, 0.25 * CHECKS_PER_SECOND);
-        Inspector inspector = new Inspector(stage, subscribers, 0.75 * CHECKS_PER_SECOND);
+        OneShots oneShots = new OneShots(stage, 0.25 * checksPerSecond());
+        Inspector inspector = new Inspector(stage, subscribers, 0.75 * checksPerSecond());
         double peakRate = stage.reportsPerSecond() * (plan.scenario() == Scenario.OVERLOAD ? plan.burst() : 1);
         int reporterThreads = 1 + (int) (peakRate / REPORTS_PER_THREAD);
         for (int i = 0; i < reporterThreads; i++) {
@@ -132,6 +134,12 @@ public final class Load implements AutoCloseable {
             RollCall.countFleet(client, city, evidence);
         }
         return measurements.build();
+    }
+
+    /** How many answers all parts together offer the oracle. */
+    private double checksPerSecond() {
+        double needed = CHECKS_PER_RUN / (plan.seconds() + plan.warmupSeconds() / 2.0) / evidence.wantedShare();
+        return Math.max(LEAST_CHECKS_PER_SECOND, Math.min(MOST_CHECKS_PER_SECOND, needed));
     }
 
     private void keepBooks(Clock time, Subscribers subscribers) {

@@ -16,6 +16,11 @@ public interface Evidence {
     /** Whether an answer at this snapshot can be checked. */
     boolean wants(long snapshot);
 
+    /** The share of all snapshots that it wants. */
+    default double wantedShare() {
+        return 1;
+    }
+
     void answered(Sample sample);
 
     void counted(Census census);
