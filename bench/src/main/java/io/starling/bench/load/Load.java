@@ -25,8 +25,8 @@ public final class Load implements AutoCloseable {
     private static final int QUERIES_PER_THREAD = 80_000;
     private static final int MOST_BYTES_PER_REPORT = 130;
     private static final double LEAST_CHECKS_PER_SECOND = 500;
-private static final double MOST_CHECKS_PER_SECOND = 4000;
-private static final double CHECKS_PER_RUN = 14_000;
+    private static final double MOST_CHECKS_PER_SECOND = 4000;
+    private static final double CHECKS_PER_RUN = 14_000;
 
     /** The parts' clocks may be this far apart. */
     private static final int SKEW_SECONDS = 5;

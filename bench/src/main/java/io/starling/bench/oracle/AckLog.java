@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 
 /** The fates of all reports that can still matter. Safe for any thread. */
 final class AckLog {
-    /** Long after expiry, even for a write that was applied late without an acknowledgement. */
-    static final long MEMORY_MICROS = 150_000_000;
+    /** Reaches far beyond expiry, even in a burst of a hundred times the usual rate. */
+    private static final int MOST_ROUNDS_IN_DOUBT = 2000;
 
     private final Fleet fleet;
     private final List<TreeMap<Integer, Acks>> roundsBySlice;
@@ -39,7 +39,8 @@ final class AckLog {
                     if (replacesAllBy(acks, from)) {
                         current.clear();
                     }
-                    if (Fates.earliest(acks) <= to) {
+                    // Refused reports are kept for the story that a wrong answer comes with.
+ if (Fates.earliest(acks) <= to || (Fates.earliest(acks) == Long.MAX_VALUE && acks.getFloor() <= to)) {
                         current.add(acks);
                     } else if (Fates.allApplied(acks)) {
                         break; // A later round that came before these would have superseded them.
@@ -60,8 +61,11 @@ final class AckLog {
                     if (Fates.latest(acks) > snapshot) {
                         break;
                     }
-                    if (replacesAllBy(acks, snapshot) || Fates.latest(acks) < snapshot - MEMORY_MICROS) {
+                    if (Fates.allApplied(acks)) {
                         keepFrom = acks.getRound();
+                    } else if (Fates.latest(acks) > acks.getFloor()) {
+                        // Only an ack dates a round. A floor may be far older than its reports.
+                        keepFrom = Math.max(keepFrom, acks.getRound() - MOST_ROUNDS_IN_DOUBT);
                     }
                 }
                 rounds.headMap(keepFrom).clear();

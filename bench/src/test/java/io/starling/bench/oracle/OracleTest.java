@@ -184,6 +184,19 @@ class OracleTest {
         assertThat(complaints).isEmpty();
     }
 
+    @Test
+    void remembersReportsWhoseSuccessorsWereRefusedBeforeAnySnapshotWasSeen() {
+        cluster.write(1, 0, 0);
+        for (int slice = 0; slice < CITY.fleet().slices(); slice++) {
+            oracle.settled(Fates.settle(Fates.unknown(slice, 1, 0), 1, report -> Fates.NEVER));
+        }
+        for (int time : new int[] {5, 15, 25}) {
+            cluster.tell(NEAREST, snapshotAt(time), cluster.answer(NEAREST, snapshotAt(time)));
+        }
+        assertThat(oracle.finish().checked()).isEqualTo(3);
+        assertThat(complaints).isEmpty();
+    }
+
     private void plant(Query query, Consumer<List<Member>> fault, String complaint) {
         cluster.write(4, 0, 0);
         List<Member> members = cluster.answer(query, SNAPSHOT);

@@ -1,0 +1,48 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The bench and its oracle against a real node. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class BenchIT {
+    @TempDir
+    Path folder;
+
+    private Program starling;
+
+    @BeforeEach
+    void prepare() {
+        starling = new Program(folder);
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        starling.stop();
+    }
+
+    @Test
+    void aSmallAwkwardCityGetsNoWrongAnswer() throws Exception {
+        starling.run("up --nodes 1 --dir cluster --port " + starling.port);
+        String output = starling.run("bench --scale 0.0005 --scenario awkward --warmup 4 --seconds 4 --retry 20 --json"
+                + " --server 127.0.0.1:" + starling.port);
+
+        JsonNode figures = new ObjectMapper().readTree(output.substring(output.lastIndexOf("\n{")));
+        assertThat(figures.get("wrong").asLong()).as(output).isZero();
+        assertThat(figures.get("checked").asLong()).isPositive();
+        assertThat(figures.at("/oracle/fleetCounted").asInt()).isEqualTo(2000);
+        assertThat(figures.at("/writes/due").asInt()).isEqualTo(4000);
+        assertThat(figures.get("freshnessMs").fieldNames())
+                .toIterable()
+                .contains("p50", "p99", "p999", "worstWindowP99", "hottestP99");
+    }
+}
