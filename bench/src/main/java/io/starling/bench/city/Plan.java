@@ -60,9 +60,10 @@ public record Plan(
         return endSecond() - seconds / 3;
     }
 
-    /** The share of the fleet that has joined. It joins gradually, because a fresh cluster has one region. */
+    /** The share of the fleet that has joined. It starts gently, because a fresh cluster has one region and cold code. */
     public double fleetShareAt(double time) {
-        return time >= 0.5 * warmupSeconds ? 1 : time / (0.5 * warmupSeconds);
+        double done = Math.min(1, time / (0.5 * warmupSeconds));
+        return done * done * (3 - 2 * done);
     }
 
     /** The share of the queries that has started. */

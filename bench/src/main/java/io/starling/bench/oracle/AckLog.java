@@ -40,7 +40,8 @@ final class AckLog {
                         current.clear();
                     }
                     // Refused reports are kept for the story that a wrong answer comes with.
- if (Fates.earliest(acks) <= to || (Fates.earliest(acks) == Long.MAX_VALUE && acks.getFloor() <= to)) {
+                    if (Fates.earliest(acks) <= to
+                            || (Fates.earliest(acks) == Long.MAX_VALUE && acks.getFloor() <= to)) {
                         current.add(acks);
                     } else if (Fates.allApplied(acks)) {
                         break; // A later round that came before these would have superseded them.

@@ -35,7 +35,9 @@ final class Sweep {
     void run(History history) {
         IntStream.range(0, city.fleet().slices())
                 .parallel()
-                .forEach(slice -> history.bySlice().get(slice).stream().filter(acks -> Fates.earliest(acks) < Long.MAX_VALUE).forEach(this::scan));
+                .forEach(slice -> history.bySlice().get(slice).stream()
+                        .filter(acks -> Fates.earliest(acks) < Long.MAX_VALUE)
+                        .forEach(this::scan));
     }
 
     private void scan(Acks acks) {
