@@ -1,7 +1,6 @@
 package io.starling.index;
 
 import io.starling.model.geo.Sphere;
-import io.starling.model.geo.Trig;
 
 /**
  * An ellipse in longitude and latitude that holds every place of interest to a query, as a few ints in a cell's list.
@@ -13,7 +12,7 @@ final class Cover {
     private static final int LON = 0;
     private static final int LAT = 1;
 
-    // The reciprocals of the half axes. The first is 0 for a band around the globe.
+    // The reciprocals of the half axes.
     private static final int LON_SCALE = 2;
     private static final int LAT_SCALE = 3;
 
@@ -26,25 +25,17 @@ final class Cover {
 
     private Cover() {}
 
-    /** Writes the cover of the disc in which the query is listed. */
+    /** Whether the disc in which the query is listed has a cover. */
+    static boolean fits(StandingQuery query) {
+        return Plane.isFlat(query.lonE7, query.cosLat, query.listedMeters);
+    }
+
     static void write(StandingQuery query, int[] into) {
-        double meters = query.listedMeters;
-        double halfWidth;
-        double halfHeight;
-        double core = 0;
-        if (Plane.isFlat(query.lonE7, query.cosLat, meters)) {
-            double flatMeters = (meters + Plane.slackMeters(query.cosLat, meters)) * 1.0001 + 0.01;
-            halfHeight = flatMeters / Sphere.METERS_PER_E7;
-            halfWidth = halfHeight / query.cosLat;
-            double coreShare = query.coreMeters() / flatMeters * 0.9999;
-            core = coreShare > 0 ? coreShare * coreShare : 0;
-        } else {
-            // Through the corners of the disc's bounding box, or a band if that wraps.
-            double lonReach = Sphere.lonReachE7(query.latE7, meters);
-            boolean wraps = Math.abs(query.lonE7) + lonReach >= Trig.HALF_TURN_E7;
-            halfWidth = wraps ? Double.POSITIVE_INFINITY : 1.415 * lonReach;
-            halfHeight = (wraps ? 1.0001 : 1.415) * Sphere.latReachE7(meters);
-        }
+        double flatMeters = (query.listedMeters + Plane.slackMeters(query.cosLat, query.listedMeters)) * 1.0001 + 0.01;
+        double halfHeight = flatMeters / Sphere.METERS_PER_E7;
+        double halfWidth = halfHeight / query.cosLat;
+        double coreShare = Math.max(0, query.coreMeters()) / flatMeters * 0.9999;
+        double core = coreShare * coreShare;
         into[LON] = query.lonE7;
         into[LAT] = query.latE7;
         into[LON_SCALE] = Float.floatToRawIntBits((float) (1 / halfWidth));

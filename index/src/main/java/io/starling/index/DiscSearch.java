@@ -37,7 +37,7 @@ abstract class DiscSearch {
     /** The grid being searched. */
     private int grid;
 
-    // While flat, the box in which its objects are of interest. Else just the centre, to order the cells by.
+    // While flat, the box in which its objects are of interest.
     private long west;
     private long east;
     private long south;
@@ -100,10 +100,7 @@ abstract class DiscSearch {
     private void aim() {
 
         if (!flat) {
-            west = lonE7;
-            east = lonE7;
-            south = latE7;
-            north = latE7;
+
             return;
         }
         double latsPerMeter = 1 / Sphere.METERS_PER_E7;
@@ -127,7 +124,9 @@ abstract class DiscSearch {
             int quarters = flat
                     ? Quadtree.quartersUnder(west - x - half, east - x - half, south - y - half, north - y - half)
                     : 0xF;
-            int nearest = Quadtree.quarter((west + east) / 2 - x - half, (south + north) / 2 - y - half);
+            int nearest = flat
+                    ? Quadtree.quarter((west + east) / 2 - x - half, (south + north) / 2 - y - half)
+                    : nearestQuarter(x, y, half);
             if (quarters != 1 << nearest) {
                 for (int i = 0; i < 4; i++) {
                     int quarter = nearest ^ i;
@@ -158,9 +157,28 @@ abstract class DiscSearch {
         if (flat) {
             return x <= east && x + side > west && y <= north && y + side > south;
         }
-        double eastE7 = (double) Math.min(x + side - 1, grids.box.east());
-        double northE7 = (double) Math.min(y + side - 1, grids.box.north());
-        return Sphere.leastMeters(lonE7, latE7, (double) x, (double) y, eastE7, northE7) <= radiusMeters + travelMeters;
+        return leastMeters(x, y, side) <= radiusMeters + travelMeters;
+    }
+
+    private int nearestQuarter(long x, long y, long half) {
+        int nearest = 0;
+        double least = Double.POSITIVE_INFINITY;
+        for (int quarter = 0; quarter < 4; quarter++) {
+            double meters = leastMeters(x + half * (quarter & 1), y + half * (quarter >> 1), half);
+            if (meters < least) {
+                least = meters;
+                nearest = quarter;
+            }
+        }
+        return nearest;
+    }
+
+    private double leastMeters(long x, long y, long side) {
+        long eastE7 = Math.min(x + side - 1, grids.box.east());
+        long northE7 = Math.min(y + side - 1, grids.box.north());
+        return x > eastE7 || y > northE7
+                ? Double.POSITIVE_INFINITY
+                : Sphere.leastMeters(lonE7, latE7, (double) x, (double) y, (double) eastE7, (double) northE7);
     }
 
     private void scanWaitingBlocks() {

@@ -4,6 +4,7 @@ import java.util.Objects;
 
 /** Finds the queries that each changed object may have entered, left or moved in. */
 final class Matcher {
+
     /** The queries whose filters need no tag. The others hang from their tags. */
     private final QueryLayer untagged = new QueryLayer();
 
@@ -18,7 +19,7 @@ final class Matcher {
 
     /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
     @SuppressWarnings("UnusedVariable")
-    private int touched;
+    private long touched;
 
     Matcher(Fleet fleet, Hits hits) {
         this.fleet = fleet;
@@ -31,15 +32,14 @@ final class Matcher {
     void list(StandingQuery query) {
         query.listedMeters = query.coverMeters();
         query.anchors = query.filter.anchors();
-        Cover.write(query, cover);
         if (query.anchors.length == 0) {
-            untagged.add(cells, cover, query.aheadSeconds);
+            untagged.add(query, cells, cover);
         }
         for (Tag tag : query.anchors) {
             if (tag.queries == null) {
                 tag.queries = new QueryLayer();
             }
-            tag.queries.add(cells, cover, query.aheadSeconds);
+            tag.queries.add(query, cells, cover);
         }
         count(query, 1);
     }
@@ -48,13 +48,12 @@ final class Matcher {
         if (!query.isListed()) {
             return;
         }
-        Cover.write(query, cover);
         if (query.anchors.length == 0) {
-            untagged.remove(cells, cover, query.aheadSeconds);
+            untagged.remove(query, cells, cover);
         }
         for (Tag tag : query.anchors) {
             QueryLayer layer = Objects.requireNonNull(tag.queries);
-            layer.remove(cells, cover, query.aheadSeconds);
+            layer.remove(query, cells, cover);
             if (layer.isEmpty()) {
                 tag.queries = null;
             }
@@ -113,6 +112,10 @@ final class Matcher {
             }
             if (layer.root(QueryLayer.PRESENT) != QueryCells.NO_TREE) {
                 moves.match(layer.root(QueryLayer.PRESENT), change, from, to, sameLabels);
+            }
+            if (!layer.wide.isEmpty()) {
+                layer.wide.match(change, from, fromMotion, hits);
+                layer.wide.match(change, to, toMotion, hits);
             }
             if (layer.lookAheadSlices() != 0) {
                 tracks.match(layer, change, to, toMotion);

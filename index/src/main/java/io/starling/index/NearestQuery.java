@@ -16,7 +16,7 @@ final class NearestQuery extends StandingQuery {
     private static final int CHANGED = 2;
 
     /** Enough for the usual k, and the size up to which a query is worth using again. */
-    static final int USUAL_CANDIDATES = 20;
+    static final int USUAL_CANDIDATES = 16;
 
     int k;
     double limitMeters;
@@ -32,7 +32,7 @@ final class NearestQuery extends StandingQuery {
         start(query, labelFilter, Degrees.toE7(nearest.getLon()), Degrees.toE7(nearest.getLat()));
         k = nearest.getK();
         limitMeters = nearest.hasMaxMeters() ? Math.min(reachMeters, nearest.getMaxMeters()) : reachMeters;
-        wanted = k + (int) (2 * Math.sqrt(k)) + 3;
+        wanted = k + (int) Math.sqrt(k) + 2;
         candidates.truncate(0);
         guardMeters = 0;
     }

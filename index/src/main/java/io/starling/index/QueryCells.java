@@ -14,11 +14,11 @@ final class QueryCells {
     static final int ROOT_BITS = 32;
 
     private static final int[] NO_LIST = {};
-    private static final int DIVIDE_AT = 16;
-    private static final int JOIN_AT = 6;
+    private static final int DIVIDE_AT = 24;
+    private static final int JOIN_AT = 9;
 
     /** A query is not handed down from a cell that is at most this many times its half width. */
-    private static final double WIDEST_CELL = 1.5;
+    private static final double WIDEST_CELL = 2;
 
     private final Quadtree cells = new Quadtree(1);
     private int[][] lists = {};

@@ -12,13 +12,15 @@ final class QueryLayer {
     /** In place of a slice: the queries that do not look ahead. */
     static final int PRESENT = Limits.AHEAD_SECONDS / SLICE_SECONDS + 1;
 
+    final WideCovers wide = new WideCovers();
+
     private final int[] roots = new int[PRESENT + 1];
 
     /** A bit for each slice that has queries. */
     private int slices;
 
     boolean isEmpty() {
-        return slices == 0;
+        return slices == 0 && wide.isEmpty();
     }
 
     /** Returns a bit for each look-ahead slice that has queries. */
@@ -31,14 +33,25 @@ final class QueryLayer {
         return roots[slice];
     }
 
-    void add(QueryCells cells, int[] cover, double aheadSeconds) {
-        int slice = slice(aheadSeconds);
+    /** The cover is scratch space. */
+    void add(StandingQuery query, QueryCells cells, int[] cover) {
+        if (!Cover.fits(query)) {
+            wide.add(query);
+            return;
+        }
+        Cover.write(query, cover);
+        int slice = slice(query.aheadSeconds);
         roots[slice] = cells.add(roots[slice], cover);
         slices |= 1 << slice;
     }
 
-    void remove(QueryCells cells, int[] cover, double aheadSeconds) {
-        int slice = slice(aheadSeconds);
+    void remove(StandingQuery query, QueryCells cells, int[] cover) {
+        if (!Cover.fits(query)) {
+            wide.remove(query);
+            return;
+        }
+        Cover.write(query, cover);
+        int slice = slice(query.aheadSeconds);
         roots[slice] = cells.remove(roots[slice], cover);
         if (roots[slice] == QueryCells.NO_TREE) {
             slices &= ~(1 << slice);

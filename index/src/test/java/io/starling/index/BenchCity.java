@@ -115,6 +115,9 @@ final class BenchCity {
         if (is("awkward") && random.nextInt(100) == 0) {
             place = piles[random.nextInt(piles.length)];
         }
+        if (is("abroad") && random.nextInt(1_000) == 0) {
+            place = new double[] {random.nextDouble(-1e7, 1e7), random.nextDouble(-1e7, -3e6)};
+        }
         String tag = draw < 0.011 ? "rare" : "free";
         return Query.newBuilder()
                 .setNearest(Nearest.newBuilder()

@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Times the index alone: one thread drives all the regions of a city, with a snapshot every 10 ms of simulated time.
- * Arguments: scenario (rush, stadium, awkward or ahead), scale, measured seconds, seed. See {@code docs/index.md}.
+ * Arguments: scenario (rush, stadium, awkward, ahead or abroad), scale, measured seconds, seed. See {@code docs/index.md}.
  */
 public final class IndexBenchmark {
     private static final int TICKS_PER_SECOND = 100;
@@ -40,11 +40,14 @@ public final class IndexBenchmark {
     }
 
     public static void main(String[] args) {
-        new IndexBenchmark(args[0], Double.parseDouble(args[1]), Long.parseLong(args[3]))
-                .run(Integer.parseInt(args[2]));
+        IndexBenchmark benchmark = new IndexBenchmark(args[0], Double.parseDouble(args[1]), Long.parseLong(args[3]));
+        int seconds = Integer.parseInt(args[2]);
+        benchmark.prepare();
+        benchmark.play(seconds * TICKS_PER_SECOND);
+        benchmark.print(seconds);
     }
 
-    private void run(int seconds) {
+    private void prepare() {
         long[] places = new long[city.objects];
         for (int object = 0; object < places.length; object++) {
             city.report(object, snapshot, report);
@@ -54,9 +57,11 @@ public final class IndexBenchmark {
         load();
         System.out.printf(
                 "%d regions loaded in %.2f s%n", regions.size(), total(each -> each.putNanos + each.settleNanos) / 1e9);
-        play(WARM_UP_SECONDS);
+        play(WARM_UP_SECONDS * TICKS_PER_SECOND);
         regions.forEach(BenchRegion::resetCounts);
-        play(seconds);
+    }
+
+    private void print(int seconds) {
         double putCores = total(each -> each.putNanos) / 1e9 / seconds;
         double settleCores = total(each -> each.settleNanos) / 1e9 / seconds;
         System.gc();
@@ -120,11 +125,11 @@ public final class IndexBenchmark {
         }
     }
 
-    private void play(int seconds) {
-        for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
+    private void play(int ticks) {
+        for (int tick = 0; tick < ticks; tick++) {
             snapshot += TICK_MICROS;
             // A stride that is prime to the fleet's size keeps the order of reports unrelated to that of slots.
-            for (long turn = tick % TICKS_PER_REPORT; turn < city.objects; turn += TICKS_PER_REPORT) {
+            for (long turn = snapshot / TICK_MICROS % TICKS_PER_REPORT; turn < city.objects; turn += TICKS_PER_REPORT) {
                 move((int) (turn * 1_000_003 % city.objects));
             }
             for (int i = 0; i < riders.size() * 35.0 / 240 / TICKS_PER_SECOND; i++) {
@@ -171,7 +176,7 @@ public final class IndexBenchmark {
             case "rare" -> 10_000;
             default -> Double.POSITIVE_INFINITY;
         };
-        return watch(query, reachMeters);
+        return watch(query, query.getNearest().getLat() < 30 ? Double.POSITIVE_INFINITY : reachMeters);
     }
 
     private List<Part> watch(Query query, double reachMeters) {
