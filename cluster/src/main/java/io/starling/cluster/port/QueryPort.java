@@ -4,13 +4,16 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchRequest;
+import java.util.Iterator;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** A gateway's way to the regions. */
 public interface QueryPort {
-    /** Answers a valid query once. The supplier assembles the whole answer, on whichever thread calls it. */
-    void query(Query query, Reply<Supplier<Answer>> reply);
+    /**
+     * Answers a valid query once, in one part or more, each decoded on the thread that asks for it. A nearest query has
+     * one part, in rank order. The members of a circle or an area come in no order.
+     */
+    void query(Query query, Reply<Iterator<Answer>> reply);
 
     Stream open(Subscriber subscriber);
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +22,10 @@ final class Frontier {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(220);
 
     private static final long CAUGHT_UP_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+    private static final long LOG_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Env env;
+    private final DoubleConsumer leftOut;
 
     /** The hosts with standing parts. One whose last part has ended stays until the next step. */
     private final Set<HostLink> links = new LinkedHashSet<>();
@@ -31,6 +34,7 @@ final class Frontier {
     private final Set<HostLink> arrived = new LinkedHashSet<>();
 
     private long snapshot;
+    private long loggedNanos;
     private boolean mayMove;
 
     /** The host that held the frontier at the last look. Until it speaks, the others need not be looked at. */
@@ -38,6 +42,8 @@ final class Frontier {
 
     Frontier(Env env) {
         this.env = env;
+        loggedNanos = env.nanos() - LOG_NANOS;
+        leftOut = env.meters().counter("late_hosts_total", "Times that a gateway went on without a late region host.");
     }
 
     long snapshot() {
@@ -80,7 +86,7 @@ final class Frontier {
         for (HostLink link : behind) {
             link.awaited = mostAreBehind && link.heardNanos() - longAgo > 0;
             if (!link.awaited) {
-                LOG.info("Going on without {}, which is late. Its {} queries are stale", link, link.standingParts);
+                noteLeftOut(link);
             }
         }
         mayMove = true;
@@ -109,6 +115,14 @@ final class Frontier {
         }
         arrived.clear();
         return snapshot > before;
+    }
+
+    private void noteLeftOut(HostLink link) {
+        leftOut.accept(1);
+        if (env.nanos() - loggedNanos >= LOG_NANOS) {
+            loggedNanos = env.nanos();
+            LOG.info("Going on without {}, which is late. Its {} queries are stale", link, link.standingParts);
+        }
     }
 
     private long newestInCommon(long newestCut) {

@@ -21,7 +21,11 @@ final class HostLink {
     private static final int ORDERS_BYTES = 1 << 20;
     private static final int KEPT_SNAPSHOTS = 1024;
     private static final long MOST_QUEUED_BYTES = 48L << 20;
-    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long ACKNOWLEDGED_BYTES = 8L << 20;
+    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
+    /** How soon to ask again when the host is silent or has not confirmed the last orders. */
+    private static final long DOUBT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     /** Well before the host takes the silence of an unused session for its end. */
     private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -57,7 +61,9 @@ final class HostLink {
     private long queuedBytes;
     private long session;
     private long sent;
+    private long confirmed;
     private long received;
+    private long unacknowledgedBytes;
     private long sentNanos;
     private long heardNanos;
     private long resetNanos;
@@ -100,7 +106,9 @@ final class HostLink {
             return;
         }
         if (standingParts + oneShots.size() > 0) {
-            if (nowNanos - sentNanos >= HEARTBEAT_NANOS) {
+            boolean doubt = confirmed < sent || nowNanos - heardNanos >= 2 * DOUBT_NANOS;
+            if (nowNanos - sentNanos >= (doubt ? DOUBT_NANOS : HEARTBEAT_NANOS)
+                    || unacknowledgedBytes >= ACKNOWLEDGED_BYTES) {
                 send();
             }
         } else if (nowNanos - sentNanos >= FORGET_NANOS && ordersBytes == 0) {
@@ -118,6 +126,8 @@ final class HostLink {
             return false;
         }
         heardNanos = env.nanos();
+        confirmed = frame.getHeard();
+        unacknowledgedBytes += frame.getStanding().size() + frame.getOneShots().size();
         long snapshot = frame.getSnapshot();
         boolean news = !frame.getContinued() && snapshot > newest();
         if (news) {
@@ -227,12 +237,14 @@ final class HostLink {
         env.send(address, Envelope.newBuilder().setRegion(message).build());
         orders = Orders.newBuilder();
         ordersBytes = 0;
+        unacknowledgedBytes = 0;
         sentNanos = env.nanos();
     }
 
     private void forgetSession() {
         session++;
         sent = 0;
+        confirmed = 0;
         received = 0;
         orders = Orders.newBuilder();
         ordersBytes = 0;

@@ -1,16 +1,11 @@
 package io.starling.cluster.queries;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.starling.api.Members;
 import io.starling.api.v1.Answer;
-import io.starling.api.v1.Change;
-import io.starling.api.v1.Member;
 import io.starling.cluster.port.Reply;
 import io.starling.model.geo.Footprint;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One query that is answered once. Its parts run until their hosts have reported one and the same snapshot. */
@@ -32,7 +27,7 @@ final class OneShot {
 
     final Search search;
     final Footprint footprint;
-    final Reply<Supplier<Answer>> reply;
+    final Reply<Iterator<Answer>> reply;
 
     List<Part> parts = List.of();
     long arrivedNanos;
@@ -44,7 +39,7 @@ final class OneShot {
     int blindPlans;
     long heldBytes;
 
-    OneShot(Search search, Footprint footprint, Reply<Supplier<Answer>> reply) {
+    OneShot(Search search, Footprint footprint, Reply<Iterator<Answer>> reply) {
         this.search = search;
         this.footprint = footprint;
         this.reply = reply;
@@ -67,33 +62,5 @@ final class OneShot {
             }
         }
         return snapshot;
-    }
-
-    /** Decodes and merges the parts' results. It runs on the caller's thread, and touches nothing of the gateway's. */
-    static Answer assemble(List<Part> parts, int k, long snapshot, boolean stale) {
-        List<Member> members = new ArrayList<>();
-        for (Part part : parts) {
-            Members result = new Members();
-            for (Piece piece : part.pieces) {
-                if (piece.snapshot <= snapshot) {
-                    result.apply(parse(piece));
-                }
-            }
-            members.addAll(result.ranked());
-        }
-        members.sort(Members.RANK);
-        return Answer.newBuilder()
-                .setSnapshot(snapshot)
-                .setStale(stale)
-                .addAllMembers(k > 0 && members.size() > k ? members.subList(0, k) : members)
-                .build();
-    }
-
-    private static Change parse(Piece piece) {
-        try {
-            return Change.parseFrom(piece.change);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A region sent a broken change", e);
-        }
     }
 }

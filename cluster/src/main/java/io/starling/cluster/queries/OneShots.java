@@ -166,7 +166,7 @@ final class OneShots {
         long now = env.nanos();
         boolean stale = freshness.stale(freshness.ageNanos(snapshot, now), now);
         seconds.accept((now - shot.arrivedNanos) / 1e9);
-        shot.reply.done(() -> OneShot.assemble(results, shot.search.k(), snapshot, stale));
+        shot.reply.done(new AnswerParts(results, shot.search.k(), snapshot, stale));
     }
 
     /** If it fails, it sets the reach for the next try. */

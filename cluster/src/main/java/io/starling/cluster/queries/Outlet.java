@@ -36,6 +36,7 @@ final class Outlet {
     private final LongArrayList pings = new LongArrayList(0);
 
     private long pong;
+    private boolean saidStale;
     private long progressNanos;
 
     /** Whole results sent since the backlog was last small. Sending them again would not shorten it. */
@@ -61,8 +62,15 @@ final class Outlet {
         return !slow && subscriber.backlogBytes() < limitBytes / 2;
     }
 
-    boolean hasResults() {
-        return writer.hasResults();
+    boolean hasNews() {
+        return writer.hasResults() || moment.stale != saidStale;
+    }
+
+    /** Results must leave before the moment changes, since their frame names its snapshot. */
+    void flushResults() {
+        if (writer.hasResults()) {
+            send(null);
+        }
     }
 
     long progressNanos() {
@@ -113,6 +121,7 @@ final class Outlet {
         }
         send(progress.build());
         progressNanos = moment.nowNanos;
+        saidStale = moment.stale;
         if (backlogBytes > limitBytes + allowanceBytes) {
             slow = true;
             readNanos = moment.nowNanos;

@@ -16,11 +16,11 @@ import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +73,7 @@ public final class QueryGateway implements Actor, QueryPort {
     }
 
     @Override
-    public void query(Query query, Reply<Supplier<Answer>> reply) {
+    public void query(Query query, Reply<Iterator<Answer>> reply) {
         OneShot shot = new OneShot(Search.of(query), Footprint.of(query), reply);
         env.execute(() -> oneShots.add(shot));
     }

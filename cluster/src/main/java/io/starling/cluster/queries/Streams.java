@@ -15,7 +15,14 @@ import org.slf4j.LoggerFactory;
 /** A gateway's streams, which take turns to have their queries planned and each get progress in time. */
 final class Streams {
     private static final Logger LOG = LoggerFactory.getLogger(Streams.class);
-    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** Above the pace of an idle cluster's cuts, so that the same snapshot is seldom sent twice. */
+    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    private static final long SLOWEST_PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** Every progress lists all the stale queries, so a long list is sent less often. */
+    private static final long PROGRESS_NANOS_PER_LATE_QUERY = TimeUnit.MICROSECONDS.toNanos(4);
 
     /** Progress without results goes out at each step to a few streams, and at most 20,000 times a second in all. */
     private static final long PROGRESS_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(50);
@@ -123,15 +130,20 @@ final class Streams {
 
     /** Sends a frame to each stream that has news or has waited long enough. */
     void sendProgress() {
-        long pace = Math.min(HEARTBEAT_NANOS, open.size() * PROGRESS_NANOS_PER_STREAM);
+        long pace = Math.min(SLOWEST_PACE_NANOS, open.size() * PROGRESS_NANOS_PER_STREAM);
         for (WatchStream stream : open) {
+            if (stream.floor == 0 || stream.slow()) {
+                continue;
+            }
             long waited = moment.nowNanos - stream.outlet.progressNanos();
-            boolean due = waited >= HEARTBEAT_NANOS || (stream.progress < moment.snapshot && waited >= pace);
-            if (stream.floor != 0 && !stream.slow() && (due || stream.hasNews())) {
+            boolean news = stream.hasNews() || (stream.progress < moment.snapshot && waited >= pace);
+            if (waited >= HEARTBEAT_NANOS || (news && waited >= stream.lateQueries() * PROGRESS_NANOS_PER_LATE_QUERY)) {
                 stream.sendProgress(moment.snapshot);
                 if (stream.slow()) {
                     LOG.info("A subscriber with {} queries reads too slowly, and must catch up", stream.queries());
                 }
+            } else {
+                stream.outlet.flushResults();
             }
         }
     }

@@ -164,7 +164,7 @@ final class WatchStream {
 
     /** Whether the subscriber should hear at once, rather than with the next regular progress. */
     boolean hasNews() {
-        return lateChanged || outlet.hasResults();
+        return lateChanged || outlet.hasNews();
     }
 
     void sendProgress(long frontier) {

@@ -180,6 +180,7 @@ final class GatewaySession {
         PartialFrame.Builder frame = PartialFrame.newBuilder()
                 .setSnapshot(snapshot)
                 .setContinued(more)
+                .setHeard(received)
                 .setStanding(standing.take())
                 .setOneShots(oneShots.take())
                 .addAllClosedRegions(closedRegions);

@@ -3,15 +3,17 @@ package io.starling.cluster.queries;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.Members;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchOp;
 import io.starling.cluster.port.Reply;
 import io.starling.model.geo.Degrees;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -218,12 +220,17 @@ final class QueryGatewayTest {
         asked++;
         rig.gateway.query(query, new Reply<>() {
             @Override
-            public void done(Supplier<Answer> supplier) {
-                Answer answer = supplier.get();
-                assertThat(answer.getSnapshot()).isGreaterThanOrEqualTo(floor);
-                assertThat(Town.describe(answer.getMembersList(), true))
+            public void done(Iterator<Answer> parts) {
+                Answer.Builder whole = Answer.newBuilder();
+                parts.forEachRemaining(whole::mergeFrom);
+                List<Member> members = new ArrayList<>(whole.getMembersList());
+                if (!query.hasNearest()) {
+                    members.sort(Members.RANK);
+                }
+                assertThat(whole.getSnapshot()).isGreaterThanOrEqualTo(floor);
+                assertThat(Town.describe(members, true))
                         .as("%s", query)
-                        .isEqualTo(rig.town.answer(query, answer.getSnapshot(), true));
+                        .isEqualTo(rig.town.answer(query, whole.getSnapshot(), true));
                 outcomes.add("answered");
             }
 

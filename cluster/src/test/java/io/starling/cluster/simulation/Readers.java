@@ -34,8 +34,10 @@ final class Readers {
             long least = history.newestSnapshot();
             long askedNanos = world.nanos();
             String what = "a query at " + gateway.machine.name();
-            gateway.ports.queries().query(query, await(gateway, assemble -> {
-                Answer answer = assemble.get();
+            gateway.ports.queries().query(query, await(gateway, parts -> {
+                Answer.Builder whole = Answer.newBuilder();
+                parts.forEachRemaining(whole::mergeFrom);
+                Answer answer = whole.build();
                 history.requireAtLeast(what, answer.getSnapshot(), least);
                 if (!answer.getStale()) {
                     history.covers(what, answer.getSnapshot(), askedNanos - History.FRESH_NANOS);
