@@ -40,7 +40,8 @@ final class RegionMapTest {
         List<Box> serving = boxes.subList(100, boxes.size());
         RegionMap map = mapOf(serving);
         for (int i = 0; i < 500; i++) {
-            Footprint footprint = circle(random.nextDouble(-180, 180), random.nextDouble(-90, 90), random.nextInt(900_000));
+            Footprint footprint =
+                    circle(random.nextDouble(-180, 180), random.nextDouble(-90, 90), random.nextInt(900_000));
             List<Box> expected = holes.stream().anyMatch(hole -> footprint.touches(hole, 0))
                     ? List.of()
                     : serving.stream().filter(box -> footprint.touches(box, 0)).toList();
@@ -65,7 +66,8 @@ final class RegionMapTest {
     private static RegionMap mapOf(List<Box> boxes) {
         SimNode node = new World(1).node("gateway").boot();
         node.spawn(Address.QUERIES, env -> (from, message) -> {});
-        HostLink link = new HostLink(node.env(Address.QUERIES), new Address("host", Address.FIRST_HOST), 1, 1, any -> {});
+        HostLink link =
+                new HostLink(node.env(Address.QUERIES), new Address("host", Address.FIRST_HOST), 1, 1, any -> {});
         List<Route> routes = new ArrayList<>();
         boxes.forEach(box -> routes.add(new Route(routes.size(), box, link)));
         return new RegionMap(routes);

@@ -16,6 +16,8 @@ import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -23,7 +25,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** A cluster that applies every write, and whose answers and frames the test writes itself. */
 final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
@@ -67,8 +68,9 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     }
 
     @Override
-    public void query(Query query, Reply<Supplier<Answer>> reply) {
-        outage.ifPresentOrElse(reply::unavailable, () -> reply.done(() -> answer));
+    public void query(Query query, Reply<Iterator<Answer>> reply) {
+        outage.ifPresentOrElse(
+                reply::unavailable, () -> reply.done(List.of(answer).iterator()));
     }
 
     @Override

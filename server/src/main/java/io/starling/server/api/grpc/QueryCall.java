@@ -1,6 +1,5 @@
 package io.starling.server.api.grpc;
 
-import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.grpc.ServerCall;
 import io.starling.api.v1.Answer;
@@ -35,8 +34,7 @@ final class QueryCall extends SingleCall<Query> {
     void answer(Query query) {
         QueryRules.check(query);
         Executor assembler = query.hasNearest() && query.getNearest().getK() <= SMALL_K ? Runnable::run : workers;
-        queries.query(
-                query, reply(answer -> assembler.execute(() -> sendSome(Iterators.singletonIterator(answer.get())))));
+        queries.query(query, reply(answer -> assembler.execute(() -> sendSome(answer))));
     }
 
     @Override

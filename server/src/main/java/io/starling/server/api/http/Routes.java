@@ -4,7 +4,6 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
-import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -145,8 +144,7 @@ final class Routes {
             ports.queries()
                     .query(
                             query,
-                            exchange.reply(answer -> exchange.answer(output ->
-                                    output.results.answer(query, Iterators.singletonIterator(answer.get())))));
+                            exchange.reply(answer -> exchange.answer(output -> output.results.answer(query, answer))));
         }));
     }
 
