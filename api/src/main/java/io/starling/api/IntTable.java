@@ -51,6 +51,11 @@ public final class IntTable {
         return value;
     }
 
+    /** See {@link Members#fetch}. */
+    int fetch() {
+        return (int) (slots[0] + slots[7]);
+    }
+
     void clear() {
         Arrays.fill(slots, 0);
         size = 0;

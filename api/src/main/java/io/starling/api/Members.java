@@ -72,6 +72,14 @@ public final class Members {
         return placeByKey.size();
     }
 
+    /**
+     * Reads into the processor's cache what a change is likely to need, and returns a number that means nothing. A tight
+     * loop of these over many results waits for their memory all at once instead of in turn.
+     */
+    public int fetch() {
+        return placeByKey.fetch() + (usedBytes == 0 ? 0 : records[0] + records[usedBytes / 2] + records[usedBytes - 1]);
+    }
+
     /** Returns the member with this key, which must be there. */
     public Member get(int key) {
         return decode(records, placeOf(key));

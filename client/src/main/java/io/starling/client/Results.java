@@ -21,13 +21,16 @@ final class Results {
     }
 
     /** Applies an encoded change. Returns false if the result was staged and waits for {@link #offerStaged}. */
-    boolean apply(Registration from, long snapshot, boolean more, byte[] frame, int start, int end) {
+    boolean apply(Registration from, long snapshot, EncodedResult result) {
+        byte[] frame = result.bytes();
+        int start = result.start();
+        int end = result.end();
         StandingQuery query = from.query;
-        from.onResult(snapshot, more);
+        from.onResult(snapshot, result.more());
         boolean takesOver = query.source == null && snapshot >= query.frozenThrough;
-        if (from.staged == null && !more && (query.source == from || takesOver)) {
-            if (query.untold != null) {
-                query.untold.fix();
+        if (from.staged == null && !result.more() && (query.source == from || takesOver)) {
+            if (query.untoldAt >= 0) {
+                untold.get(query.untoldAt).fix();
             }
             boolean first = query.shownVersion != from.acceptedVersion;
             show(from, Changes.applying(query, query.members, first, frame, start, end));
@@ -108,7 +111,7 @@ final class Results {
         long now = loop.now();
         for (Changes changes : untold) {
             StandingQuery query = changes.query;
-            query.untold = null;
+            query.untoldAt = -1;
             if (!query.closed) {
                 Loop.guarded(() -> query.listener.onResult(query, changes));
                 tellStaleness(query, now);
@@ -127,7 +130,7 @@ final class Results {
             from.stream.feeding++;
         }
         query.shownVersion = from.acceptedVersion;
-        query.untold = changes;
+        query.untoldAt = untold.size();
         untold.add(changes);
     }
 

@@ -43,8 +43,8 @@ public final class StandingQuery implements AutoCloseable {
     @Nullable
     Registration home;
 
-    @Nullable
-    Changes untold;
+    /** Where its newest untold changes are listed, or -1. A reference would make the collector track every result. */
+    int untoldAt = -1;
 
     boolean admitted;
     boolean toldStale;

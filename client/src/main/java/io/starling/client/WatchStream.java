@@ -4,7 +4,6 @@ import io.grpc.Status;
 import io.starling.api.Fields;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
-import io.starling.api.v1.Result;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
@@ -24,6 +23,11 @@ final class WatchStream extends Link {
     private static final int MAX_WITHOUT_RECEIPT = 2048;
 
     private static final int REQUEST_BYTES = 256 << 10;
+
+    private static final int FETCHED_TOGETHER = 64;
+
+    /** Kept so that the compiler cannot drop the reads that make it. */
+    int fetched;
 
     final int id;
     final Pings pings;
@@ -141,11 +145,13 @@ final class WatchStream extends Link {
         boolean stale = false;
         Progress progress = null;
         List<Receipt> receipts = new ArrayList<>();
+        List<EncodedResult> encoded = new ArrayList<>();
         for (var fields = new Fields(frame, 0, frame.length); fields.next(); ) {
             int length = fields.end() - fields.start();
             switch (fields.number()) {
                 case WatchFrame.RECEIPTS_FIELD_NUMBER ->
                     receipts.add(Receipt.parser().parseFrom(frame, fields.start(), length));
+                case WatchFrame.RESULTS_FIELD_NUMBER -> encoded.add(EncodedResult.of(frame, fields.inside()));
                 case WatchFrame.PROGRESS_FIELD_NUMBER ->
                     progress = Progress.parser().parseFrom(frame, fields.start(), length);
                 case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = fields.value();
@@ -158,11 +164,7 @@ final class WatchStream extends Link {
             if (progress != null) {
                 unmark();
             }
-            for (var fields = new Fields(frame, 0, frame.length); fields.next(); ) {
-                if (fields.number() == WatchFrame.RESULTS_FIELD_NUMBER) {
-                    onResult(frame, fields.inside(), snapshot, stale);
-                }
-            }
+            onResults(encoded, snapshot, stale);
             if (progress != null) {
                 onProgress(progress);
             }
@@ -209,33 +211,21 @@ final class WatchStream extends Link {
         }
     }
 
-    private void onResult(byte[] frame, Fields result, long snapshot, boolean stale) {
-        int number = 0;
-        boolean more = false;
-        byte[] change = frame;
-        int start = 0;
-        int end = 0;
-        while (result.next()) {
-            switch (result.number()) {
-                case Result.NUMBER_FIELD_NUMBER -> number = (int) result.value();
-                case Result.MORE_FIELD_NUMBER -> more = result.value() != 0;
-                case Result.CHANGE_FIELD_NUMBER -> {
-                    if (start == end) {
-                        start = result.start();
-                        end = result.end();
-                    } else {
-                        // Protobuf lets a message field come in several parts, which count as joined.
-                        int had = end - start;
-                        end = had + result.end() - result.start();
-                        change = Arrays.copyOfRange(change, start, start + end);
-                        start = 0;
-                        System.arraycopy(frame, result.start(), change, had, end - had);
-                    }
-                }
-                default -> {}
+    private void onResults(List<EncodedResult> all, long snapshot, boolean stale) {
+        for (int from = 0; from < all.size(); from += FETCHED_TOGETHER) {
+            int to = Math.min(all.size(), from + FETCHED_TOGETHER);
+            for (int at = from; at < to; at++) {
+                Registration registration = numbered(all.get(at).number());
+                fetched += registration == null ? 0 : registration.query.members.fetch();
+            }
+            for (int at = from; at < to; at++) {
+                onResult(all.get(at), snapshot, stale);
             }
         }
-        Registration registration = numbered(number);
+    }
+
+    private void onResult(EncodedResult result, long snapshot, boolean stale) {
+        Registration registration = numbered(result.number());
         if (registration == null) {
             return; // It was dropped while this was on its way.
         }
@@ -243,7 +233,7 @@ final class WatchStream extends Link {
             marked.add(registration);
         }
         registration.marked = stale;
-        if (!results.apply(registration, snapshot, more, change, start, end) && !registration.listedAsStaged) {
+        if (!results.apply(registration, snapshot, result) && !registration.listedAsStaged) {
             registration.listedAsStaged = true;
             staged.add(registration);
         }
