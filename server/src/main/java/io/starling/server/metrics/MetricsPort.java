@@ -18,10 +18,12 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.net.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +67,10 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
             return;
         }
         answered = true;
-        if (!request.uri().equals("/metrics")) {
+        Optional<String> foreign = SiteGuard.refusal(context.channel(), request.headers(), authority);
+        if (foreign.isPresent()) {
+            reply(context, HttpResponseStatus.FORBIDDEN, foreign.get() + "\n");
+        } else if (!request.uri().equals("/metrics")) {
             reply(context, HttpResponseStatus.NOT_FOUND, "This port serves only /metrics.\n");
         } else if (!authority
                 .rolesOf(request.headers().get(HttpHeaderNames.AUTHORIZATION))

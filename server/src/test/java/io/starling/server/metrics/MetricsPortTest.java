@@ -1,5 +1,6 @@
 package io.starling.server.metrics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
@@ -7,6 +8,7 @@ import io.starling.server.api.Access;
 import io.starling.server.net.Sockets;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -40,6 +42,21 @@ class MetricsPortTest {
                             "starling_objects{actor=\"host-1\"} 7.0",
                             "starling_ack_seconds_bucket{le=\"0.05\"} 1",
                             "jvm_memory_used_bytes");
+        } finally {
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
+
+    @Test
+    void aSiteThatPointsItsNameAtThisMachineIsRefused() throws Exception {
+        EventLoopGroup loops = Sockets.newGroup("test", 1);
+        var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (var socket = new Socket()) {
+            socket.connect(MetricsPort.listen(any, loops, null, Access.open(), () -> "up 1")
+                    .localAddress());
+            socket.getOutputStream().write("GET /metrics HTTP/1.1\r\nHost: rebound.example\r\n\r\n".getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 403");
         } finally {
             loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         }

@@ -22,10 +22,10 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.json.DrainReader;
 import io.starling.server.api.json.QueryReader;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -57,11 +57,6 @@ final class Routes {
     void serve(Exchange exchange) throws IOException {
         checkFraming(exchange);
         HttpRequest request = exchange.request;
-        if (authority.isOpen()
-                && exchange.channel.localAddress() instanceof InetSocketAddress local
-                && local.getAddress().isLoopbackAddress()) {
-            SiteGuard.checkHost(request.headers());
-        }
         String path = new QueryStringDecoder(request.uri()).rawPath();
         Route route = find(path);
         if (!route.method().equals(request.method().equals(HEAD) ? GET : request.method())) {
@@ -71,7 +66,9 @@ final class Routes {
             throw new Refusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "use " + route.method() + " for this path");
         }
         if (route.role() != null) {
-            SiteGuard.checkOrigin(request.headers());
+            SiteGuard.refusal(exchange.channel, request.headers(), authority).ifPresent(reason -> {
+                throw new Refusal(HttpResponseStatus.FORBIDDEN, reason);
+            });
             checkRole(exchange, route.role());
         }
         route.handler().accept(exchange);
