@@ -46,7 +46,7 @@ final class RecordWriter implements Evidence, AutoCloseable {
     RecordWriter(Path file, Plan plan, Part part) throws IOException {
         this.file = file;
         double fullLoadSeconds = plan.endSecond() * Math.max(0.5, plan.scale() * plan.density());
-        periodMicros = fullLoadSeconds <= 200 ? 1_200_000 : (fullLoadSeconds <= 800 ? 5_000_000 : 15_000_000);
+        periodMicros = fullLoadSeconds <= 130 ? 1_200_000 : (fullLoadSeconds <= 550 ? 5_000_000 : 15_000_000);
         out = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16);
         write(Entry.newBuilder()
                 .setHeader(Header.newBuilder()
