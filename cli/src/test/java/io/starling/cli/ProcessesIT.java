@@ -6,25 +6,21 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.starling.cli.local.LocalCluster;
-import java.io.IOException;
 import java.net.ConnectException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,70 +29,73 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class ProcessesIT {
     private static final int OBJECTS = 200;
-    private static final int PORTS = 13;
     private static final String ALL = "{\"circle\":{\"lon\":13.4,\"lat\":52.5,\"meters\":5000}}";
 
-    private final int port = freePorts();
-    private final List<Process> started = new ArrayList<>();
+    private Program program;
+    private int port;
     private HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @TempDir
     Path folder;
 
+    @BeforeEach
+    void setUp() {
+        program = new Program(folder);
+        port = program.port;
+    }
+
     @AfterEach
     void stop() throws Exception {
-        for (Process process : started) {
-            process.destroyForcibly().waitFor();
-        }
-        LocalCluster.down(folder.resolve("cluster"));
+        program.stop();
     }
 
     @Test
     void acknowledgedWritesSurviveAKillOfAllNodes() throws Exception {
-        run("up --nodes 3 --dir cluster --port " + port);
+        program.run("up --nodes 3 --dir cluster --port " + port);
         write("http://127.0.0.1:" + port, "");
         LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"), null, null);
         for (int node = 0; node < 3; node++) {
             assertThat(cluster.process(node).orElseThrow().destroyForcibly()).isTrue();
         }
 
-        run("up --nodes 3 --dir cluster --port " + port);
+        program.run("up --nodes 3 --dir cluster --port " + port);
         assertHoldsAll("http://127.0.0.1:" + (port + 2), "");
 
         assertDeployFilesUseRealMetrics();
 
-        assertThat(run("down --dir cluster")).contains("Stopped 3 nodes");
+        assertThat(program.run("down --dir cluster")).contains("Stopped 3 nodes");
         assertThat(cluster.process(0)).isEmpty();
     }
 
     @Test
     void securedNodesServeOnlyTheRightTokensAndStopCleanly() throws Exception {
-        run("certs 127.0.0.1");
+        program.run("certs 127.0.0.1");
         var trust = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(folder.resolve("certs/ca.crt").toFile())
                 .build();
         http = HttpClient.newBuilder().sslContext(trust.context()).build();
         String shared = " --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --seeds 127.0.0.1:" + (port + 1);
-        Process seed = start("node --dir a --name 127.0.0.1:" + (port + 1) + shared);
-        Process gateway =
-                start("node --dir b --roles --name 127.0.0.1:" + (port + 2) + " --api 127.0.0.1:" + port + shared);
+        Process seed = program.start("node --dir a --name 127.0.0.1:" + (port + 1) + shared);
+        Process gateway = program.start(
+                "node --dir b --roles --name 127.0.0.1:" + (port + 2) + " --api 127.0.0.1:" + port + shared);
         String server = "https://127.0.0.1:" + port;
         while (!isReady(server)) {
-            assertThat(List.of(seed, gateway)).as(output()).allMatch(Process::isAlive);
+            assertThat(List.of(seed, gateway)).as(program.output()).allMatch(Process::isAlive);
             Thread.sleep(100);
         }
 
-        write(server, token("write"));
-        assertHoldsAll(server, token("read"));
-        assertThat(post(server + "/v1/write", token("read"), "").statusCode()).isEqualTo(403);
+        write(server, program.token("write"));
+        assertHoldsAll(server, program.token("read"));
+        assertThat(post(server + "/v1/write", program.token("read"), "").statusCode())
+                .isEqualTo(403);
         assertThat(post(server + "/v1/query", "not-one-of-the-tokens", ALL).statusCode())
                 .isEqualTo(401);
 
         for (Process node : List.of(gateway, seed)) {
             node.destroy();
-            assertThat(node.waitFor()).as(output()).isZero();
+            assertThat(node.waitFor()).as(program.output()).isZero();
         }
     }
 
@@ -158,53 +157,5 @@ class ProcessesIT {
             request.header("Authorization", "Bearer " + token);
         }
         return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
-    }
-
-    private String token(String role) throws IOException {
-        return Files.readString(folder.resolve("certs/" + role + ".token")).strip();
-    }
-
-    private String run(String arguments) throws Exception {
-        int exitCode = start(arguments).waitFor();
-        assertThat(exitCode).as(output()).isZero();
-        return output();
-    }
-
-    private Process start(String arguments) throws IOException {
-        var command = new ArrayList<>(List.of(System.getProperty("starling.home") + "/bin/starling"));
-        command.addAll(List.of(arguments.split(" ")));
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(folder.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        folder.resolve("output").toFile()));
-        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        Process process = builder.start();
-        started.add(process);
-        return process;
-    }
-
-    /** All that the commands have printed. */
-    private String output() throws IOException {
-        return Files.readString(folder.resolve("output"));
-    }
-
-    /** The first of a run of free ports, below those that the kernel hands out. */
-    private static int freePorts() {
-        var random = new Random();
-        while (true) {
-            int first = 25_000 + random.nextInt(7000);
-            if (IntStream.range(first, first + PORTS).allMatch(ProcessesIT::isFree)) {
-                return first;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

@@ -1,0 +1,43 @@
+# The collector and the heap
+
+## The problem
+
+Five nodes at the full load have 8 GB in all, and about 0.8 GB of live data each. One or three nodes must carry a large
+load too, so a small fixed heap will not do. An ack has 50 ms, and a pause on any node can spend it.
+
+## Large nodes
+
+`starling bench --scale 1` on five local nodes, JVM 17, a shared 32-core AMD EPYC VM, one run each. These runs came early:
+the cluster held all 300,000 queries but applied under a tenth of the offered updates, and other work shared the machine.
+They show how memory grows, and overstate pauses. They say little about the collectors' cost at the full rate.
+
+| Flags | Resident MB, by node | Pauses p50, p99, most (ms) | Cores | Updates/s |
+|---|---|---|---|---|
+| G1, 192 MB young, default growth (commit `064ac1b`) (*) | 2,131 to 3,494 | 52, 418, 597 | 10.8 | 58,000 |
+| G1, 192 MB young, growth on demand | 1,352 to 1,511 | 19, 69, 89 | 12.1 | 140,000 |
+| Shenandoah, soft limit 1,300 MB | 1,449 to 1,530 | 0.2, 6.9, 20 | 16.3 | 139,000 |
+
+(*) On a machine with over twice as many runnable threads as cores. The other two had 24 cores set aside.
+
+The wrong guess was that a fixed young generation keeps G1 small. While its heap is far below the limit, G1 grows it
+whenever collecting takes over 1% of the time. It had committed 9.9 GB for under 1 GB of data, and moved its young regions
+into the new space. With `G1ExpandByPercentOfAvailable=0` the heap grows only by what marking finds alive.
+
+G1 was kept: it used a quarter fewer cores, and every JDK has it. Shenandoah's pauses are much shorter, but 40 s into
+the run the optimizing compiler still took 1.5 cores on the node that was sampled, against 0.2 with G1. Where waits
+matter more than cores, try `STARLING_JAVA_OPTS='-XX:-UseG1GC -XX:+UseShenandoahGC -XX:SoftMaxHeapSize=1300m'`.
+
+## Small nodes
+
+A thousand nodes must share 32 cores and 128 GB. Forty idle nodes with the serial collector, one run each on the busy
+machine. Memory is the proportional share of two sampled nodes; CPU is the mean of the 32 that are no gateways.
+
+| Each row adds to the one above | MB a node | CPU seconds to start and idle for 10 s |
+|---|---|---|
+| The serial collector and a small heap | 75, 79 | 4.3 |
+| A class archive, and one malloc arena | 68, 71 | 3.4 |
+| No optimizing compiler | 60, 60 | 2.3 |
+| `ArchiveRelocationMode=0` | 43, 44 | 2.5 |
+
+The archive saved far less than its 21 MB at first. This JVM maps it at a random address and patches it, which left
+30 MB of private pages in each process. Only `up` with many nodes drops the optimizing compiler, and never on gateways.
