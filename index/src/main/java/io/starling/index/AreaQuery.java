@@ -146,7 +146,7 @@ final class AreaQuery extends StandingQuery {
         if (!searched && bench.searchBudget > 0) {
             searched = true;
             boolean foundAll = bench.areaSearch.run(this);
-            bench.searchBudget -= bench.areaSearch.offers();
+            bench.searchBudget -= Workbench.SEARCH_COST + bench.areaSearch.offers();
             if (foundAll) {
                 enterAll(bench.areaSearch.found, bench);
                 return;
