@@ -15,6 +15,9 @@ final class Polygons {
 
     private static final int TILED_FROM_EDGES = 64;
 
+    /** Each edge marks the rows of tiles that it spans. Coarser tiles keep that quick for many long edges. */
+    private static final int MOST_ROWS_MARKED = 100_000;
+
     // What is known of a tile. One that no edge touches is all inside or all outside, and learns which on first use.
     private static final byte UNKNOWN = 0;
     private static final byte INSIDE = 1;
@@ -155,7 +158,10 @@ final class Polygons {
 
     private void layTiles(int edges) {
         int mostPerSide = (int) Math.min(256, 4 * Math.sqrt(edges));
-        while (column(bounds.east()) >= mostPerSide || row(bounds.north()) >= mostPerSide) {
+        long climb = Arrays.stream(rings).mapToLong(Ring::climbE7).sum();
+        while (column(bounds.east()) >= mostPerSide
+                || row(bounds.north()) >= mostPerSide
+                || climb >> tileBits > MOST_ROWS_MARKED) {
             tileBits++;
         }
         tilesPerRow = column(bounds.east()) + 1;

@@ -53,6 +53,15 @@ final class Ring {
         return corners[2 * corner + 1];
     }
 
+    /** The latitude that all edges span together. */
+    long climbE7() {
+        long climb = 0;
+        for (int edge = 0; edge < edges(); edge++) {
+            climb += Math.abs(lat(edge + 1) - lat(edge));
+        }
+        return climb;
+    }
+
     /** Judges a place exactly, by the even-odd rule. */
     int locate(int lonE7, int latE7) {
         if (!bounds.contains(lonE7, latE7)) {
@@ -100,10 +109,7 @@ final class Ring {
     }
 
     private void listEdgesByBand() {
-        long climb = 0;
-        for (int edge = 0; edge < edges(); edge++) {
-            climb += Math.abs(lat(edge + 1) - lat(edge));
-        }
+        long climb = climbE7();
         while (climb >> bandBits > (long) BANDS_PER_EDGE * edges() || band(bounds.north()) > edges()) {
             bandBits++;
         }
