@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * too large for one settle is gathered in slot order, and changes count only for the slots gathered so far.
  */
 final class AreaQuery extends StandingQuery {
+    private static final int ALL_SLOTS = Integer.MAX_VALUE;
 
     // A circle has neither. The usual small polygon has only its corners, which saves four cache misses in each turn.
     private final int @Nullable [] corners;
@@ -23,7 +24,8 @@ final class AreaQuery extends StandingQuery {
     private final boolean moves;
     private final int sampleOneIn;
 
-    private final IntArrayList held = new IntArrayList();
+    private boolean searched;
+    private int gatheredSlots;
     private int members;
 
     AreaQuery(Query query, LabelFilter labelFilter, boolean moves) {
@@ -54,41 +56,21 @@ final class AreaQuery extends StandingQuery {
             announced = true;
             bench.writer.reset();
         }
-        bench.areaSearch.run(this);
-        IntArrayList found = bench.areaSearch.found;
-        for (int i = 0; i < held.size(); i++) {
-            bench.marks.set(held.getInt(i));
+        for (long cursor = first; Hits.change(cursor) != Hits.END; cursor = bench.hits.next(cursor)) {
+            apply(Hits.change(cursor), bench);
         }
-        // Keeps the bit set from looking for its new length whenever its last bit is cleared.
-        int sentinel = bench.fleet.table.slots();
-        bench.marks.set(sentinel);
-        for (int i = 0; i < found.size(); i++) {
-            int slot = found.getInt(i);
-            if (!bench.marks.get(slot)) {
-                bench.writer.entered(slot, memberMeters(slot, bench));
-            } else if (moves && bench.fleet.table.is(slot, ObjectTable.LOGGED)) {
-                bench.writer.moved(slot, memberMeters(slot, bench));
-            }
-            bench.marks.clear(slot);
+        boolean wasGathered = isGathered();
+        if (!wasGathered) {
+            gather(bench);
         }
-        for (int i = 0; i < held.size(); i++) {
-            if (bench.marks.get(held.getInt(i))) {
-                bench.writer.left(held.getInt(i));
-                bench.marks.clear(held.getInt(i));
-            }
-        }
-        bench.marks.clear(sentinel);
-        held.clear();
-        held.addAll(found);
-        members = held.size();
-        if (!bench.writer.isEmpty()) {
-            bench.writer.send(sink, tag, members, 0, true);
+        if (!bench.writer.isEmpty() || wasGathered != isGathered()) {
+            bench.writer.send(sink, tag, members, 0, isGathered());
         }
     }
 
     @Override
     boolean isGathered() {
-        return announced;
+        return gatheredSlots == ALL_SLOTS;
     }
 
     @Override
@@ -138,7 +120,6 @@ final class AreaQuery extends StandingQuery {
         return sampled && !excludes(slot, fleet.ids);
     }
 
-<<<<<<< HEAD
     private void apply(int change, Workbench bench) {
         Fleet fleet = bench.fleet;
         ChangeLog log = fleet.log;
@@ -212,8 +193,6 @@ final class AreaQuery extends StandingQuery {
         bench.writer.entered(slot, memberMeters(slot, bench));
     }
 
-=======
->>>>>>> fd30843 (Try recomputing every query at each snapshot)
     private double memberMeters(int slot, Workbench bench) {
         ObjectTable table = bench.fleet.table;
         return isCircle() ? meters(table.place(slot), table.motion(slot), bench.projection) : 0;

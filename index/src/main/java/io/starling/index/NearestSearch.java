@@ -46,7 +46,7 @@ final class NearestSearch extends DiscSearch {
 
     private double guessMeters(double objectsPerMatch) {
         // Look-ahead objects come from all around, so the crowd at the centre says less, and a second try costs more.
-        double objects = wanted * objectsPerMatch * (query.aheadSeconds > 0 ? 3 : 2);
+        double objects = wanted * objectsPerMatch * (query.aheadSeconds > 0 ? 3 : 1.5);
         double room = fleet.grids.roomPerObject(query.lonE7, query.latE7) * query.cosLat;
         Box box = fleet.grids.box;
         double gapMeters =

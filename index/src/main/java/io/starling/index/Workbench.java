@@ -18,7 +18,6 @@ final class Workbench {
     final NearestSearch nearestSearch;
     final AreaSearch areaSearch;
     final Projection projection = new Projection();
-    final java.util.BitSet marks = new java.util.BitSet();
 
     /** The members that have dropped out of the candidates of the nearest query whose turn it is. */
     final IntArrayList dropped = new IntArrayList();
