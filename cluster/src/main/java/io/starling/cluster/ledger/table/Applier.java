@@ -13,7 +13,6 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Labels;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.wire.ClaimRecord;
 import io.starling.cluster.wire.RowResult;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
@@ -170,20 +169,16 @@ public final class Applier {
 
     private void mark(Table table, int found, Row row) {
         Mark mark = payload(row, Mark.parser());
-        ByteString name = Claims.name(row.bytes, row.idOffset, row.idLength, mark.getKeyBytes());
-        ClaimRecord claim = table.claims.find(name, table.snapshot);
+        byte[] name = Claims.name(row.bytes, row.idOffset, row.idLength, mark.getKeyBytes());
+        Claims.Claim claim = table.claims.find(name, table.snapshot);
         if (claim == null) {
-            claim = ClaimRecord.newBuilder()
-                    .setName(name)
-                    .setSnapshot(table.snapshot)
-                    .setOutcome(markOnce(table, found, row, mark))
-                    .build();
-            table.claims.add(claim);
+            claim = new Claims.Claim(table.snapshot, markOnce(table, found, row, mark));
+            table.claims.add(name, claim);
         }
-        if (claim.getOutcome() == Outcome.INVALID) {
+        if (claim.outcome() == Outcome.INVALID) {
             invalid("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first");
-        } else if (claim.getOutcome() != Outcome.APPLIED || claim.getSnapshot() != table.snapshot) {
-            exceptions.add(result(claim.getOutcome(), claim.getSnapshot()).build());
+        } else if (claim.outcome() != Outcome.APPLIED || claim.snapshot() != table.snapshot) {
+            exceptions.add(result(claim.outcome(), claim.snapshot()).build());
         }
     }
 

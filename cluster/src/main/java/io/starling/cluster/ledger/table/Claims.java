@@ -1,58 +1,154 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ClaimRecord;
-import java.util.ArrayDeque;
-import java.util.HashMap;
+import io.starling.cluster.wire.ImageClaims;
+import io.starling.model.Limits;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The first outcome of each mark of the last ten minutes, by object and key. */
-final class Claims {
-    static final long KEPT_MICROS = TimeUnit.MINUTES.toMicros(10);
+/**
+ * The first outcome of each mark of the last ten minutes, by object and key.
+ *
+ * <p>They lie in pages in the order of their age, so that millions cost the collector nothing. A record is the snapshot
+ * in eight bytes, the outcome, the name's length and the name.
+ */
+final class Claims implements IdIndex.Names {
+    private static final long KEPT_MICROS = TimeUnit.MINUTES.toMicros(10);
+    private static final int PAGE_BYTES = 4096;
+    private static final int OUTCOME = 8;
+    private static final int NAME_LENGTH = 9;
+    private static final int NAME = 10;
 
-    private final Map<ByteString, ClaimRecord> byName = new HashMap<>();
-    private final ArrayDeque<ClaimRecord> byAge = new ArrayDeque<>();
+    /** A record's slot is its page's number and its offset. The numbers wrap around, so that slots fit an int. */
+    private static final int PAGE_NUMBERS = Integer.MAX_VALUE / PAGE_BYTES;
 
-    static ByteString name(byte[] id, int offset, int length, ByteString key) {
+    /** A page's records end at its position. Written bytes never change, so an image can share them. */
+    private final List<ByteBuffer> pages = new ArrayList<>();
+
+    private final IdIndex index;
+    private int firstPageNumber;
+    private int firstOffset;
+
+    record Claim(long snapshot, Outcome outcome) {}
+
+    Claims(long hashSeed) {
+        index = new IdIndex(this, hashSeed);
+    }
+
+    static byte[] name(byte[] id, int offset, int length, ByteString key) {
+        Malformed.unless(key.size() <= Limits.KEY_BYTES, "a mark's key is too long");
         byte[] name = new byte[1 + length + key.size()];
         name[0] = (byte) length;
         System.arraycopy(id, offset, name, 1, length);
         key.copyTo(name, 1 + length);
-        return ByteString.copyFrom(name);
+        return name;
     }
 
     @Nullable
-    ClaimRecord find(ByteString name, long snapshot) {
-        ClaimRecord claim = byName.get(name);
-        return claim == null || expired(claim, snapshot) ? null : claim;
+    Claim find(byte[] name, long snapshot) {
+        int slot = index.find(name, 0, name.length);
+        if (slot == IdIndex.ABSENT || isExpired(slot, snapshot)) {
+            return null;
+        }
+        int at = slot % PAGE_BYTES;
+        return new Claim(page(slot).getLong(at), Outcome.forNumber(page(slot).get(at + OUTCOME)));
     }
 
-    void add(ClaimRecord claim) {
-        byName.put(claim.getName(), claim);
-        byAge.add(claim);
+    /** Takes the place of an expired claim with the same name. */
+    void add(byte[] name, Claim claim) {
+        int expired = index.find(name, 0, name.length);
+        if (expired != IdIndex.ABSENT) {
+            index.remove(expired);
+        }
+        if (pages.isEmpty() || pages.get(pages.size() - 1).remaining() < NAME + name.length) {
+            pages.add(ByteBuffer.allocate(PAGE_BYTES));
+        }
+        ByteBuffer page = pages.get(pages.size() - 1);
+        int slot = (firstPageNumber + pages.size() - 1) % PAGE_NUMBERS * PAGE_BYTES + page.position();
+        page.putLong(claim.snapshot()).put((byte) claim.outcome().getNumber());
+        page.put((byte) name.length).put(name);
+        index.add(slot);
     }
 
     /** Frees up to {@code most} expired claims. No outcome depends on when that is done. */
     void free(long snapshot, int most) {
-        for (int i = 0; i < most && !byAge.isEmpty() && expired(byAge.getFirst(), snapshot); i++) {
-            ClaimRecord oldest = byAge.removeFirst();
-            byName.remove(oldest.getName(), oldest);
+        for (int i = 0; i < most && !pages.isEmpty(); i++) {
+            int slot = firstPageNumber * PAGE_BYTES + firstOffset;
+            if (!isExpired(slot, snapshot)) {
+                return;
+            }
+            if (index.find(idBytes(slot), idOffset(slot), idLength(slot)) == slot) {
+                index.remove(slot);
+            }
+            firstOffset += NAME + idLength(slot);
+            if (firstOffset == pages.get(0).position()) {
+                pages.remove(0);
+                firstPageNumber = (firstPageNumber + 1) % PAGE_NUMBERS;
+                firstOffset = 0;
+            }
         }
     }
 
-    int size() {
-        return byAge.size();
+    long bytes() {
+        return (long) pages.size() * PAGE_BYTES;
     }
 
-    /** Oldest first. */
-    List<ClaimRecord> all() {
-        return List.copyOf(byAge);
+    /** Runs of whole records, oldest first. */
+    List<ByteString> runs() {
+        List<ByteString> runs = new ArrayList<>();
+        for (ByteBuffer page : pages) {
+            int from = runs.isEmpty() ? firstOffset : 0;
+            runs.add(UnsafeByteOperations.unsafeWrap(page.array(), from, page.position() - from));
+        }
+        return runs;
     }
 
-    private static boolean expired(ClaimRecord claim, long snapshot) {
-        return snapshot - claim.getSnapshot() > KEPT_MICROS;
+    static ImageClaims decode(ByteString run) {
+        var claims = ImageClaims.newBuilder();
+        for (ByteBuffer records = run.asReadOnlyByteBuffer(); records.hasRemaining(); ) {
+            claims.addClaims(ClaimRecord.newBuilder()
+                    .setSnapshot(records.getLong())
+                    .setOutcomeValue(records.get())
+                    .setName(ByteString.copyFrom(records, Byte.toUnsignedInt(records.get()))));
+        }
+        return claims.build();
+    }
+
+    void load(ClaimRecord claim) {
+        Malformed.unless(
+                claim.getName().size() <= 1 + Limits.ID_BYTES + Limits.KEY_BYTES
+                        && claim.getOutcome() != Outcome.UNRECOGNIZED,
+                "a claim is out of range");
+        add(claim.getName().toByteArray(), new Claim(claim.getSnapshot(), claim.getOutcome()));
+    }
+
+    @Override
+    public byte[] idBytes(int slot) {
+        return page(slot).array();
+    }
+
+    @Override
+    public int idOffset(int slot) {
+        return slot % PAGE_BYTES + NAME;
+    }
+
+    @Override
+    public int idLength(int slot) {
+        return Byte.toUnsignedInt(page(slot).get(slot % PAGE_BYTES + NAME_LENGTH));
+    }
+
+    private ByteBuffer page(int slot) {
+        return pages.get(Math.floorMod(slot / PAGE_BYTES - firstPageNumber, PAGE_NUMBERS));
+    }
+
+    private boolean isExpired(int slot, long snapshot) {
+        return snapshot - page(slot).getLong(slot % PAGE_BYTES) > KEPT_MICROS;
     }
 }

@@ -13,13 +13,22 @@ final class IdIndex {
     private static final int PART_BITS = 4;
     private static final int FIRST_CELLS = 8;
 
-    private final Pages pages;
+    private final Names names;
     private final long seed;
     private final long[][] parts = new long[1 << PART_BITS][];
     private final int[] sizes = new int[1 << PART_BITS];
 
-    IdIndex(Pages pages, long seed) {
-        this.pages = pages;
+    /** Where each slot's id lies. */
+    interface Names {
+        byte[] idBytes(int slot);
+
+        int idOffset(int slot);
+
+        int idLength(int slot);
+    }
+
+    IdIndex(Names names, long seed) {
+        this.names = names;
         this.seed = seed;
         Arrays.setAll(parts, part -> new long[FIRST_CELLS]);
     }
@@ -45,11 +54,15 @@ final class IdIndex {
         return slotIn(cells[at]);
     }
 
+    int find(byte[] id, int offset, int length) {
+        return find(hash(id, offset, length), id, offset, length);
+    }
+
     int find(int hash, byte[] id, int offset, int length) {
         long[] cells = parts[part(hash)];
         int mask = cells.length - 1;
         for (int at = hash & mask; cells[at] != 0; at = (at + 1) & mask) {
-            if (hashIn(cells[at]) == hash && pages.hasId(slotIn(cells[at]), id, offset, length)) {
+            if (hashIn(cells[at]) == hash && hasId(slotIn(cells[at]), id, offset, length)) {
                 return slotIn(cells[at]);
             }
         }
@@ -92,8 +105,13 @@ final class IdIndex {
         sizes[part(hash)]--;
     }
 
+    private boolean hasId(int slot, byte[] id, int offset, int length) {
+        int start = names.idOffset(slot);
+        return Arrays.equals(names.idBytes(slot), start, start + names.idLength(slot), id, offset, offset + length);
+    }
+
     private int hashOf(int slot) {
-        return hash(pages.idBytes(slot), pages.idOffset(slot), pages.idLength(slot));
+        return hash(names.idBytes(slot), names.idOffset(slot), names.idLength(slot));
     }
 
     private static void put(long[] cells, long cell) {

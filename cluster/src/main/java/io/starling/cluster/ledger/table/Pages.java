@@ -15,7 +15,7 @@ import java.util.Arrays;
  * One record of 96 bytes for each slot, in small pages so that growth copies nothing. The layout is part of the disk
  * format. An id that does not fit its record lies in a second page, which exists only where one is needed.
  */
-final class Pages {
+final class Pages implements IdIndex.Names {
     static final int PAGE_SLOTS = 256;
     static final int RECORD_BYTES = 96;
     static final int PAGE_BYTES = PAGE_SLOTS * RECORD_BYTES;
@@ -133,21 +133,19 @@ final class Pages {
         return page[at] + page[at + STATE] + page[at + RECORD_BYTES - 1];
     }
 
-    int idLength(int slot) {
+    @Override
+    public int idLength(int slot) {
         return page(slot)[at(slot) + ID_LENGTH];
     }
 
-    byte[] idBytes(int slot) {
+    @Override
+    public byte[] idBytes(int slot) {
         return idLength(slot) > INLINE_ID_BYTES ? longIds[slot / PAGE_SLOTS] : page(slot);
     }
 
-    int idOffset(int slot) {
+    @Override
+    public int idOffset(int slot) {
         return idLength(slot) > INLINE_ID_BYTES ? slot % PAGE_SLOTS * Limits.ID_BYTES : at(slot) + ID;
-    }
-
-    boolean hasId(int slot, byte[] id, int offset, int length) {
-        int start = idOffset(slot);
-        return Arrays.equals(idBytes(slot), start, start + idLength(slot), id, offset, offset + length);
     }
 
     StoredObject stored(int slot, ByteString labels) {

@@ -15,12 +15,11 @@ public final class Table implements ShardWatcher.Contents {
     public static final long TOMBSTONE_MICROS = TimeUnit.DAYS.toMicros(30);
 
     private static final int CLAIMS_FREED_AT_ONCE = 256;
-    private static final int CLAIM_BYTES = 64;
 
     final Pages pages = new Pages();
     final IdIndex index;
     final LabelSets labelSets = new LabelSets();
-    final Claims claims = new Claims();
+    final Claims claims;
     final BitSet freeSlots = new BitSet();
     int slots;
     int ids;
@@ -34,6 +33,7 @@ public final class Table implements ShardWatcher.Contents {
     public Table(int shard, long hashSeed) {
         this.shard = shard;
         this.index = new IdIndex(pages, hashSeed);
+        this.claims = new Claims(hashSeed);
     }
 
     /** The number of the log's entries that have been applied. */
@@ -52,12 +52,12 @@ public final class Table implements ShardWatcher.Contents {
 
     /** Roughly the size of an image. */
     public long bytes() {
-        return (long) slots * Pages.RECORD_BYTES + (long) claims.size() * CLAIM_BYTES;
+        return (long) slots * Pages.RECORD_BYTES + claims.bytes();
     }
 
     /** The object, if it is present at this snapshot, which is no earlier than {@link #snapshot}. */
     public Optional<StoredObject> present(byte[] id, long atSnapshot) {
-        int slot = index.find(index.hash(id, 0, id.length), id, 0, id.length);
+        int slot = index.find(id, 0, id.length);
         return slot != IdIndex.ABSENT && pages.isPresent(slot, atSnapshot)
                 ? Optional.of(pages.stored(slot, labels(slot)))
                 : Optional.empty();

@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
-import io.starling.cluster.wire.ClaimRecord;
-import io.starling.cluster.wire.ImageClaims;
 import io.starling.cluster.wire.ImageHead;
 import io.starling.cluster.wire.ImageLabels;
 import io.starling.cluster.wire.ImagePage;
@@ -14,17 +12,15 @@ import io.starling.model.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** A table as it was at one moment, for a checkpoint, a new copy or an export. Any thread may read it. */
 public final class TableImage {
     private static final int LABELS_PER_PART = 64;
-    private static final int CLAIMS_PER_PART = 512;
 
     private final ImageHead head;
     private final Pages pages;
     private final List<ByteString> labels;
-    private final List<ClaimRecord> claims;
+    private final List<ByteString> claims;
 
     TableImage(Table table) {
         head = ImageHead.newBuilder()
@@ -35,7 +31,7 @@ public final class TableImage {
                 .build();
         pages = table.pages.copy();
         labels = table.labelSets.all();
-        claims = table.claims.all();
+        claims = table.claims.runs();
     }
 
     public int slots() {
@@ -51,12 +47,12 @@ public final class TableImage {
 
     public List<ImagePart> parts() {
         List<ImagePart> parts = new ArrayList<>();
-        inRuns(
-                labels,
-                LABELS_PER_PART,
-                run -> parts.add(ImagePart.newBuilder()
-                        .setLabels(ImageLabels.newBuilder().addAllSets(run))
-                        .build()));
+        for (int from = 0; from < labels.size(); from += LABELS_PER_PART) {
+            List<ByteString> run = labels.subList(from, Math.min(labels.size(), from + LABELS_PER_PART));
+            parts.add(ImagePart.newBuilder()
+                    .setLabels(ImageLabels.newBuilder().addAllSets(run))
+                    .build());
+        }
         for (int page = 0; page < pages.pageCount(); page++) {
             parts.add(ImagePart.newBuilder()
                     .setPage(ImagePage.newBuilder()
@@ -64,12 +60,8 @@ public final class TableImage {
                             .setLongIds(UnsafeByteOperations.unsafeWrap(pages.longIds(page))))
                     .build());
         }
-        inRuns(
-                claims,
-                CLAIMS_PER_PART,
-                run -> parts.add(ImagePart.newBuilder()
-                        .setClaims(ImageClaims.newBuilder().addAllClaims(run))
-                        .build()));
+        claims.forEach(run ->
+                parts.add(ImagePart.newBuilder().setClaims(Claims.decode(run)).build()));
         parts.add(
                 0,
                 ImagePart.newBuilder()
@@ -94,11 +86,7 @@ public final class TableImage {
             if (part.hasPage()) {
                 loadPage(table.pages, part.getPage());
             }
-            for (ClaimRecord claim : part.getClaims().getClaimsList()) {
-                // The copy keeps the claim from pinning the buffer that it was read from.
-                ByteString name = ByteString.copyFrom(claim.getName().toByteArray());
-                table.claims.add(claim.toBuilder().setName(name).build());
-            }
+            part.getClaims().getClaimsList().forEach(table.claims::load);
         }
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
@@ -144,11 +132,5 @@ public final class TableImage {
         pages.setInt(slot, Pages.LABELS, table.labelSets.hold(labels.get(labelsNumber)));
         table.index.add(slot);
         table.ids++;
-    }
-
-    private static <T> void inRuns(List<T> items, int size, Consumer<List<T>> action) {
-        for (int from = 0; from < items.size(); from += size) {
-            action.accept(items.subList(from, Math.min(items.size(), from + size)));
-        }
     }
 }

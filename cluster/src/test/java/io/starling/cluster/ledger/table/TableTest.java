@@ -117,6 +117,7 @@ class TableTest {
             for (int i = 0; i < writes.size(); i++) {
                 assertThat(results.get(i)).isEqualTo(model.apply(writes.get(i), snapshot));
             }
+            // The twin frees none, so its keys are used again while their expired claims are still there.
             table.freeClaims(snapshot);
             assertThat(apply(twin, snapshot, writes)).isEqualTo(results);
             if (step % 20 == 0) {
@@ -165,7 +166,7 @@ class TableTest {
         table.freeClaims(table.snapshot());
         assertThat(table.ids()).isEqualTo(102);
         assertThat(table.labelSets.distinct()).isEqualTo(101);
-        assertThat(table.claims.size()).isZero();
+        assertThat(table.claims.bytes()).isZero();
         List<RowResult> again = apply(table, table.snapshot() + 1, reports);
         for (int i = 0; i < reports.size(); i++) {
             assertThat(again.get(i).getOutcome())
