@@ -91,7 +91,10 @@ final class OpenLedger {
 
     void onMessage(Address from, LedgerMessage message) {
         switch (message.getOfCase()) {
-            case WRITES -> intake.onBatches(from, message.getWrites(), newestSnapshot);
+            case WRITES -> {
+                intake.onBatches(from, message.getWrites(), newestSnapshot);
+                shipper.wake();
+            }
             case APPENDS -> {
                 follower.onAppends(message.getAppends());
                 mayApply = true;

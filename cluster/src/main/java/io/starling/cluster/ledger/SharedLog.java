@@ -26,6 +26,7 @@ final class SharedLog {
     private final Copies copies;
     private final Runnable onSynced;
     private final SegmentWriter writer;
+    private final Pacer pacer;
     private final DoubleConsumer syncSeconds;
     private final DoubleConsumer bytesCounter;
 
@@ -40,7 +41,6 @@ final class SharedLog {
     private boolean segmentOpen;
     private boolean wanted;
     private boolean syncing;
-    private boolean timerSet;
     private long syncStartNanos;
     private long segment;
     private long segmentBytes;
@@ -57,7 +57,7 @@ final class SharedLog {
         this.finished = new ArrayDeque<>(segments);
         this.segment = finished.isEmpty() ? 1 : finished.getLast() + 1;
         this.segmentStartNanos = env.nanos();
-        this.syncStartNanos = env.nanos() - SYNC_GAP_NANOS;
+        this.pacer = new Pacer(env, SYNC_GAP_NANOS);
         syncSeconds = env.meters().histogram("ledger_sync_seconds", "Time to write and sync one group of log entries.");
         bytesCounter = env.meters().counter("ledger_logged_bytes_total", "Bytes written to the ledger's log.");
     }
@@ -100,19 +100,9 @@ final class SharedLog {
 
     /** Starts a sync if one is wanted and due. */
     void flush() {
-        if (!wanted || syncing || timerSet) {
-            return;
-        }
-        long earlyNanos = syncStartNanos + SYNC_GAP_NANOS - env.nanos();
-        if (earlyNanos <= 0) {
+        if (wanted && !syncing && pacer.isDue()) {
             sync();
-            return;
         }
-        timerSet = true;
-        env.schedule(earlyNanos, () -> {
-            timerSet = false;
-            sync();
-        });
     }
 
     private void sync() {
@@ -122,6 +112,7 @@ final class SharedLog {
             nowDurable.add(() -> copy.durable = state);
         }
         syncStartNanos = env.nanos();
+        pacer.onDone(waitingBytes);
         loggedBytes += waitingBytes;
         segmentBytes += waitingBytes;
         bytesCounter.accept((double) waitingBytes);

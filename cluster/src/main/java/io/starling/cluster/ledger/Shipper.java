@@ -18,13 +18,17 @@ final class Shipper {
     private static final long WINDOW_BYTES = 2 << 20;
 
     private static final long RUN_BYTES = 256 << 10;
+    private static final long SHIP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Env env;
     private final Copies copies;
+    private final Pacer pacer;
 
     /** By node, and then by shard. */
     private Map<String, Map<Integer, Backup>> backups = Map.of();
+
+    private boolean wanted;
 
     private static final class Backup {
         final Copy copy;
@@ -52,6 +56,7 @@ final class Shipper {
     Shipper(Env env, Copies copies) {
         this.env = env;
         this.copies = copies;
+        this.pacer = new Pacer(env, SHIP_GAP_NANOS);
     }
 
     /** Follows a change of the copies' placements. */
@@ -98,6 +103,7 @@ final class Shipper {
             backup.applied = progress.getApplied();
             backup.lacksStep = progress.getLacksStep();
             backup.heard = true;
+            wanted = true;
         }
     }
 
@@ -113,21 +119,40 @@ final class Shipper {
         }
     }
 
+    /** There may be new entries. */
+    void wake() {
+        wanted = true;
+    }
+
     void flush() {
-        backups.forEach((node, ofNode) -> {
-            var bundle = Appends.newBuilder();
-            long bytes = 0;
-            for (Backup backup : ofNode.values()) {
-                while (backup.heard || mayShip(backup)) {
-                    bytes += ship(backup, bundle);
-                    if (bytes >= Mail.ENOUGH_BYTES) {
-                        send(node, bundle);
-                        bytes = 0;
-                    }
+        if (!wanted || !pacer.isDue()) {
+            return;
+        }
+        wanted = false;
+        long bytes = 0;
+        for (var ofNode : backups.entrySet()) {
+            bytes += ship(ofNode.getKey(), ofNode.getValue().values());
+        }
+        if (bytes > 0) {
+            pacer.onDone(bytes);
+        }
+    }
+
+    private long ship(String node, Iterable<Backup> ofNode) {
+        var bundle = Appends.newBuilder();
+        long bytes = 0;
+        long sentBytes = 0;
+        for (Backup backup : ofNode) {
+            while (backup.heard || mayShip(backup)) {
+                bytes += ship(backup, bundle);
+                if (bytes - sentBytes >= Mail.ENOUGH_BYTES) {
+                    send(node, bundle);
+                    sentBytes = bytes;
                 }
             }
-            send(node, bundle);
-        });
+        }
+        send(node, bundle);
+        return bytes;
     }
 
     private static boolean mayShip(Backup backup) {

@@ -10,6 +10,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Lease;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.ledger.Pacer;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.wire.BatchResult;
@@ -47,6 +48,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final Lease lease = new Lease();
     private final ClusterNews news = new ClusterNews();
     private final Door door;
+    private final Pacer pacer;
     private final ShardStream[] streams = new ShardStream[Shards.COUNT];
     private final Map<Peer, Bundle> bundles = new LinkedHashMap<>();
     private final Lookups lookups;
@@ -54,9 +56,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final Accounts accounts;
     private WritesReport reported = WritesReport.getDefaultInstance();
     private long admission;
-    private long sentNanos;
     private boolean sendDue;
-    private boolean sendTimerSet;
     private boolean ticking;
 
     private static final class Bundle {
@@ -70,7 +70,7 @@ public final class WriteRouter implements Actor, WritePort {
         Arrays.setAll(streams, shard -> new ShardStream(shard, env.nanos()));
         lookups = new Lookups(env, news);
         accounts = new Accounts();
-        sentNanos = env.nanos() - SEND_GAP_NANOS;
+        pacer = new Pacer(env, SEND_GAP_NANOS);
         env.repeat(REPORT_NANOS, () -> {
             accounts.openRows.accept((double) door.rows());
             tellAgent(Report.newBuilder().setWrites(reported));
@@ -146,14 +146,8 @@ public final class WriteRouter implements Actor, WritePort {
 
     @Override
     public void onIdle() {
-        if (sendDue && !sendTimerSet) {
-            long earlyNanos = sentNanos + SEND_GAP_NANOS - env.nanos();
-            if (earlyNanos <= 0) {
-                send();
-            } else {
-                sendTimerSet = true;
-                env.schedule(earlyNanos, () -> sendTimerSet = false);
-            }
+        if (sendDue && pacer.isDue()) {
+            send();
         }
         if (news.takeBarrierWish()) {
             tellAgent(Report.newBuilder().setBarrier(true));
@@ -231,7 +225,8 @@ public final class WriteRouter implements Actor, WritePort {
             stream.send(nowNanos, this::bundle);
         }
         if (!bundles.isEmpty()) {
-            sentNanos = nowNanos;
+            pacer.onDone(
+                    bundles.values().stream().mapToLong(bundle -> bundle.bytes).sum());
         }
         bundles.forEach(this::post);
         bundles.clear();

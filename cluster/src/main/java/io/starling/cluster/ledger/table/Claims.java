@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>They lie in pages in the order of their age, so that millions cost the collector nothing. A record is the snapshot
  * in eight bytes, the outcome, the name's length and the name.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Every page is allocated here.
 final class Claims implements IdIndex.Names {
     private static final long KEPT_MICROS = TimeUnit.MINUTES.toMicros(10);
     private static final int PAGE_BYTES = 4096;
