@@ -82,9 +82,13 @@ final class HostLink {
 
     void install(Install install, long notBefore) {
         orders.addInstalls(install).setNotBefore(notBefore);
+        if (orders.getInstallsCount() == 1) {
+            onUnsent.accept(this);
+        }
         added(install.getQuery().size() + 32);
     }
 
+    /** Nobody waits for a drop, so it goes with the next install or tick. */
     void drop(long part) {
         orders.addDrops(part);
         added(Long.BYTES);
@@ -105,13 +109,15 @@ final class HostLink {
         if (sent == 0) {
             return;
         }
-        if (standingParts + oneShots.size() > 0) {
+        if (ordersBytes > 0) {
+            send();
+        } else if (standingParts + oneShots.size() > 0) {
             boolean doubt = confirmed < sent || nowNanos - heardNanos >= 2 * DOUBT_NANOS;
             if (nowNanos - sentNanos >= (doubt ? DOUBT_NANOS : HEARTBEAT_NANOS)
                     || unacknowledgedBytes >= ACKNOWLEDGED_BYTES) {
                 send();
             }
-        } else if (nowNanos - sentNanos >= FORGET_NANOS && ordersBytes == 0) {
+        } else if (nowNanos - sentNanos >= FORGET_NANOS) {
             forgetSession();
         }
     }
@@ -219,9 +225,6 @@ final class HostLink {
     }
 
     private void added(int bytes) {
-        if (ordersBytes == 0) {
-            onUnsent.accept(this);
-        }
         ordersBytes += bytes;
         if (ordersBytes >= ORDERS_BYTES) {
             send();

@@ -12,17 +12,19 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Carries subscribers' operations to the gateway's thread, where the streams take turns to have them applied. */
+/** Holds subscribers' checked operations, and lets the streams take turns to have them applied. */
 final class Inbox {
     private static final long MOST_BYTES = 384L << 20;
     private static final int OPS_PER_TURN = 1000;
 
     private final Env env;
+    private final Door door;
     private final Streams streams;
     private final AtomicLong waitingBytes = new AtomicLong();
     private final Set<Handle> waiting = new LinkedHashSet<>();
 
-    Inbox(Env env, Streams streams) {
+    Inbox(Env env, Door door, Streams streams) {
+        this.door = door;
         this.env = env;
         this.streams = streams;
     }
@@ -30,7 +32,8 @@ final class Inbox {
     /** May be called from any thread. */
     QueryPort.Stream open(QueryPort.Subscriber subscriber) {
         Handle handle = new Handle();
-        env.execute(() -> handle.stream = streams.open(subscriber));
+        long nowNanos = env.nanos();
+        door.post(() -> handle.stream = streams.open(subscriber, nowNanos));
         return handle;
     }
 
@@ -61,17 +64,19 @@ final class Inbox {
 
         @Override
         public void submit(WatchRequest request) {
-            List<WatchOps.Checked> checked =
-                    request.getOpsList().stream().map(WatchOps.Checked::of).toList();
+            long nowNanos = env.nanos();
+            List<WatchOps.Checked> checked = request.getOpsList().stream()
+                    .map(op -> WatchOps.Checked.of(op, nowNanos))
+                    .toList();
             long bytes = checked.stream().mapToLong(WatchOps.Checked::heapBytes).sum();
             if (waitingBytes.addAndGet(bytes) > MOST_BYTES) {
                 waitingBytes.addAndGet(-bytes);
-                env.execute(() -> streams.end(
+                door.post(() -> streams.end(
                         stream(),
                         "The node has over " + (MOST_BYTES >> 20) + " MiB of watches waiting. Send them more slowly."));
                 return;
             }
-            env.execute(() -> {
+            door.post(() -> {
                 ops.addAll(checked);
                 waiting.add(this);
             });
@@ -79,7 +84,7 @@ final class Inbox {
 
         @Override
         public void close() {
-            env.execute(() -> streams.close(stream()));
+            door.post(() -> streams.close(stream()));
         }
 
         private WatchStream stream() {

@@ -28,9 +28,9 @@ final class OneShot {
     final Search search;
     final Footprint footprint;
     final Reply<Iterator<Answer>> reply;
+    final long arrivedNanos;
 
     List<Part> parts = List.of();
-    long arrivedNanos;
 
     /** When it arrived, or a region last sent a piece of a large result. */
     long advancedNanos;
@@ -39,7 +39,9 @@ final class OneShot {
     int blindPlans;
     long heldBytes;
 
-    OneShot(Search search, Footprint footprint, Reply<Iterator<Answer>> reply) {
+    OneShot(Search search, Footprint footprint, Reply<Iterator<Answer>> reply, long nowNanos) {
+        arrivedNanos = nowNanos;
+        advancedNanos = nowNanos;
         this.search = search;
         this.footprint = footprint;
         this.reply = reply;

@@ -54,9 +54,7 @@ final class OneShots {
     }
 
     void add(OneShot shot) {
-        shot.arrivedNanos = env.nanos();
-        shot.advancedNanos = shot.arrivedNanos;
-        Optional<String> refusal = freshness.lease.refusal(shot.arrivedNanos);
+        Optional<String> refusal = freshness.lease.refusal(env.nanos());
         if (refusal.isPresent()) {
             fail(shot, refusal.get());
         } else if (pending.size() >= MOST_PENDING || heldBytes > MOST_HELD_BYTES) {

@@ -42,6 +42,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private final Publisher publisher;
     private final Migration migration;
     private final Streams streams;
+    private final Door door;
     private final Inbox inbox;
     private final OneShots oneShots;
     private final GatewayMeters meters;
@@ -54,6 +55,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private boolean migrating;
     private boolean resting;
     private boolean barrierAsked;
+    private boolean cutArrived;
     private long reportedNanos;
 
     public QueryGateway(Env env) {
@@ -65,7 +67,8 @@ public final class QueryGateway implements Actor, QueryPort {
         publisher = new Publisher(env, plans);
         migration = new Migration(hosts, plans);
         streams = new Streams(env, plans, freshness);
-        inbox = new Inbox(env, streams);
+        door = new Door(env);
+        inbox = new Inbox(env, door, streams);
         oneShots = new OneShots(env, hosts, freshness, reach);
         meters = new GatewayMeters(env.meters());
         reportedNanos = env.nanos();
@@ -74,8 +77,8 @@ public final class QueryGateway implements Actor, QueryPort {
 
     @Override
     public void query(Query query, Reply<Iterator<Answer>> reply) {
-        OneShot shot = new OneShot(Search.of(query), Footprint.of(query), reply);
-        env.execute(() -> oneShots.add(shot));
+        OneShot shot = new OneShot(Search.of(query), Footprint.of(query), reply, env.nanos());
+        door.post(() -> oneShots.add(shot));
     }
 
     @Override
@@ -103,8 +106,14 @@ public final class QueryGateway implements Actor, QueryPort {
     @Override
     public void onIdle() {
         publish();
+        door.admit(barrierAsked && ticking);
         if (inbox.turn()) {
             env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.
+        }
+        if (cutArrived) {
+            cutArrived = false;
+            streams.onBarrier();
+            oneShots.onBarrier();
         }
         if (!resting && streams.hasBulkWork() && !streams.turn()) {
             resting = true;
@@ -137,8 +146,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private void onCut(Cut cut) {
         freshness.onCut(cut);
         barrierAsked = false;
-        streams.onBarrier();
-        oneShots.onBarrier();
+        cutArrived = true;
     }
 
     private void onHostMessage(Address from, RegionMessage message) {

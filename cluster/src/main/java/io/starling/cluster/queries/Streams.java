@@ -54,8 +54,7 @@ final class Streams {
         return open.isEmpty();
     }
 
-    WatchStream open(Subscriber subscriber) {
-        long now = env.nanos();
+    WatchStream open(Subscriber subscriber, long now) {
         WatchStream stream = new WatchStream(++opened, new Outlet(subscriber, moment, now), now, wantingPlans::add);
         open.add(stream);
         awaitingBarrier.add(stream);
@@ -64,7 +63,7 @@ final class Streams {
 
     void apply(WatchStream stream, WatchOps.Checked op) {
         if (!stream.closed) {
-            ops.apply(stream, op, env.nanos());
+            ops.apply(stream, op);
             if (op.search() != null) {
                 awaitingBarrier.add(stream);
             }

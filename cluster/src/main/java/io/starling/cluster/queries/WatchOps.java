@@ -22,11 +22,12 @@ final class WatchOps {
             long number,
             boolean moves,
             @Nullable Search search,
-            String error) {
+            String error,
+            long arrivedNanos) {
         /** Runs on the subscriber's thread. */
-        static Checked of(WatchOp op) {
+        static Checked of(WatchOp op, long nowNanos) {
             if (!op.hasWatch()) {
-                return new Checked(op.getOpCase(), op.getUnwatch(), op.getPing(), false, null, "");
+                return new Checked(op.getOpCase(), op.getUnwatch(), op.getPing(), false, null, "", nowNanos);
             }
             Watch watch = op.getWatch();
             Search search = null;
@@ -38,7 +39,8 @@ final class WatchOps {
             } catch (BadInput e) {
                 error = e.getMessage();
             }
-            return new Checked(op.getOpCase(), watch.getName(), watch.getVersion(), watch.getMoves(), search, error);
+            return new Checked(
+                    op.getOpCase(), watch.getName(), watch.getVersion(), watch.getMoves(), search, error, nowNanos);
         }
 
         long heapBytes() {
@@ -58,9 +60,9 @@ final class WatchOps {
         return queries;
     }
 
-    void apply(WatchStream stream, Checked op, long nowNanos) {
+    void apply(WatchStream stream, Checked op) {
         switch (op.kind) {
-            case WATCH -> watch(stream, op, nowNanos);
+            case WATCH -> watch(stream, op);
             case UNWATCH -> {
                 StandingQuery query = stream.find(op.name);
                 if (query != null) {
@@ -68,7 +70,7 @@ final class WatchOps {
                     stream.remove(op.name, query);
                 }
             }
-            case PING -> stream.outlet.ping(op.number, nowNanos);
+            case PING -> stream.outlet.ping(op.number, op.arrivedNanos);
             case OP_NOT_SET -> {}
         }
     }
@@ -79,7 +81,7 @@ final class WatchOps {
         queryBytes -= query.search.encoded().size();
     }
 
-    private void watch(WatchStream stream, Checked op, long nowNanos) {
+    private void watch(WatchStream stream, Checked op) {
         StandingQuery query = stream.find(op.name);
         Search search = op.search;
         String error = search == null ? op.error : refusal(stream, query, op.number, search);
@@ -96,7 +98,7 @@ final class WatchOps {
             query.search = search;
             query.version = op.number;
             query.moves = op.moves;
-            stream.restart(query, nowNanos);
+            stream.restart(query, op.arrivedNanos);
             receipt.setNumber(query.number);
         }
         stream.outlet.receipt(receipt.build());
