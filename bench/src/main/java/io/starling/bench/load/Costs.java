@@ -6,7 +6,6 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.bench.measure.Count;
 import io.starling.bench.measure.Span;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,12 +13,12 @@ import java.util.Map;
 
 /** Reads once a second what the servers and this process have spent. */
 final class Costs {
-    private static final String LIBRARY_THREADS = "starling-";
+    private static final String LIBRARY_THREADS = "starling-client-";
 
     private final Stage stage;
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final long[] libraryThreads;
+
     private final Map<String, NodeStatus> nodes = new HashMap<>();
     private long processNanos = system.getProcessCpuTime();
     private long libraryNanos;
@@ -27,23 +26,19 @@ final class Costs {
     private double statusTime;
     private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
 
-    /** The client has started all its threads by now. */
     Costs(Stage stage) {
         this.stage = stage;
-        libraryThreads = Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
-                .filter(thread -> thread != null && thread.getThreadName().startsWith(LIBRARY_THREADS))
-                .mapToLong(ThreadInfo::getThreadId)
-                .toArray();
     }
 
     /** Books what was spent in the second that has just ended. */
     void book(int second) {
         Span span = stage.timeline().at(second);
         long process = system.getProcessCpuTime();
-        long library = 0;
-        for (long thread : libraryThreads) {
-            library += Math.max(0, threads.getThreadCpuTime(thread));
-        }
+        // Looked up each time, since the library starts a thread only when it first needs it.
+        long library = Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
+                .filter(thread -> thread != null && thread.getThreadName().startsWith(LIBRARY_THREADS))
+                .mapToLong(thread -> Math.max(0, threads.getThreadCpuTime(thread.getThreadId())))
+                .sum();
         span.count(Count.CLIENT_CPU_MICROS, (process - processNanos) / 1000);
         span.count(Count.LIBRARY_CPU_MICROS, (library - libraryNanos) / 1000);
         processNanos = process;

@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Measures freshness on evenly drawn pairs of a write and a standing query. */
 final class FreshnessProbes {
-    private static final int PER_BATCH = 10;
+    private static final int PER_BATCH = 5;
 
     private final Stage stage;
     private final Subscribers subscribers;
@@ -51,6 +51,7 @@ final class FreshnessProbes {
         /** Pairs of a snapshot and the nanoseconds after which it was held. A result may come before the ack. */
         private final LongArrayList held = new LongArrayList(16);
 
+        private final long floor = stage.promises().newestSeen();
         private volatile long fate = UNSETTLED;
 
         private Probe(int report, double due, Subscriber subscriber) {
@@ -64,6 +65,12 @@ final class FreshnessProbes {
 
         void settle(long reportFate) {
             fate = reportFate;
+        }
+
+        /** Whether a look is worth its cache misses when a stream has got this far. */
+        boolean mayBeCoveredBy(long snapshot) {
+            long applied = fate;
+            return applied == UNSETTLED ? snapshot > floor : snapshot >= applied;
         }
 
         /** Looks at the query again, and returns whether the probe is finished. */

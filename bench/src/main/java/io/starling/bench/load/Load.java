@@ -17,12 +17,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plays one part of a city's load against a cluster, once: it warms up, measures, and counts the fleet. */
 public final class Load implements AutoCloseable {
     private static final int REPORTS_PER_THREAD = 700_000;
-    private static final int QUERIES_PER_THREAD = 80_000;
+    private static final int QUERIES_PER_THREAD = 25_000;
     private static final int MOST_BYTES_PER_REPORT = 130;
     private static final double LEAST_CHECKS_PER_SECOND = 500;
     private static final double MOST_CHECKS_PER_SECOND = 4000;
@@ -40,6 +41,10 @@ public final class Load implements AutoCloseable {
     private final ProbeLanes lanes = new ProbeLanes();
     private final Timeline timeline = new Timeline();
     private final StarlingClient client;
+
+    /** A client has one thread for writes, which the full load would fill. So each thread that reports has its own. */
+    private final List<StarlingClient> writers;
+
     private final List<CompletableFuture<Void>> players = new ArrayList<>();
     private volatile @Nullable Clock clock;
     private volatile boolean cutShort;
@@ -53,7 +58,12 @@ public final class Load implements AutoCloseable {
         client = StarlingClient.connect(options.executor(Runnable::run)
                 .maxPendingBytes(2 * Reporters.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
                 .watchThreads(1 + city.questions().seats() / part.count() / QUERIES_PER_THREAD)
-                .progressListener(progress -> lanes.observeOwn()));
+                .progressListener(progress -> lanes.observeOwn(progress.snapshot())));
+        double reportsPerSecond = city.fleet().size() / Plan.REPORT_EVERY_SECONDS / part.count();
+        double peakRate = reportsPerSecond * (plan.scenario() == Scenario.OVERLOAD ? plan.burst() : 1);
+        writers = Stream.generate(() -> StarlingClient.connect(options))
+                .limit(1 + (int) (peakRate / REPORTS_PER_THREAD))
+                .toList();
     }
 
     /** Waits until the cluster answers and holds nothing in the city. */
@@ -96,11 +106,9 @@ public final class Load implements AutoCloseable {
         Reporters reporters = new Reporters(stage, new FreshnessProbes(stage, subscribers, lanes));
         OneShots oneShots = new OneShots(stage, 0.25 * checksPerSecond());
         Inspector inspector = new Inspector(stage, subscribers, 0.75 * checksPerSecond());
-        double peakRate = stage.reportsPerSecond() * (plan.scenario() == Scenario.OVERLOAD ? plan.burst() : 1);
-        int reporterThreads = 1 + (int) (peakRate / REPORTS_PER_THREAD);
-        for (int i = 0; i < reporterThreads; i++) {
+        for (int i = 0; i < writers.size(); i++) {
             int lane = i;
-            start("reports-" + i, () -> reporters.run(lane, reporterThreads));
+            start("reports-" + i, () -> reporters.run(writers.get(lane), lane, writers.size()));
         }
         start("watches", subscribers::run);
         start("one-shots", oneShots::run);
@@ -171,6 +179,7 @@ public final class Load implements AutoCloseable {
 
     @Override
     public void close() {
+        writers.forEach(StarlingClient::close);
         client.close();
     }
 }

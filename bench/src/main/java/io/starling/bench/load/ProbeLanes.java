@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the oldest become strays, which another thread looks at in turn. Their times can only come out too long.
  */
 final class ProbeLanes {
-    private static final int MOST_IN_LANE = 1500;
+    private static final int MOST_IN_LANE = 500;
     private static final int STRAYS_PER_CALL = 200;
 
     /** A probe that fits in no queue counts as late for ever. */
@@ -44,10 +44,10 @@ final class ProbeLanes {
         }
     }
 
-    void observeOwn() {
+    void observeOwn(long progressSnapshot) {
         Lane lane = ofThread.get();
         lane.arrivals.drainTo(lane.probes);
-        lane.probes.removeIf(this::finishes);
+        lane.probes.removeIf(probe -> probe.mayBeCoveredBy(progressSnapshot) && finishes(probe));
         List<Probe> oldest = lane.probes.subList(0, Math.max(0, lane.probes.size() - MOST_IN_LANE));
         oldest.forEach(this::addStray);
         oldest.clear();

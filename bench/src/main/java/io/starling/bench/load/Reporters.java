@@ -13,6 +13,7 @@ import io.starling.bench.measure.Wait;
 import io.starling.bench.oracle.Fates;
 import io.starling.bench.record.Acks;
 import io.starling.bench.record.Finding;
+import io.starling.client.StarlingClient;
 import io.starling.client.WriteResults;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -50,7 +51,7 @@ final class Reporters {
     }
 
     /** Plays every n-th of this part's slices, until the clock stops. */
-    void run(int lane, int lanes) {
+    void run(StarlingClient client, int lane, int lanes) {
         int first = stage.part().index() + lane * stage.part().count();
         List<Write> batch = new ArrayList<>();
         for (int round = 0; first < fleet.slices(); round++) {
@@ -62,7 +63,7 @@ final class Reporters {
                     return;
                 }
                 if (fleet.hasJoined(slice, due)) {
-                    send(slice, round, due, batch);
+                    send(client, slice, round, due, batch);
                 }
             }
         }
@@ -72,7 +73,7 @@ final class Reporters {
         return unanswered.get() == 0;
     }
 
-    private void send(int slice, int round, double due, List<Write> batch) {
+    private void send(StarlingClient client, int slice, int round, double due, List<Write> batch) {
         int size = fleet.firstOf(slice + 1) - fleet.firstOf(slice);
         Span second = stage.timeline().at(due);
         second.begin(Wait.ACK, size);
@@ -89,7 +90,7 @@ final class Reporters {
         unanswered.addAndGet(size);
         second.count(Count.GENERATOR_LAG_MICROS, stage.clock().nanosSince(due) / 1000);
         long cpuNanos = threads.getCurrentThreadCpuTime();
-        stage.client().write(batch, results -> onSettled(unknown, due, results, probed));
+        client.write(batch, results -> onSettled(unknown, due, results, probed));
         second.count(Count.LIBRARY_CPU_MICROS, (threads.getCurrentThreadCpuTime() - cpuNanos) / 1000);
     }
 

@@ -1,7 +1,6 @@
 package io.starling.bench.load;
 
 import io.starling.bench.city.City;
-import io.starling.bench.city.Plan;
 import io.starling.bench.measure.Timeline;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Promises;
@@ -16,10 +15,6 @@ record Stage(
         Timeline timeline,
         Evidence evidence,
         Promises promises) {
-    /** How many reports this part sends in a usual second. */
-    double reportsPerSecond() {
-        return city.fleet().size() / Plan.REPORT_EVERY_SECONDS / part.count();
-    }
 
     /**
      * Returns the second in which to book a stretch of time that ends now. One that began in the measured time is booked

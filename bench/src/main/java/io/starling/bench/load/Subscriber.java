@@ -32,7 +32,10 @@ final class Subscriber implements WatchListener {
     private volatile Asked asked;
     private volatile @Nullable StandingQuery query;
     private volatile ProbeLanes.@Nullable Lane lane;
-    private volatile long resultSnapshot;
+
+    /** Another thread reads it only to label a sample. */
+    private long resultSnapshot;
+
     private double staleSince = FRESH;
     private boolean ended;
 
