@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * too large for one settle is gathered in slot order, and changes count only for the slots gathered so far.
  */
 final class AreaQuery extends StandingQuery {
+    private static final int ALL_SLOTS = Integer.MAX_VALUE;
 
     // A circle has neither. The usual small polygon has only its corners, which saves four cache misses in each turn.
     private final int @Nullable [] corners;
@@ -23,7 +24,8 @@ final class AreaQuery extends StandingQuery {
     private final boolean moves;
     private final int sampleOneIn;
 
-    private final IntArrayList held = new IntArrayList();
+    private boolean searched;
+    private int gatheredSlots;
     private int members;
 
     AreaQuery(Query query, LabelFilter labelFilter, boolean moves) {
@@ -54,41 +56,21 @@ final class AreaQuery extends StandingQuery {
             announced = true;
             bench.writer.reset();
         }
-        bench.areaSearch.run(this);
-        IntArrayList found = bench.areaSearch.found;
-        for (int i = 0; i < held.size(); i++) {
-            bench.marks.set(held.getInt(i));
+        for (long cursor = first; Hits.change(cursor) != Hits.END; cursor = bench.hits.next(cursor)) {
+            apply(Hits.change(cursor), bench);
         }
-        // Keeps the bit set from looking for its new length whenever its last bit is cleared.
-        int sentinel = bench.fleet.table.slots();
-        bench.marks.set(sentinel);
-        for (int i = 0; i < found.size(); i++) {
-            int slot = found.getInt(i);
-            if (!bench.marks.get(slot)) {
-                bench.writer.entered(slot, memberMeters(slot, bench));
-            } else if (moves && bench.fleet.table.is(slot, ObjectTable.LOGGED)) {
-                bench.writer.moved(slot, memberMeters(slot, bench));
-            }
-            bench.marks.clear(slot);
+        boolean wasGathered = isGathered();
+        if (!wasGathered) {
+            gather(bench);
         }
-        for (int i = 0; i < held.size(); i++) {
-            if (bench.marks.get(held.getInt(i))) {
-                bench.writer.left(held.getInt(i));
-                bench.marks.clear(held.getInt(i));
-            }
-        }
-        bench.marks.clear(sentinel);
-        held.clear();
-        held.addAll(found);
-        members = held.size();
-        if (!bench.writer.isEmpty()) {
-            bench.writer.send(sink, tag, members, 0, true);
+        if (!bench.writer.isEmpty() || wasGathered != isGathered()) {
+            bench.writer.send(sink, tag, members, 0, isGathered());
         }
     }
 
     @Override
     boolean isGathered() {
-        return announced;
+        return gatheredSlots == ALL_SLOTS;
     }
 
     @Override
@@ -136,6 +118,79 @@ final class AreaQuery extends StandingQuery {
         boolean sampled = sampleOneIn == 0
                 || Integer.remainderUnsigned(HashCommon.murmurHash3(fleet.table.key(slot)), sampleOneIn) == 0;
         return sampled && !excludes(slot, fleet.ids);
+    }
+
+    private void apply(int change, Workbench bench) {
+        Fleet fleet = bench.fleet;
+        ChangeLog log = fleet.log;
+        int slot = log.slot(change);
+        if (slot >= gatheredSlots || !admits(slot, fleet)) {
+            return;
+        }
+        boolean was = accepts(log.oldLabels(change), fleet)
+                && contains(log.oldPlace(change), log.oldMotion(change), bench.projection);
+        if (!holds(slot, bench)) {
+            if (was) {
+                members--;
+                bench.writer.left(slot);
+            }
+        } else if (!was) {
+            enter(slot, bench);
+        } else if (moves) {
+            fleet.table.raise(slot, ObjectTable.HELD);
+            bench.writer.moved(slot, memberMeters(slot, bench));
+        }
+    }
+
+    private void gather(Workbench bench) {
+        if (!searched && bench.searchBudget > 0) {
+            searched = true;
+            boolean foundAll = bench.areaSearch.run(this);
+            bench.searchBudget -= Workbench.SEARCH_COST + bench.areaSearch.offers();
+            if (foundAll) {
+                enterAll(bench.areaSearch.found, bench);
+                return;
+            }
+        }
+        if (searched && bench.scanBudget > 0) {
+            scan(bench);
+        }
+    }
+
+    private void enterAll(IntArrayList slots, Workbench bench) {
+        for (int i = 0; i < slots.size(); i++) {
+            enter(slots.getInt(i), bench);
+        }
+        bench.searchBudget -= Workbench.MEMBER_COST * slots.size();
+        gatheredSlots = ALL_SLOTS;
+    }
+
+    private void scan(Workbench bench) {
+        int slots = bench.fleet.table.slots();
+        for (; gatheredSlots < slots && bench.scanBudget > 0; gatheredSlots++) {
+            bench.scanBudget--;
+            if (admits(gatheredSlots, bench.fleet) && holds(gatheredSlots, bench)) {
+                enter(gatheredSlots, bench);
+                bench.scanBudget -= Workbench.MEMBER_COST;
+            }
+        }
+        if (gatheredSlots == slots) {
+            gatheredSlots = ALL_SLOTS;
+        }
+    }
+
+    private boolean holds(int slot, Workbench bench) {
+        Fleet fleet = bench.fleet;
+        return accepts(fleet.labelsOf(slot), fleet)
+                && contains(fleet.table.place(slot), fleet.table.motion(slot), bench.projection);
+    }
+
+    private void enter(int slot, Workbench bench) {
+        members++;
+        if (moves) {
+            bench.fleet.table.raise(slot, ObjectTable.HELD);
+        }
+        bench.writer.entered(slot, memberMeters(slot, bench));
     }
 
     private double memberMeters(int slot, Workbench bench) {

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Finds all the members of a circle or area at once, unless there are too many to do so quickly. */
 final class AreaSearch extends DiscSearch {
-    private static final int MOST_OFFERS = Integer.MAX_VALUE - 1;
+    private static final int MOST_OFFERS = 8_000;
     private static final int MOST_LISTED = 256;
 
     final IntArrayList found = new IntArrayList();

@@ -189,7 +189,7 @@ abstract class DiscSearch {
         for (int i = 0; i < waitingBlocks.size(); i++) {
             collectNear(waitingBlocks.getInt(i));
         }
-        for (int i = 0; this instanceof NearestSearch && i < nearEntries.size(); i++) {
+        for (int i = 0; i < nearEntries.size(); i++) {
             int slot = CellEntry.slot(blocks.details(nearEntries.getInt(i)));
             sum += fleet.table.touch(slot) + fleet.ids.touch(slot);
         }

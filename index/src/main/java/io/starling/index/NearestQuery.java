@@ -12,6 +12,9 @@ final class NearestQuery extends StandingQuery {
     /** The subscriber has this candidate as a member. */
     private static final int SENT = 1;
 
+    /** It has a report or labels that the subscriber has not seen. */
+    private static final int CHANGED = 2;
+
     /** Enough for the usual k, and the size up to which a query is worth using again. */
     static final int USUAL_CANDIDATES = 16;
 
@@ -29,7 +32,7 @@ final class NearestQuery extends StandingQuery {
         start(query, labelFilter, Degrees.toE7(nearest.getLon()), Degrees.toE7(nearest.getLat()));
         k = nearest.getK();
         limitMeters = nearest.hasMaxMeters() ? Math.min(reachMeters, nearest.getMaxMeters()) : reachMeters;
-        wanted = k;
+        wanted = k + (int) Math.sqrt(k) + 2;
         candidates.truncate(0);
         guardMeters = 0;
     }
@@ -40,11 +43,12 @@ final class NearestQuery extends StandingQuery {
 
     @Override
     void settle(long first, Workbench bench, PartialSink sink) {
-        for (int rank = 0; rank < candidates.size(); rank++) {
-            bench.dropped.add(candidates.slot(rank));
+        for (long cursor = first; Hits.change(cursor) != Hits.END; cursor = bench.hits.next(cursor)) {
+            rerank(bench.fleet.log.slot(Hits.change(cursor)), bench);
         }
-        candidates.truncate(0);
-        refill(bench);
+        if (!announced || (candidates.size() < k && !seesAll())) {
+            refill(bench);
+        }
         report(bench, sink);
     }
 
@@ -73,12 +77,58 @@ final class NearestQuery extends StandingQuery {
         return 4 + Math.min(k, candidates.size());
     }
 
+    /** Whether every object within the limit is a candidate. */
+    private boolean seesAll() {
+        return guardMeters > limitMeters || guardMeters == Double.POSITIVE_INFINITY;
+    }
+
+    private void rerank(int slot, Workbench bench) {
+        Fleet fleet = bench.fleet;
+        double meters = accepts(fleet.labelsOf(slot), fleet)
+                ? meters(fleet.table.place(slot), fleet.table.motion(slot), bench.projection)
+                : Double.NaN;
+        int rank = candidates.find(slot);
+        int sent = rank < 0 ? 0 : candidates.flags(rank) & SENT;
+        if (rank >= 0) {
+            if (candidates.meters(rank) == meters) {
+                candidates.setFlags(rank, sent | CHANGED);
+                fleet.table.raise(slot, ObjectTable.HELD);
+                return;
+            }
+            candidates.remove(rank);
+        }
+        // Exactly at the guard there may be unseen objects, such as the rest of a pile, but only behind the last
+        // candidate.
+        boolean inside =
+                meters < guardMeters || (meters == guardMeters && candidates.beatsLast(slot, meters, fleet.ids));
+        if (inside && meters <= limitMeters && !excludes(slot, fleet.ids)) {
+            candidates.insert(slot, meters, sent | CHANGED, fleet.ids);
+            fleet.table.raise(slot, ObjectTable.HELD);
+            if (candidates.size() >= wanted + wanted / 2 + 2) {
+                tighten(bench);
+            }
+        } else if (sent != 0) {
+            bench.dropped.add(slot);
+        }
+    }
+
+    private void tighten(Workbench bench) {
+        for (int rank = wanted; rank < candidates.size(); rank++) {
+            if ((candidates.flags(rank) & SENT) != 0) {
+                bench.dropped.add(candidates.slot(rank));
+            }
+        }
+        candidates.truncate(wanted);
+        guardMeters = candidates.meters(wanted - 1);
+    }
+
     private void refill(Workbench bench) {
         guardMeters = bench.nearestSearch.run(this, wanted);
         Ranking found = bench.nearestSearch.found;
         // The candidates are a prefix of the same ranking, and keep their flags.
         for (int rank = candidates.size(); rank < found.size(); rank++) {
             candidates.insert(found.slot(rank), found.meters(rank), 0, bench.fleet.ids);
+            bench.fleet.table.raise(found.slot(rank), ObjectTable.HELD);
         }
     }
 

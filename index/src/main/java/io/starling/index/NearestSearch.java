@@ -7,7 +7,8 @@ import io.starling.model.geo.Sphere;
 /** Finds the objects nearest to a query's centre, from nothing. */
 final class NearestSearch extends DiscSearch {
     private static final double LEAST_GUESS_METERS = 0.5;
-    private static final double GLOBE_METERS = 2.1e7;
+    /** Past this, one search that shrinks as it finds objects is cheaper than more guesses. */
+    private static final double MOST_GUESS_METERS = 30_000;
 
     final Ranking found = new Ranking(1);
 
@@ -38,14 +39,14 @@ final class NearestSearch extends DiscSearch {
             start(nearest.limitMeters);
             searchTags(nearest, anchors);
         } else {
-            widenUntilEnough(matches <= wanted ? GLOBE_METERS : guessMeters(objects / matches));
+            widenUntilEnough(matches <= wanted ? MOST_GUESS_METERS : guessMeters(objects / matches));
         }
         return found.size() == wanted ? reachMeters : Math.nextUp(reachMeters);
     }
 
     private double guessMeters(double objectsPerMatch) {
         // Look-ahead objects come from all around, so the crowd at the centre says less, and a second try costs more.
-        double objects = wanted * objectsPerMatch * (query.aheadSeconds > 0 ? 3 : 2);
+        double objects = wanted * objectsPerMatch * (query.aheadSeconds > 0 ? 3 : 1.5);
         double room = fleet.grids.roomPerObject(query.lonE7, query.latE7) * query.cosLat;
         Box box = fleet.grids.box;
         double gapMeters =
@@ -56,7 +57,7 @@ final class NearestSearch extends DiscSearch {
     private void widenUntilEnough(double guessMeters) {
         double meters = guessMeters;
         while (true) {
-            boolean last = meters >= Math.min(query.limitMeters, GLOBE_METERS);
+            boolean last = meters >= Math.min(query.limitMeters, MOST_GUESS_METERS);
             start(last ? query.limitMeters : meters);
             searchGrids(query, reachMeters);
             if (last || 2 * found.size() >= query.k + wanted) {

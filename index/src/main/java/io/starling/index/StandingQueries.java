@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A region's standing queries by handle, and the order of their work in a settle. */
 final class StandingQueries {
+    /** A listed cover may be this much wider than needed before the query is listed anew. */
+    private static final double LOOSEST_COVER = 1.4;
+
     /** This many queries are fetched into the cache together, ahead of their turns. */
     private static final int BATCH = 16;
 
@@ -28,6 +31,9 @@ final class StandingQueries {
 
     /** The handles of queries without a complete first result, oldest first. Some may have ended since. */
     private final IntArrayList gathering = new IntArrayList();
+
+    /** The handles of queries to list at the next settle. A one-shot query has ended by then, and is never listed. */
+    private final IntArrayList unlisted = new IntArrayList();
 
     private int ungathered;
 
@@ -98,12 +104,14 @@ final class StandingQueries {
 
     void settle(PartialSink sink) {
         Hits hits = bench.hits;
-        for (int handle = 0; handle < handles(); handle++) {
-            if (byHandle[handle] != null) {
-                hits.wake(handle);
+        listNewCovers();
+        for (int i = 0; i < gathering.size(); i++) {
+            if (byHandle[gathering.getInt(i)] != null) {
+                hits.wake(gathering.getInt(i));
             }
         }
         gathering.clear();
+        matcher.matchChanges();
         bench.renewBudgets();
         ungathered = 0;
         for (int from = 0; from < hits.awakeCount(); from += BATCH) {
@@ -120,6 +128,16 @@ final class StandingQueries {
         fleet.adaptTo(lookAheadQueries, size);
     }
 
+    private void listNewCovers() {
+        for (int i = 0; i < unlisted.size(); i++) {
+            StandingQuery query = byHandle[unlisted.getInt(i)];
+            if (query != null && query.announced && !query.isListed()) {
+                matcher.list(query);
+            }
+        }
+        unlisted.clear();
+    }
+
     private void fetch(int from, int to) {
         long sum = 0;
         for (int i = from; i < to; i++) {
@@ -134,6 +152,15 @@ final class StandingQueries {
 
     private void takeTurn(StandingQuery query, PartialSink sink) {
         query.settle(bench.hits.take(query.handle), bench, sink);
+        if (!query.isGathered()) {
+            ungathered++;
+            gathering.add(query.handle);
+        }
+        double meters = query.coverMeters();
+        if (meters > query.listedMeters || meters * LOOSEST_COVER < query.listedMeters) {
+            matcher.unlist(query);
+            unlisted.add(query.handle);
+        }
     }
 
     private void count(StandingQuery query, int step) {

@@ -8,8 +8,9 @@ final class Workbench {
     /** In objects judged, which take about 25 ns each. */
     private static final int GATHERING_BUDGET = 80_000;
 
-    /** What it costs to encode a member, in objects judged. */
+    // What it costs to encode a member and to walk the grids, in objects judged.
     static final int MEMBER_COST = 5;
+    static final int SEARCH_COST = 200;
 
     final Fleet fleet;
     final Hits hits = new Hits();
@@ -17,7 +18,6 @@ final class Workbench {
     final NearestSearch nearestSearch;
     final AreaSearch areaSearch;
     final Projection projection = new Projection();
-    final java.util.BitSet marks = new java.util.BitSet();
 
     /** The members that have dropped out of the candidates of the nearest query whose turn it is. */
     final IntArrayList dropped = new IntArrayList();
