@@ -237,7 +237,7 @@ final class Fleet {
     }
 
     private int grid(int slot) {
-        return SpeedClasses.grid(table.speedClass(slot), table.motion(slot), false);
+        return 1;
     }
 
     private void drop(int slot) {
