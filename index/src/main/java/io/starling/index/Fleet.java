@@ -237,7 +237,7 @@ final class Fleet {
     }
 
     private int grid(int slot) {
-        return 1;
+        return SpeedClasses.grid(table.speedClass(slot), table.motion(slot), byHeading);
     }
 
     private void drop(int slot) {
