@@ -53,7 +53,8 @@ final class Simulation {
         this.seed = seed;
         world = new World(seed);
         random = world.random().split();
-        world.network().tap((from, to, message) -> tap.pass(from, to, noteRegions(to, message)));
+        Network.Tap loads = random.nextInt(4) == 0 ? new RestlessLoads(world) : (from, to, message) -> message;
+        world.network().tap((from, to, message) -> tap.pass(from, to, loads.pass(from, to, noteRegions(to, message))));
         cluster = new Cluster(world, SIZES.get(random.nextInt(SIZES.size())));
         inputs = new Inputs(world.random().split());
         history = new History(world, inputs.ids);
