@@ -27,6 +27,20 @@ G1 was kept: it used a quarter fewer cores, and every JDK has it. Shenandoah's p
 the run the optimizing compiler still took 1.5 cores on the node that was sampled, against 0.2 with G1. Where waits
 matter more than cores, try `STARLING_JAVA_OPTS='-XX:-UseG1GC -XX:+UseShenandoahGC -XX:SoftMaxHeapSize=1300m'`.
 
+## Inlining
+
+Those runs showed the optimizing compiler as a node's busiest thread. One node at `--scale 0.08`, with 20 s of warm-up and
+20 s measured; the three ran at the same time on 8 cores each, once:
+
+| `InlineSmallCode`, `MaxInlineLevel` | Compiler's CPU in the first 20 s | p99 freshness | Cores |
+|---|---|---|---|
+| 2500, 15: the defaults | 31 s | 5,376 ms | 1.88 |
+| 1000, 9: Java 11's defaults | 13 s | 48 ms | 1.96 |
+| 700, 7, and `FreqInlineSize=120` | 7.5 s | 48 ms | 2.00 |
+
+The second was chosen, as the smaller step that cured the lag. With one run, noise may have had a part in the first row,
+and what the lower limits cost once everything is compiled is not known.
+
 ## Small nodes
 
 A thousand nodes must share 32 cores and 128 GB. Forty idle nodes with the serial collector, one run each on the busy

@@ -6,6 +6,7 @@ import io.starling.cluster.env.Meters;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -108,9 +109,15 @@ public final class Endpoint {
         return sweeps;
     }
 
-    void sweep() {
+    private void sweep() {
         sweeps++;
-        links.values().removeIf(link -> sweeps - link.usedAtSweep() > 2 && link.close());
+        for (Iterator<Link> all = links.values().iterator(); all.hasNext(); ) {
+            Link link = all.next();
+            if (sweeps - link.usedAtSweep() > 2) {
+                all.remove();
+                link.close();
+            }
+        }
         for (Inbound connection : List.copyOf(inbound.values())) {
             if (sweeps - connection.heardAtSweep() > 4) {
                 connection.close();

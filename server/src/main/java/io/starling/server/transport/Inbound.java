@@ -4,10 +4,10 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.DecoderException;
 import io.starling.cluster.env.Address;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -76,14 +76,12 @@ final class Inbound extends SimpleChannelInboundHandler<byte[]> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (from != null) {
-            endpoint.forget(from, this);
-        }
+        close();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        if (failure instanceof DecoderException) {
+        if (!(failure instanceof IOException)) { // A sender that dies is ordinary.
             transport.turnAway(channel, Sockets.reason(failure));
         }
         close();
@@ -93,7 +91,11 @@ final class Inbound extends SimpleChannelInboundHandler<byte[]> {
         return heardAtSweep;
     }
 
+    /** No message counts from here on, although TLS may take a while to close. */
     void close() {
+        if (from != null) {
+            endpoint.forget(from, this);
+        }
         channel.close();
     }
 

@@ -6,12 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.Future;
 import io.starling.cluster.env.Address;
 import io.starling.server.net.HostPort;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -84,13 +84,11 @@ final class Link {
         transport.complaints.log("Dropping messages for " + to.node() + ", which does not read them fast enough.");
     }
 
-    /** Returns true, for use in a filter. */
-    boolean close() {
+    void close() {
         dropWaiting();
         if (channel != null) {
             channel.close();
         }
-        return true;
     }
 
     private void write(Channel open, ByteBuf frame) {
@@ -199,7 +197,7 @@ final class Link {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-            if (failure instanceof DecoderException) {
+            if (!(failure instanceof IOException)) {
                 onRefusal(Sockets.reason(failure));
             }
             context.close();
