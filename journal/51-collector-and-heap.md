@@ -55,3 +55,7 @@ machine. Memory is the proportional share of two sampled nodes; CPU is the mean 
 
 The archive saved far less than its 21 MB at first. This JVM maps it at a random address and patches it, which left
 30 MB of private pages in each process. Only `up` with many nodes drops the optimizing compiler, and never on gateways.
+
+One attempt at 1,000 nodes, with other work on the machine, was stopped after 105 s with 684 started. Starts had slowed
+from 11 a second to about 2, as the cores filled up, and the sequencer had changed its leader 17 times. So the idle
+nodes' CPU is the limit, not their memory.
