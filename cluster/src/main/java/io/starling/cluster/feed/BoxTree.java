@@ -2,54 +2,56 @@ package io.starling.cluster.feed;
 
 import io.starling.cluster.env.Boxes;
 import io.starling.model.geo.Box;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the items whose boxes hold a place. The boxes may overlap and leave holes. */
 final class BoxTree<T> {
-    private final Node<T> root;
+    private static final int FORK_INTS = 4;
+
+    /** For each fork: 1 if it cuts by longitude, its line, and its low and high child. Leaf n is the child ~n. */
+    private final IntArrayList building = new IntArrayList();
+
+    private final List<Leaf<T>> leaves = new ArrayList<>();
+    private final int[] forks;
+    private final int root;
 
     BoxTree(List<T> items, Function<T, Box> boxOf) {
         root = build(Box.GLOBE, items, boxOf);
+        forks = building.toIntArray();
     }
 
-    /** Places that no box edge separates get the same list instance. */
-    List<T> at(int lonE7, int latE7) {
-        Node<T> node = root;
-        while (true) {
-            Node<T> next = (node.byLongitude ? lonE7 : latE7) < node.firstHigh ? node.low : node.high;
-            if (next == null) {
-                return node.items;
-            }
-            node = next;
+    /** Objects come in no order of place, so the way down is computed: a branch would be guessed wrong half the time. */
+    Leaf<T> at(int lonE7, int latE7) {
+        int node = root;
+        while (node >= 0) {
+            long coordinate = latE7 + forks[node] * ((long) lonE7 - latE7);
+            node = forks[node + 3 + (int) ((coordinate - forks[node + 1]) >> 63)];
         }
+        return leaves.get(~node);
     }
 
-    private static <T> Node<T> build(Box cell, List<T> items, Function<T, Box> boxOf) {
+    private int build(Box cell, List<T> candidates, Function<T, Box> boxOf) {
+        List<T> items = candidates.stream()
+                .filter(item -> boxOf.apply(item).overlaps(cell))
+                .toList();
         List<Box> boxes = items.stream().map(boxOf).toList();
         Line byLon = bestLine(sorted(boxes, Box::west), sorted(boxes, Box::east), cell.west(), cell.east());
         Line byLat = bestLine(sorted(boxes, Box::south), sorted(boxes, Box::north), cell.south(), cell.north());
         if (byLon.equals(Line.NONE) && byLat.equals(Line.NONE)) {
-            return new Node<>(false, 0, null, null, List.copyOf(items));
+            leaves.add(new Leaf<>(cell, new ArrayList<>(items)));
+            return ~(leaves.size() - 1);
         }
         boolean byLongitude = byLon.cost <= byLat.cost;
         int line = byLongitude ? byLon.firstHigh : byLat.firstHigh;
-        return new Node<>(
-                byLongitude,
-                line,
-                part(Boxes.below(cell, byLongitude, line), items, boxOf),
-                part(Boxes.from(cell, byLongitude, line), items, boxOf),
-                List.of());
-    }
-
-    private static <T> Node<T> part(Box cell, List<T> items, Function<T, Box> boxOf) {
-        return build(
-                cell,
-                items.stream().filter(item -> boxOf.apply(item).overlaps(cell)).toList(),
-                boxOf);
+        int low = build(Boxes.below(cell, byLongitude, line), items, boxOf);
+        int high = build(Boxes.from(cell, byLongitude, line), items, boxOf);
+        building.addElements(building.size(), new int[] {byLongitude ? 1 : 0, line, low, high});
+        return building.size() - FORK_INTS;
     }
 
     private static int[] sorted(List<Box> boxes, ToIntFunction<Box> edge) {
@@ -86,10 +88,6 @@ final class BoxTree<T> {
         static final Line NONE = new Line(0, Integer.MAX_VALUE);
     }
 
-    private record Node<T>(
-            boolean byLongitude,
-            int firstHigh,
-            @Nullable Node<T> low,
-            @Nullable Node<T> high,
-            List<T> items) {}
+    /** A cell that no box edge crosses, and the items that cover it. */
+    record Leaf<T>(Box cell, List<T> items) {}
 }

@@ -96,10 +96,17 @@ public final class FeedReader {
             }
         }
         for (FeedProgress progress : data.getThroughList()) {
-            Masks.forEach(progress.getShards(), shard -> through[shard] = progress.getSnapshot());
+            Masks.forEach(progress.getShards(), shard -> {
+                through[shard] = progress.getSnapshot();
+                sources.onProgress(shard);
+            });
             learn(progress.getSnapshot());
         }
-        Masks.forEach(data.getGone(), this::onGone);
+        if (data.getGone() != 0) {
+            session.shards &= ~data.getGone();
+            Masks.forEach(data.getGone(), this::onGone);
+            reconcile();
+        }
     }
 
     public void open(long region, Box box, RegionSink sink) {
@@ -162,11 +169,8 @@ public final class FeedReader {
     }
 
     private void onGone(int shard) {
-        if (sources.readsPrimary(shard)) {
-            loseAll("shard " + shard + " no longer has the changes that they need");
-        } else {
-            sources.reset(shard, env.nanos());
-            reconcile();
+        if (!regions.isEmpty() && !sources.turnFromGone(shard, env.nanos())) {
+            loseAll("no copy of shard " + shard + " has the changes that they need");
         }
     }
 
@@ -248,7 +252,7 @@ public final class FeedReader {
 
     private static final class Session {
         final long number;
-        final long shards;
+        long shards;
         long received;
         long heardNanos;
         long keptNanos;

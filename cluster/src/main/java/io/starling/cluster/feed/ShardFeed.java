@@ -67,7 +67,7 @@ final class ShardFeed {
             if (!contents.readPlace(slot, stored) || stored.expires <= snapshot) {
                 continue;
             }
-            List<Target> holders = targets.at(stored.lonE7, stored.latE7);
+            List<Target> holders = targets.at(stored.lonE7, stored.latE7).items();
             for (int i = 0; i < holders.size(); i++) {
                 contents.read(slot, stored);
                 ByteString labels = Objects.requireNonNull(stored.labels);
@@ -80,26 +80,36 @@ final class ShardFeed {
         return slots;
     }
 
-    @SuppressWarnings("ReferenceEquality") // The tree returns one list for places that no border separates.
     private void route(BoxTree<Target> targets) {
-        List<Target> before = change.wasPresent() ? targets.at(change.oldLonE7, change.oldLatE7) : List.of();
-        List<Target> after = change.removed() ? List.of() : targets.at(change.lonE7, change.latE7);
-        boolean crossed = before != after;
-        for (int i = 0; crossed && i < before.size(); i++) {
-            Target target = before.get(i);
-            if (target.needs(shard, change.snapshot) && !after.contains(target)) {
-                target.row(change.snapshot, Rows.LEFT, change.key, 0);
-            }
+        if (change.removed()) {
+            cross(targets.at(change.oldLonE7, change.oldLatE7).items(), List.of());
+            return;
         }
-        for (int i = 0; i < after.size(); i++) {
-            Target target = after.get(i);
-            if (target.needs(shard, change.snapshot)) {
-                put(target, crossed && !before.contains(target));
+        BoxTree.Leaf<Target> after = targets.at(change.lonE7, change.latE7);
+        if (!change.wasPresent()) {
+            cross(List.of(), after.items());
+        } else if (!after.cell().contains(change.oldLonE7, change.oldLatE7)) {
+            cross(targets.at(change.oldLonE7, change.oldLatE7).items(), after.items());
+        } else {
+            for (int i = 0; i < after.items().size(); i++) {
+                put(after.items().get(i), false);
             }
         }
     }
 
+    private void cross(List<Target> before, List<Target> after) {
+        for (Target target : before) {
+            if (target.needs(shard, change.snapshot) && !after.contains(target)) {
+                target.row(change.snapshot, Rows.LEFT, change.key, 0);
+            }
+        }
+        after.forEach(target -> put(target, !before.contains(target)));
+    }
+
     private void put(Target target, boolean entering) {
+        if (!target.needs(shard, change.snapshot)) {
+            return;
+        }
         if (!entering && !change.labelsChanged()) {
             change.copyBody(target.row(change.snapshot, 0, change.key, 0));
             return;

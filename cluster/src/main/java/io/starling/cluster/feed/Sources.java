@@ -15,6 +15,7 @@ final class Sources {
     private static final long DETOUR_NANOS = SECONDS.toNanos(5);
 
     private final int[] turns = new int[Shards.COUNT];
+    private final int[] gone = new int[Shards.COUNT];
     private final long[] turnedNanos = new long[Shards.COUNT];
     private final long[] keptUpNanos = new long[Shards.COUNT];
     private List<Shard> shards = List.of();
@@ -40,20 +41,30 @@ final class Sources {
                     changed = true;
                 }
             } else if (nowNanos - keptUpNanos[shard] > PATIENCE_NANOS) {
-                turns[shard]++;
-                turnedNanos[shard] = nowNanos;
-                keptUpNanos[shard] = nowNanos;
+                turn(shard, nowNanos);
                 changed = true;
             }
         }
         return changed;
     }
 
-    boolean readsPrimary(int shard) {
-        return nodeOf(shard).equals(shards.get(shard).getPrimary().getNode());
+    /** Turns from a copy that has forgotten the changes needed. Returns false once all copies have said so. */
+    boolean turnFromGone(int shard, long nowNanos) {
+        turn(shard, nowNanos);
+        return ++gone[shard] < shards.get(shard).getReplicasCount();
     }
 
-    void reset(int shard, long nowNanos) {
+    void onProgress(int shard) {
+        gone[shard] = 0;
+    }
+
+    private void turn(int shard, long nowNanos) {
+        turns[shard]++;
+        turnedNanos[shard] = nowNanos;
+        keptUpNanos[shard] = nowNanos;
+    }
+
+    private void reset(int shard, long nowNanos) {
         turns[shard] = 0;
         keptUpNanos[shard] = nowNanos;
     }

@@ -184,8 +184,9 @@ final class Primaries {
 
             Peer primary = shard.getShard().getPrimary();
             ledNanos = state.isMember(primary) ? nowNanos : ledNanos;
+            boolean stepsPileUp = shard.getCut().getStepLengthsCount() > MOST_STEPS;
             boolean moved =
-                    shard.getShard().getEpoch() != epoch || shard.getCut().getLength() != length;
+                    shard.getShard().getEpoch() != epoch || (shard.getCut().getLength() != length && !stepsPileUp);
             epoch = shard.getShard().getEpoch();
             length = shard.getCut().getLength();
             // A primary is not to blame while it has no backup, or while the leader itself was not cutting.
@@ -196,7 +197,7 @@ final class Primaries {
                 progressNanos = nowNanos;
             }
             reviewedNanos = nowNanos;
-            return nowNanos - progressNanos > STALL_NANOS || shard.getCut().getStepLengthsCount() > MOST_STEPS;
+            return nowNanos - progressNanos > STALL_NANOS;
         }
 
         private boolean isIdle(ShardRecord shard, long nowNanos) {
