@@ -18,6 +18,7 @@ import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.StepApplied;
 import io.starling.cluster.wire.View;
 import io.starling.model.Invariant;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
@@ -56,6 +57,7 @@ final class OpenLedger {
     private final DoubleConsumer appliedRows;
     private final DoubleConsumer copiesGauge;
     private final DoubleConsumer tableBytesGauge;
+    private final ArrayDeque<Copy> round = new ArrayDeque<>();
     private long viewVersion;
     private long newestSnapshot;
     private long reportedNanos;
@@ -145,7 +147,7 @@ final class OpenLedger {
     void work() {
         shipper.flush();
         log.flush();
-        if (mayApply) {
+        if (mayApply || !round.isEmpty()) {
             apply();
         }
         intake.flush();
@@ -206,33 +208,45 @@ final class OpenLedger {
         mayApply = true;
     }
 
-    /** Primaries go first, since acks and regions wait for them. */
+    /**
+     * Visits the copies in rounds, so that none starves on a saturated node. Primaries go first in a round, since acks
+     * and regions wait for them.
+     */
     private void apply() {
+        if (round.isEmpty()) {
+            for (Copy copy : copies) {
+                if (copy.primary) {
+                    round.addFirst(copy);
+                } else {
+                    round.addLast(copy);
+                }
+            }
+            mayApply = false;
+        }
         int rows = 0;
-        for (Copy copy : copies) {
-            rows += copy.primary ? advance(copy, SLICE_ROWS - rows) : 0;
-        }
-        if (rows > 0) {
-            intake.flush();
-            watcher.flush();
-        }
-        for (Copy copy : copies) {
-            rows += copy.primary ? 0 : advance(copy, SLICE_ROWS - rows);
+        boolean primaries = !round.isEmpty() && round.getFirst().primary;
+        while (!round.isEmpty() && rows < SLICE_ROWS && (rows == 0 || round.getFirst().primary == primaries)) {
+            Copy copy = round.removeFirst();
+            if (copies.get(copy.shard) == copy) {
+                primaries = copy.primary;
+                rows += advance(copy);
+                mayApply |= copy.nextStep() != null;
+            }
         }
         if (rows > 0 || cutUnflushed) {
+            intake.flush();
             watcher.flush();
             reads.flush();
             appliedRows.accept(rows);
         }
-        cutUnflushed = false;
-        mayApply = rows >= SLICE_ROWS;
-        if (mayApply) {
+        cutUnflushed &= mayApply || !round.isEmpty();
+        if (mayApply || !round.isEmpty()) {
             env.execute(() -> {});
         }
     }
 
-    /** Applies whole steps until it has used up the rows, and returns how many it applied. */
-    private int advance(Copy copy, int enoughRows) {
+    /** Applies whole steps until it has had a slice, and returns how many rows that was. */
+    private int advance(Copy copy) {
         LongConsumer onReached = snapshot -> {
             copy.table.freeClaims(snapshot);
             reads.onUnchangedThrough(copy, snapshot);
@@ -240,7 +254,7 @@ final class OpenLedger {
         };
         copy.reach(onReached);
         int rows = 0;
-        for (LogStep step = copy.nextStep(); step != null && rows < enoughRows; step = copy.nextStep()) {
+        for (LogStep step = copy.nextStep(); step != null && rows < SLICE_ROWS; step = copy.nextStep()) {
             reads.onUnchangedThrough(copy, step.getSnapshot() - 1);
             while (copy.applied() < step.getTo()) {
                 rows += applier.apply(copy.table, copy.log.rows(copy.applied() + 1), step.getSnapshot());
