@@ -31,8 +31,9 @@ under a tenth of the watch threads' samples. Most fell on the first touch of a q
 reached through about seven dependent loads, each a cache miss.
 
 Commit a329c25 touches the members of 64 results in one tight loop before it applies them, so that the misses overlap,
-and no longer stores a young object in each changed query. Its gain has not been measured. Transparent huge pages, and
-fewer objects between a result's number and its records, are untried.
+and no longer stores a young object in each changed query. Its gain has not been measured alone. With it and with huge
+pages, the bench's client library took 6.0 cores for 2.0M writes and 1.5M results a second, the bench's listeners included,
+so the aim is still missed threefold. Fewer objects between a result's number and its records are untried.
 
 ## Order: one open request for each object
 

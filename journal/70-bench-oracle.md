@@ -37,9 +37,24 @@ rounding cannot move an expiry into a window either.
 - **The probes slowed what they measured.** Freshness probes were looked at on the client's threads after every frame,
   for up to 60 s. In a stadium run at scale 0.1 on a busy machine the client fell behind, probes piled up, and 99.5% of the
   queries stayed stale for the rest of the run. Looking at probes was the largest item in the profile of that thread. Now
-  a thread keeps 1,500, and the others are looked at in turn elsewhere, which can only make their times longer.
+  a thread keeps 500, and the others are looked at in turn elsewhere, which can only make their times longer.
 - **A false alarm.** The first run at scale 1 reported 38 wrong answers, all of those printed for objects that "had not
   reported". The oracle dated a refused round by the newest snapshot seen before it was sent. The first acks had been slow,
   so that was 0, the round looked ancient, and the rounds before it were forgotten. Only acks date a round now.
-- **G1 in the client.** On a busy machine it paused the bench for 17 to 424 ms at scale 0.5, with a target of 20 ms. ZGC
-  paused it for 0.05 ms at most at scale 1. In both runs the cluster was overloaded, so they compare pauses and not cost.
+- **Too few watch threads.** One thread for 80,000 queries saturated, the gateways treated the bench as a slow subscriber,
+  and their resets kept it behind. The bench's figure for the library hid this: it listed the library's threads before the
+  watch threads had started. With one for 25,000 queries, and a client for each thread that writes (commit ecebd34), none
+  was over 36% busy at the full load.
+
+## The client's collector
+
+Five nodes and the bench on one quiet 32-core machine, JDK 17, 30 s of warm-up and 14 s measured, one run each:
+
+| Collector | Scale 0.5: p99 freshness | Client cores | Longest stop | Scale 1: updates a second | Client cores | Longest stop |
+|---|---|---|---|---|---|---|
+| ZGC, which gets no huge pages | 62 ms | 4.5 | 8 ms | 855,000 | 10.7 | 103 ms |
+| G1 with huge pages, 1 GB young | 63 ms | 3.7 | 33 ms | 1,024,000 | 7.4 | 94 ms |
+| Shenandoah with huge pages | 48 ms | 3.9 | 14 ms | 2,000,000 | 8.5 | 36 ms |
+
+The bench uses Shenandoah. At that commit the cluster could fall into a storm of failovers at scale 1, so the lost
+throughput need not be the collectors' doing. ZGC had been the first choice, on its pauses alone.

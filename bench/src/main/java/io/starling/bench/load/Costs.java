@@ -66,13 +66,22 @@ final class Costs {
         long residentBytes = 0;
         for (NodeStatus node : now.getNodesList()) {
             residentBytes += node.getResidentBytes();
-            NodeStatus before = node.getCpuMicros() == 0 ? null : nodes.put(node.getName(), node);
+            NodeStatus before = nodes.get(node.getName());
+            if (node.getCpuMicros() == 0 || (before != null && isOlder(node, before))) {
+                continue;
+            }
+            nodes.put(node.getName(), node);
             if (before != null) {
                 span.count(Count.SERVER_CPU_MICROS, growth(before.getCpuMicros(), node.getCpuMicros()));
                 span.count(Count.SERVER_MESSAGES, growth(before.getMessagesSent(), node.getMessagesSent()));
             }
         }
         span.count(Count.RESIDENT_BYTES, residentBytes);
+    }
+
+    /** A new leader may hold an older report than the last one did. After a restart the CPU time is far lower. */
+    private static boolean isOlder(NodeStatus node, NodeStatus before) {
+        return node.getCpuMicros() < before.getCpuMicros() && node.getCpuMicros() > before.getCpuMicros() / 2;
     }
 
     /** A counter that fell belongs to a process that has restarted. */

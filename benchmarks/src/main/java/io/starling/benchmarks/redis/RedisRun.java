@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Plays a city against Redis at one polling period after another, and checks some answers after each. */
 final class RedisRun implements AutoCloseable {
-    private static final int WARMUP_SECONDS = 8;
+    private static final int WARMUP_SECONDS = 12;
     private static final int CHECKS = 400;
 
     /** Work is gathered for this long, since large pipelines and batches cost Redis least. */
