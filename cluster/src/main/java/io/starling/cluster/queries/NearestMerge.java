@@ -13,6 +13,9 @@ final class NearestMerge {
     /** An id is at most 64 bytes, so its tag and its length take a byte each. */
     private static final int ID_HEADER_BYTES = 2;
 
+    private static final int USUAL_SLOTS = 16;
+    private static final int INTS_PER_CACHE_LINE = 16;
+
     /** The columns of a slot's row in {@link #rows}. */
     private static final int KEY = 0;
 
@@ -49,6 +52,19 @@ final class NearestMerge {
     /** The distance of the member with this rank, from 0. */
     double meters(int rank) {
         return meters[order[rank]];
+    }
+
+    /** Reads once from each cache line that a change to a usual result needs. */
+    long touch() {
+        long read = departed.size();
+        if (size > 0) {
+            int slots = Math.min(order.length, USUAL_SLOTS);
+            read += order[slots - 1] + (long) (meters[0] + meters[slots - 1]) + encoded.length;
+            for (int at = slots * COLUMNS - 1; at >= 0; at -= INTS_PER_CACHE_LINE) {
+                read += rows[at];
+            }
+        }
+        return read;
     }
 
     void clear() {
@@ -101,7 +117,7 @@ final class NearestMerge {
     }
 
     private void enter(int part, ChangeReader member) {
-        reserve(size == order.length ? Math.max(12, 2 * size) : order.length, member.end - member.start);
+        reserve(size == order.length ? Math.max(USUAL_SLOTS, 2 * size) : order.length, member.end - member.start);
         int slot = order[size++];
         int row = slot * COLUMNS;
         rows[row + KEY] = member.key;

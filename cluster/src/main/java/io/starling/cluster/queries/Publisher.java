@@ -27,6 +27,7 @@ final class Publisher {
     private final Plans plans;
     private final Pieces pieces;
     private final NetChange netChange;
+    private final Prefetcher prefetcher;
     private final ChangeReader reader = new ChangeReader();
     private final ProtoBuffer change = new ProtoBuffer();
     private final List<Plan> touched = new ArrayList<>();
@@ -36,6 +37,7 @@ final class Publisher {
         this.plans = plans;
         pieces = plans.pieces;
         netChange = new NetChange(pieces);
+        prefetcher = new Prefetcher(plans.parts);
     }
 
     /**
@@ -67,24 +69,30 @@ final class Publisher {
 
     private void apply(ByteString entries) {
         PartialEntries.Reader entry = new PartialEntries.Reader(entries);
-        while (entry.next()) {
-            Part part = plans.parts.find(entry.part());
-            if (part == null) {
-                continue;
+        PartialEntries.Reader ahead = entry.twin();
+        for (int batch = prefetcher.fetch(ahead); batch > 0; batch = prefetcher.fetch(ahead)) {
+            for (int i = 0; i < batch && entry.next(); i++) {
+                Part part = plans.parts.find(entry.part());
+                if (part != null) {
+                    apply(part, entry);
+                }
             }
-            part.begun = true;
-            part.complete = entry.complete();
-            part.count = entry.count();
-            part.lastMeters = entry.lastMeters();
-            NearestMerge merge = part.plan.merge;
-            if (merge == null) {
-                pieces.add(part, entry.bytes(), entry.changeOffset(), entry.changeLength());
-            } else {
-                reader.open(entry.bytes(), entry.changeOffset(), entry.changeLength());
-                merge.apply(part.index, reader);
-            }
-            touch(part.plan);
         }
+    }
+
+    private void apply(Part part, PartialEntries.Reader entry) {
+        part.begun = true;
+        part.complete = entry.complete();
+        part.count = entry.count();
+        part.lastMeters = entry.lastMeters();
+        NearestMerge merge = part.plan.merge;
+        if (merge == null) {
+            pieces.add(part, entry.bytes(), entry.changeOffset(), entry.changeLength());
+        } else {
+            reader.open(entry.bytes(), entry.changeOffset(), entry.changeLength());
+            merge.apply(part.index, reader);
+        }
+        touch(part.plan);
     }
 
     private void touch(Plan plan) {

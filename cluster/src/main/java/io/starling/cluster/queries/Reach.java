@@ -46,12 +46,12 @@ final class Reach {
 
     /** A reach that the k-th distance will seldom outgrow. */
     static double ample(Search search, double neededMeters) {
-        return Math.min(search.limitMeters(), neededMeters * (1 + 3.4 / Math.sqrt(search.k())) + SLACK_METERS);
+        return Math.min(search.limitMeters(), neededMeters * (1 + 2 / Math.sqrt(search.k())) + SLACK_METERS);
     }
 
     /** The k-th distance above which a wider plan should be made while this one still holds. */
     static double tightAbove(Search search, double reachMeters) {
-        return reachMeters >= search.limitMeters() ? reachMeters : reachMeters / (1 + 1 / Math.sqrt(search.k()));
+        return reachMeters >= search.limitMeters() ? reachMeters : reachMeters / (1 + 0.5 / Math.sqrt(search.k()));
     }
 
     static boolean farTooWide(Search search, double reachMeters, double neededMeters) {

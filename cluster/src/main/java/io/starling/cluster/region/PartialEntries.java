@@ -51,7 +51,16 @@ public final class PartialEntries {
         private int next;
 
         public Reader(ByteString entries) {
-            buffer = ByteBuffer.wrap(entries.toByteArray()).order(ByteOrder.LITTLE_ENDIAN);
+            this(ByteBuffer.wrap(entries.toByteArray()).order(ByteOrder.LITTLE_ENDIAN));
+        }
+
+        private Reader(ByteBuffer buffer) {
+            this.buffer = buffer;
+        }
+
+        /** Another cursor, before the first of the same entries. */
+        public Reader twin() {
+            return new Reader(buffer);
         }
 
         public boolean next() {
