@@ -29,6 +29,10 @@ final class Streams {
 
     private static final long MOST_BARRIER_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int PARTS_PER_TURN = 400;
+
+    /** A polygon with many corners costs a host as much as many ordinary parts. */
+    private static final int QUERY_BYTES_PER_PART = 1024;
+
     private static final int RELEASES_PER_TURN = 2000;
 
     final Outlet.Moment moment = new Outlet.Moment();
@@ -182,7 +186,7 @@ final class Streams {
             if (parts == 0) {
                 stream.awaitMap(query);
             }
-            spent += Math.max(1, parts);
+            spent += Math.max(1, parts) * (1 + query.search.encoded().size() / QUERY_BYTES_PER_PART);
         }
         return spent;
     }
