@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Saves the copies in turn, and deletes the segments of the shared log that none of them needs any more. */
 final class Checkpoints {
@@ -29,6 +30,9 @@ final class Checkpoints {
 
     /** For each checkpoint that is being written, the first segment that it will make needless. */
     private final ArrayDeque<Long> saving = new ArrayDeque<>();
+
+    /** Reused, since a new one would often live through a collection and be promoted. */
+    private @Nullable TableImage lastImage;
 
     private long dueBytes = LEAST_GAP_BYTES;
     private long dueNanos;
@@ -55,7 +59,8 @@ final class Checkpoints {
         if (oldest != null) {
             dueBytes = log.loggedBytes() + LEAST_GAP_BYTES + LOG_BYTES_PER_TABLE_BYTE * oldest.table.bytes();
             dueNanos = env.nanos() + LEAST_GAP_NANOS;
-            TableImage image = oldest.table.image();
+            TableImage image = oldest.table.image(lastImage);
+            lastImage = image;
             save(oldest, oldest.applied(), image::parts, () -> {});
         }
     }

@@ -41,7 +41,7 @@ final class SegmentWriter {
 
     private int frame(LogRecord record) {
         int size = record.getSerializedSize();
-        if (size > payload.capacity() || payload.capacity() > MOST_KEPT_BUFFER_BYTES) {
+        if (size > payload.capacity() || payload.capacity() > Math.max(MOST_KEPT_BUFFER_BYTES, 8L * size)) {
             payload = ByteBuffer.allocate(size + size / 2);
             framed = ByteBuffer.allocate(payload.capacity() + Records.HEADER_BYTES);
         }

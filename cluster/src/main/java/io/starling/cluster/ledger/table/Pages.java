@@ -72,10 +72,21 @@ final class Pages implements IdIndex.Names {
         longIds[page] = pageLongIds;
     }
 
-    Pages copy() {
+    /** Makes a copy, in the arrays of {@code spare} as far as they fit. */
+    Pages copy(Pages spare) {
         Pages copy = new Pages();
-        copy.records = Arrays.stream(records).map(byte[]::clone).toArray(byte[][]::new);
-        copy.longIds = Arrays.stream(longIds).map(byte[]::clone).toArray(byte[][]::new);
+        copy.records = copy(records, spare.records);
+        copy.longIds = copy(longIds, spare.longIds);
+        return copy;
+    }
+
+    private static byte[][] copy(byte[][] pages, byte[][] spare) {
+        byte[][] copy = new byte[pages.length][];
+        for (int page = 0; page < pages.length; page++) {
+            int bytes = pages[page].length;
+            copy[page] = page < spare.length && spare[page].length == bytes ? spare[page] : new byte[bytes];
+            System.arraycopy(pages[page], 0, copy[page], 0, bytes);
+        }
         return copy;
     }
 

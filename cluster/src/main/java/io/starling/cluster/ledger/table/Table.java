@@ -8,6 +8,7 @@ import io.starling.model.ObjectState;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** All that one shard holds. Every copy gives an id the same slot, since slots are public as part of a key. */
 public final class Table implements ShardWatcher.Contents {
@@ -70,7 +71,12 @@ public final class Table implements ShardWatcher.Contents {
 
     /** Copies the table, at about the speed of memory. */
     public TableImage image() {
-        return new TableImage(this);
+        return image(null);
+    }
+
+    /** The same, in the memory of an image that nothing reads any more. */
+    public TableImage image(@Nullable TableImage spent) {
+        return new TableImage(this, spent);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.starling.model.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A table as it was at one moment, for a checkpoint, a new copy or an export. Any thread may read it. */
 public final class TableImage {
@@ -22,14 +23,14 @@ public final class TableImage {
     private final List<ByteString> labels;
     private final List<ByteString> claims;
 
-    TableImage(Table table) {
+    TableImage(Table table, @Nullable TableImage spent) {
         head = ImageHead.newBuilder()
                 .setApplied(table.applied)
                 .setSnapshot(table.snapshot)
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
                 .build();
-        pages = table.pages.copy();
+        pages = table.pages.copy(spent == null ? new Pages() : spent.pages);
         labels = table.labelSets.all();
         claims = table.claims.runs();
     }

@@ -1,0 +1,30 @@
+# What the ledger's time goes to
+
+All figures are from a virtual machine with 32 cores and a load average of 50 to 120, so they are high and vary by a third from run to run.
+
+## Cache misses
+
+A node applies 1.2 million rows a second, to 230 MB of records in no order. `TableBenchmark` has that shape. In its profile, the first read of a record was the largest part of applying.
+
+| Applying one row | CPU time |
+|---|---|
+| Each row looked up in turn | 1,050 to 1,120 ns |
+| Up to 32 rows hashed, their index cells read, their records read, and only then applied | 470 to 480 ns |
+
+The second was kept. The first is `Applier.applyGroup` without its first two loops, and was not committed.
+
+A wrong guess: that the probe's branches held up the reads of the records. In three runs side by side, a separate loop for those reads took 255 to 595 ns, against 282 to 457 ns without it.
+Huge pages gave 242 to 416 ns in the same runs.
+
+## A slice that was not fair
+
+The ledger applies 8,000 rows and then turns to its messages. Each slice began at shard 0. With 2 million writes a second on five nodes and one node killed,
+steps piled up in the cuts of shards 59 and 63, the sequencer changed their primaries 3,576 times, and writes stopped.
+The likely start was that a saturated node never reached its highest backups. The simulation could not show this, because work takes no time there.
+
+Copies are now visited in rounds, and the sequencer's rule was fixed too. In the same run with both changes, the cluster went on at the full rate, with acks of 1.3 s at worst around the loss.
+It had three copies of every shard again within 16 s.
+
+## A measurement that misled
+
+In both runs the whole cluster slowed for about 8 s just after Flight Recorder was started in one node, probably because that discards compiled code. Start a recording before the load.
