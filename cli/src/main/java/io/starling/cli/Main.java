@@ -2,6 +2,7 @@ package io.starling.cli;
 
 import io.starling.bench.BenchCommand;
 import io.starling.bench.MergeCommand;
+import io.starling.cli.demo.DemoCommand;
 import io.starling.cli.remote.BackupCommand;
 import io.starling.cli.remote.DrainCommand;
 import io.starling.cli.remote.GetCommand;
@@ -40,6 +41,7 @@ public final class Main {
     private static List<Class<?>> commands() {
         return List.of(
                 // One to a line.
+                DemoCommand.class,
                 UpCommand.class,
                 DownCommand.class,
                 NodeCommand.class,

@@ -2,21 +2,18 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cli.local.FreePorts;
 import io.starling.cli.local.LocalCluster;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import java.util.stream.IntStream;
 
 /** The packaged program, run in a scratch folder as a user runs it. */
 final class Program {
     /** The first of the ports that a test may use. */
-    final int port = freePorts();
+    final int port = FreePorts.find(PORTS);
 
     private static final int PORTS = 16;
 
@@ -78,24 +75,5 @@ final class Program {
 
     private Path outputOf(int number) {
         return folder.resolve("output-" + number);
-    }
-
-    /** The first of a run of free ports, below those that the kernel hands out. */
-    private static int freePorts() {
-        var random = new Random();
-        while (true) {
-            int first = 25_000 + random.nextInt(7000);
-            if (IntStream.range(first, first + PORTS).allMatch(Program::isFree)) {
-                return first;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

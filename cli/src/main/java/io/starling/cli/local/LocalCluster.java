@@ -56,6 +56,11 @@ public final class LocalCluster {
         return layout.gateways();
     }
 
+    /** The name of a node in the cluster's status. */
+    public String name(int node) {
+        return layout.name(node);
+    }
+
     /** The process of a node, if it runs. */
     public Optional<ProcessHandle> process(int node) throws IOException {
         return LocalNode.of(folder, node).process();

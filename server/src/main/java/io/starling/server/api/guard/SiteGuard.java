@@ -18,12 +18,18 @@ public final class SiteGuard {
 
     /** Why a request for data must be refused, or empty. */
     public static Optional<String> refusal(Channel channel, HttpHeaders headers, Authority authority) {
+        return refusal(
+                headers,
+                authority.isOpen()
+                        && channel.localAddress() instanceof InetSocketAddress local
+                        && local.getAddress().isLoopbackAddress());
+    }
+
+    /** @param openOnLoopback whether all that protects the server is that other machines cannot reach it */
+    public static Optional<String> refusal(HttpHeaders headers, boolean openOnLoopback) {
         String host = headers.get(HttpHeaderNames.HOST, "localhost");
         // A site that points its own name at 127.0.0.1 counts as the same origin, but still sends that name.
-        if (authority.isOpen()
-                && channel.localAddress() instanceof InetSocketAddress local
-                && local.getAddress().isLoopbackAddress()
-                && !UNBINDABLE_HOST.matcher(host).matches()) {
+        if (openOnLoopback && !UNBINDABLE_HOST.matcher(host).matches()) {
             return Optional.of(
                     "on loopback and without tokens, this node answers to localhost or an IP address, not to "
                             + BadInput.quote(host));

@@ -28,6 +28,11 @@ final class StaticFiles {
 
     private StaticFiles() {}
 
+    /** The map library comes from its webjar, whose version is in the path that the page asks for. */
+    private static String resourceOf(String path) {
+        return (path.startsWith("/webjars/") ? "/META-INF/resources" : "/web") + path;
+    }
+
     /** Returns what sends the file, or null if there is none. */
     static Exchange.@Nullable Use<Exchange> find(String path) throws IOException {
         Matcher file = FILE.matcher(path.equals("/") ? "/index.html" : path);
@@ -35,7 +40,7 @@ final class StaticFiles {
         if (type == null) {
             return null;
         }
-        try (InputStream in = StaticFiles.class.getResourceAsStream("/web" + file.group())) {
+        try (InputStream in = StaticFiles.class.getResourceAsStream(resourceOf(file.group()))) {
             if (in == null) {
                 return null;
             }

@@ -1,0 +1,80 @@
+package io.starling.cli.demo;
+
+import io.starling.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A local cluster in a temporary folder, whose nodes can be killed. Safe for any thread. */
+final class DemoCluster implements AutoCloseable {
+    /** @param name its name in the cluster's status */
+    record Node(String name, String gateway, boolean running) {}
+
+    private final Path folder;
+    private final LocalCluster cluster;
+    private boolean closed;
+
+    private DemoCluster(Path folder, LocalCluster cluster) {
+        this.folder = folder;
+        this.cluster = cluster;
+    }
+
+    static DemoCluster create(int nodes, int port) throws IOException {
+        Path folder = Files.createTempDirectory("starling-demo-");
+        return new DemoCluster(folder, LocalCluster.open(folder, nodes, port));
+    }
+
+    Path folder() {
+        return folder;
+    }
+
+    List<String> gateways() {
+        return cluster.gateways();
+    }
+
+    List<Node> nodes() throws IOException {
+        List<Node> nodes = new ArrayList<>();
+        for (int node = 0; node < gateways().size(); node++) {
+            nodes.add(new Node(
+                    cluster.name(node),
+                    gateways().get(node),
+                    cluster.process(node).isPresent()));
+        }
+        return nodes;
+    }
+
+    /** Starts the nodes that are down, and returns when all serve. */
+    synchronized void start() throws IOException, InterruptedException {
+        if (!closed) {
+            cluster.up(System.err::println);
+        }
+    }
+
+    /** Ends a node as a crash does, with no chance to hand anything over. */
+    synchronized void kill(int node) throws IOException {
+        cluster.process(node).ifPresent(process -> {
+            process.destroyForcibly();
+            process.onExit().join();
+        });
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        try {
+            LocalCluster.down(folder);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("Interrupted. `starling down --dir " + folder + "` stops the nodes.", e);
+        }
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+}

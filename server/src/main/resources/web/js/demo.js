@@ -1,0 +1,53 @@
+// The controls of `starling demo`. The demo's own process serves their paths; a node has none of them.
+import { call } from './api.js';
+import { rowOf } from './nodes.js';
+import { byId, count, element, repeat, say } from './page.js';
+
+const POLL_MS = 1000;
+const ACTION_MS = 120_000;
+
+export async function startDemo(path, map) {
+  let state = await (await call(path)).json();
+
+  async function perform(button, action) {
+    button.disabled = true;
+    say(byId('demo-note'), '');
+    try {
+      show(await (await call(path + action, '', AbortSignal.timeout(ACTION_MS))).json());
+    } catch (error) {
+      say(byId('demo-note'), error.message);
+    }
+    button.disabled = false;
+  }
+
+  const buttons = state.nodes.map((node, index) => {
+    const button = element('button', '');
+    button.addEventListener('click', () => perform(button, state.nodes[index].running ? `kill/${index}` : 'restart'));
+    rowOf(node.name).append(button);
+    return button;
+  });
+
+  function show(newest) {
+    state = newest;
+    state.nodes.forEach((node, index) => say(buttons[index], node.running ? 'Kill' : 'Restart'));
+    say(byId('crowd'), state.stadium.called ? 'Empty the stadium' : 'Fill the stadium');
+    say(byId('verdict'), `${count(state.checked)} answers, ${count(state.wrong)} wrong`);
+    byId('verdict').classList.toggle('error', state.wrong > 0);
+  }
+
+  byId('crowd').addEventListener('click', () => perform(byId('crowd'), state.stadium.called ? 'empty' : 'fill'));
+  byId('demo').hidden = false;
+  const stadium = L.latLng(state.stadium.lat, state.stadium.lon);
+  const style = { color: '#8e9cb2', weight: 1, dashArray: '2 5', fill: false, interactive: false };
+  L.circle(stadium, { ...style, radius: 300 }).addTo(map);
+  L.tooltip({ permanent: true, direction: 'top', content: 'Stadium' })
+    .setLatLng([stadium.toBounds(600).getNorth(), stadium.lng])
+    .addTo(map);
+  byId('rider-tags').value = 'free';
+
+  repeat(async () => {
+    // When the demo has ended, the stream's notice says so already.
+    await call(path).then(async (response) => show(await response.json())).catch(() => {});
+    return POLL_MS;
+  });
+}

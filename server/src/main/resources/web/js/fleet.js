@@ -1,0 +1,92 @@
+// Keeps a bounded sample of the objects in view. A node scans the regions in view to draw one, so the more objects those
+// hold, the less often it is asked.
+import { query } from './api.js';
+import { repeat } from './page.js';
+
+const MOST_DOTS = 10_000;
+const SCANNED_PER_MS = 500;
+const LEAST_PAUSE_MS = 1000;
+const LOOK_MS = 100;
+
+export const WORLD = L.latLngBounds([-90, -180], [90, 180]);
+
+/** A power of two, so that a thinner sample is part of a thicker one and the dots stay the same. */
+export const oneInFor = (objects, most = MOST_DOTS) => 2 ** Math.max(0, Math.ceil(Math.log2(objects / most)));
+
+export const polygonOf = (corners) => ({
+  type: 'Polygon',
+  coordinates: [[...corners, corners[0]].map(({ lng, lat }) => [clamp(lng, 180), clamp(lat, 90)])],
+});
+
+export const clamp = (degrees, most) => Math.max(-most, Math.min(most, degrees));
+
+function sampleWithin(box, oneIn) {
+  const corners = [box.getSouthWest(), box.getSouthEast(), box.getNorthEast(), box.getNorthWest()];
+  return query({ within: polygonOf(corners), sampleOneIn: oneIn });
+}
+
+export class Fleet {
+  /** The newest answer, with its `box` and `oneIn`. */
+  sample = { objects: [], oneIn: 1, stale: false };
+
+  #map;
+  #regions;
+  #onSample;
+  #askedAt = -Infinity;
+  #moved = false;
+
+  constructor(map, regions, onSample) {
+    this.#map = map;
+    this.#regions = regions;
+    this.#onSample = onSample;
+    map.on('moveend', () => (this.#moved = true));
+  }
+
+  start() {
+    repeat(async () => {
+      await this.#refreshIfDue();
+      return LOOK_MS;
+    });
+  }
+
+  /** Returns a box around nearly all objects, so that a few stray fixes do not decide the view. Null without objects. */
+  async findBounds() {
+    const { objects } = await sampleWithin(WORLD, oneInFor(this.#regions.objectsTouching(WORLD), 1000));
+    if (objects.length === 0) return null;
+    const strays = Math.floor(objects.length / 100);
+    const range = (axis) => objects.map((object) => object[axis]).toSorted((a, b) => a - b);
+    const [lons, lats] = [range('lon'), range('lat')];
+    return L.latLngBounds([lats[strays], lons[strays]], [lats.at(-1 - strays), lons.at(-1 - strays)]);
+  }
+
+  /** About how many objects are in a box, and rather more than fewer. */
+  estimate(box) {
+    const most = this.#regions.objectsTouching(box);
+    const { objects, oneIn, box: sampled } = this.sample;
+    if (!sampled?.contains(box)) return most;
+    return oneIn * (3 + objects.filter((object) => box.contains([object.lat, object.lon])).length);
+  }
+
+  async #refreshIfDue() {
+    const box = this.#map.getBounds();
+    const pauseMs = Math.max(LEAST_PAUSE_MS, this.#regions.objectsTouching(box) / SCANNED_PER_MS);
+    if (performance.now() - this.#askedAt < (this.#moved ? pauseMs / 4 : pauseMs)) return;
+    this.#moved = false;
+    this.#askedAt = performance.now();
+    try {
+      const oneIn = this.#chooseOneIn(box);
+      this.sample = { ...(await sampleWithin(box, oneIn)), box, oneIn };
+      // The regions' counts are only an upper bound, so the first sample of a view may be far too thin.
+      this.#moved ||= this.#chooseOneIn(box) < oneIn / 2;
+      this.#onSample(this.sample);
+    } catch {
+      this.sample.stale = true;
+    }
+  }
+
+  /** Thickens the sample only with room to spare, so that it does not flip between two rates. */
+  #chooseOneIn(box) {
+    const objects = this.estimate(box);
+    return Math.max(oneInFor(objects), Math.min(this.sample.oneIn, oneInFor(1.2 * objects)));
+  }
+}

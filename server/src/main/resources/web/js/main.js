@@ -1,0 +1,128 @@
+// Puts the page together.
+import { call } from './api.js';
+import { Area } from './area.js';
+import { startDemo } from './demo.js';
+import { paintRamp } from './density.js';
+import { FleetLayer, SPEED_CLASSES } from './fleet-layer.js';
+import { Fleet, WORLD } from './fleet.js';
+import { chartFreshness, SAMPLE_MS } from './freshness.js';
+import { showNodes } from './nodes.js';
+import { byId, count, element, labelsOf, plural, repeat, say, swatch } from './page.js';
+import { Regions } from './regions.js';
+import { Rider } from './rider.js';
+import { Stream } from './stream.js';
+
+const MARK_MS = 50;
+const STATUS_MS = 1000;
+/** A large cluster's status is costly. */
+const STATUS_MS_PER_NODE = 10;
+
+const map = L.map('map', {
+  center: [20, 0],
+  zoom: 2,
+  minZoom: 1,
+  maxZoom: 20,
+  zoomSnap: 0.1,
+  maxBounds: WORLD.pad(0.1),
+  // The fleet's canvas is drawn anew for each view, so there is nothing to stretch meanwhile.
+  zoomAnimation: false,
+  doubleClickZoom: false,
+  zoomControl: false,
+});
+L.control.zoom({ position: 'topright' }).addTo(map);
+L.control.scale({ position: 'bottomright', imperial: false }).addTo(map);
+map.attributionControl.setPrefix('<a href="https://leafletjs.com">Leaflet</a>');
+
+const stream = new Stream();
+const regions = new Regions(map);
+const fleetLayer = new FleetLayer(map, showLegend);
+const fleet = new Fleet(map, regions, showSample);
+const rider = new Rider(map, stream, fleetLayer);
+const area = new Area(map, stream, fleet, fleetLayer);
+let started = false;
+let fitted = false;
+
+function showLegend(peakPerKm2) {
+  byId('speeds').hidden = peakPerKm2 !== null;
+  byId('density').hidden = peakPerKm2 === null;
+  if (peakPerKm2 === null) return;
+  say(byId('density').lastElementChild, `${Number(peakPerKm2.toPrecision(2)).toLocaleString('en')} per km²`);
+}
+
+function showSample(sample) {
+  fleetLayer.show(sample);
+  const objects = count(sample.objects.length * sample.oneIn);
+  say(byId('sample'), sample.oneIn > 1 ? `about ${objects} in view, 1 in ${count(sample.oneIn)} drawn` : `${objects} in view`);
+}
+
+function describePointer({ latlng, containerPoint }) {
+  const [object, region] = [fleetLayer.objectAt(containerPoint), regions.at(latlng)];
+  const load = region && `${plural(region.objects, 'object')}, ${plural(region.queries, 'query', 'queries')}`;
+  const lines = [object && `${object.id}  ${labelsOf(object)}`, region && `Region ${region.id} on ${region.owner}: ${load}`];
+  say(byId('pointer'), lines.filter(Boolean).join('\n'));
+}
+
+async function fit() {
+  const bounds = await fleet.findBounds();
+  if (bounds) map.fitBounds(bounds, { padding: [24, 24], maxZoom: 16, animate: false });
+  fitted ||= bounds !== null;
+}
+
+async function pollStatus() {
+  try {
+    const response = await call('v1/status');
+    const status = await response.json();
+    regions.show(status.regions);
+    showNodes(status, regions.serving);
+    markStatus(false);
+    if (!fitted && regions.objectsTouching(WORLD) > 0) await fit();
+    if (!started) await start(response.headers.get('starling-demo'));
+    return Math.max(STATUS_MS, STATUS_MS_PER_NODE * status.nodes.length);
+  } catch {
+    markStatus(true);
+    return STATUS_MS;
+  }
+}
+
+/** Sampling waits for the first status, whose counts say how thin a sample must be. */
+async function start(demoPath) {
+  if (demoPath) await startDemo(demoPath, map);
+  fleet.start();
+  started = true;
+}
+
+function markStatus(stale) {
+  for (const part of [regions.pane, byId('totals'), byId('cluster')]) part.classList.toggle('stale', stale);
+  if (stale) byId('nodes-note').textContent = 'no status';
+}
+
+function markStale() {
+  const stale = stream.isStale();
+  const state = stream.failure ? 'reconnecting' : stale ? 'stale' : 'live';
+  document.body.dataset.state = state;
+  say(byId('state'), state);
+  say(byId('notice'), noticeFor(state));
+  fleetLayer.pane.classList.toggle('stale', stale || fleet.sample.stale);
+  rider.markStale();
+  area.markStale();
+}
+
+function noticeFor(state) {
+  if (state === 'reconnecting') return `Reconnecting: ${stream.failure}`;
+  if (state === 'stale') return 'Stale: what you see may be over 500 ms behind';
+  if (area.isDrawing) return 'Click each corner, then the first again. Esc cancels.';
+  return started && !fitted ? 'No objects yet. They appear here when you post to /v1/write.' : '';
+}
+
+byId('speeds').append(...SPEED_CLASSES.map(({ name, color }) => element('li', '', swatch(color), name)));
+paintRamp(byId('density').querySelector('canvas'));
+map.on('click', ({ latlng }) => (area.isDrawing ? area.addCorner(latlng) : rider.place(latlng)));
+map.on('mousemove', describePointer);
+map.on('mouseout', () => say(byId('pointer'), ''));
+byId('fit').addEventListener('click', () => fit().catch(() => markStatus(true)));
+byId('clear').addEventListener('click', () => [rider, area].forEach((each) => each.clear()));
+
+stream.start();
+repeat(pollStatus);
+setInterval(markStale, MARK_MS);
+setInterval(() => document.hidden || chartFreshness(stream.takeDelayMs(), stream.isStale()), SAMPLE_MS);

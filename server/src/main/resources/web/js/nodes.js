@@ -1,0 +1,67 @@
+// The cluster's totals, its nodes' health, and what it says is wrong.
+import { byId, count, element, plural, swatch } from './page.js';
+import { colorOf } from './regions.js';
+
+const MOST_ROWS = 12;
+const MOST_PROBLEMS = 4;
+const LATE_MS = 250;
+/** The status lists only members, so a node that has left is remembered here for this long. */
+const REMEMBER_MS = 600_000;
+
+const known = new Map();
+
+const sum = (list, value) => list.reduce((total, each) => total + value(each), 0);
+
+function troubleOf(node) {
+  if (!node) return 'down';
+  if (node.silentMs > LATE_MS) return `silent for ${count(node.silentMs)} ms`;
+  const behindMs = Math.max(0, ...node.hosts.map((host) => host.behindMs));
+  return behindMs > LATE_MS ? `${count(behindMs)} ms behind` : '';
+}
+
+function workOf(node, regions) {
+  const owned = regions.filter((region) => region.owner === node.name);
+  const busy = Math.max(0, ...node.hosts.map((host) => host.busy));
+  const work = [plural(owned.length, 'region'), `${count(100 * busy)}% busy`, `${count(node.residentBytes / 2 ** 20)} MB`];
+  return node.draining ? `draining · ${work[0]}` : work.join(' · ');
+}
+
+/** A node's row. It lasts, so that a button in it can be pressed while the figures change. */
+export function rowOf(name) {
+  if (!known.has(name)) {
+    const [title, detail] = [element('span', '', name), element('small', '', 'down')];
+    const row = element('li', '', swatch(colorOf(name)), element('div', '', title, detail));
+    known.set(name, { name, row, title, detail, seenAt: performance.now() });
+  }
+  return known.get(name).row;
+}
+
+function update(entry, node, status, regions) {
+  entry.trouble = troubleOf(node);
+  entry.row.classList.toggle('trouble', entry.trouble !== '');
+  entry.title.textContent = entry.name + (node && entry.name === status.leader ? ' · leader' : '');
+  entry.detail.textContent = entry.trouble || workOf(node, regions);
+  if (node) entry.seenAt = performance.now();
+  else if (performance.now() - entry.seenAt > REMEMBER_MS && !entry.row.querySelector('button')) known.delete(entry.name);
+}
+
+const byName = (a, b) => a.localeCompare(b, 'en', { numeric: true });
+
+export function showNodes(status, regions) {
+  const members = new Map(status.nodes.map((node) => [node.name, node]));
+  [...members.keys()].toSorted(byName).forEach(rowOf);
+  for (const entry of known.values()) update(entry, members.get(entry.name), status, regions);
+
+  const entries = [...known.values()].toSorted((a, b) => byName(a.name, b.name));
+  if (entries.length > MOST_ROWS) entries.sort((a, b) => Number(!a.trouble) - Number(!b.trouble));
+  const rows = entries.slice(0, MOST_ROWS).map((entry) => entry.row);
+  const list = byId('nodes');
+  if (rows.length !== list.children.length || rows.some((row, index) => row !== list.children[index])) {
+    list.replaceChildren(...rows);
+  }
+  byId('nodes-note').textContent = `${count(members.size)} of ${count(entries.length)} up`;
+  byId('problems').replaceChildren(...status.problems.slice(0, MOST_PROBLEMS).map((text) => element('li', '', text)));
+  byId('total-objects').textContent = count(sum(regions, (region) => region.objects));
+  byId('total-queries').textContent = count(sum(status.nodes, (node) => node.gateway?.queries ?? 0));
+  byId('total-regions').textContent = count(regions.length);
+}

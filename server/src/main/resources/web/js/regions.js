@@ -1,0 +1,59 @@
+// The cluster's regions, as boxes in the colours of their owners.
+
+const COLORS = ['#5b9dff', '#c583ff', '#7bd66b', '#ff7eb6', '#e8c95a', '#4cc9e8', '#ff9466', '#a5b4fc'];
+const colorsByNode = new Map();
+
+/** A node keeps its colour for as long as the page is open. */
+export function colorOf(node) {
+  if (!colorsByNode.has(node)) {
+    const index = colorsByNode.size;
+    colorsByNode.set(node, COLORS[index] ?? `hsl(${(index * 137.5) % 360} 75% 68%)`);
+  }
+  return colorsByNode.get(node);
+}
+
+const boxOf = (region) => L.latLngBounds([region.south, region.west], [region.north, region.east]);
+
+export class Regions {
+  /** Those that serve, without the mirrors of a busy one. */
+  serving = [];
+
+  #map;
+  #renderer;
+  #shapes = new Map();
+  #counted = [];
+
+  constructor(map) {
+    this.#map = map;
+    this.pane = map.createPane('regions');
+    this.pane.style.zIndex = 350;
+    this.#renderer = L.svg({ pane: 'regions', padding: 0.5 });
+  }
+
+  show(regions) {
+    const serving = regions.filter((region) => region.phase === 'serving');
+    this.serving = [...new Map(serving.map((region) => [boxOf(region).toBBoxString(), region])).values()];
+    const building = regions.filter((region) => region.phase === 'building');
+    const shapes = new Map([...this.serving, ...building].map((region) => [region.id, this.#shapeOf(region)]));
+    for (const [id, shape] of this.#shapes) if (!shapes.has(id)) shape.remove();
+    this.#shapes = shapes;
+    // Regions that are being rebuilt serve nothing yet, and their objects must still count.
+    this.#counted = regions.filter((region) => region.phase !== 'retiring');
+  }
+
+  /** At least as many as are in the box. */
+  objectsTouching(box) {
+    return this.#counted.reduce((sum, region) => sum + (boxOf(region).intersects(box) ? region.objects : 0), 0);
+  }
+
+  at(place) {
+    return this.serving.find((region) => boxOf(region).contains(place));
+  }
+
+  #shapeOf(region) {
+    const options = { renderer: this.#renderer, interactive: false, className: 'region', weight: 1, opacity: 0.6 };
+    const shape = this.#shapes.get(region.id) ?? L.rectangle(boxOf(region), options).addTo(this.#map);
+    const serves = region.phase === 'serving';
+    return shape.setStyle({ color: colorOf(region.owner), fillOpacity: serves ? 0.09 : 0, dashArray: serves ? null : '5' });
+  }
+}

@@ -1,0 +1,143 @@
+// The page's standing queries, on one stream that it pings, judges on its own clock, and opens again when it breaks.
+import { call, linesOf } from './api.js';
+import { repeat } from './page.js';
+
+export const STALE_MS = 500;
+const PING_MS = 100;
+const SILENCE_MS = 4000;
+const RETRY_MS = 300;
+const MOST_PINGS = 600;
+
+export class Stream {
+  /** Why there is no stream, or ''. */
+  failure = '';
+
+  #queries = new Map();
+  #version = 0;
+  #token = 0;
+  /** When each unanswered ping was sent, oldest first. They outlast a stream, since the wait goes on. */
+  #pings = new Map();
+  #pongedAt = -Infinity;
+  #slowestMs = null;
+  #link = null;
+
+  start() {
+    repeat(() => this.#follow());
+    setInterval(() => this.#tick(), PING_MS);
+  }
+
+  /** Starts or replaces a query. The listener gets each result line, or a line with an error. */
+  watch(name, question, listener) {
+    const line = { op: 'watch', query: name, version: ++this.#version, ...question };
+    const old = this.#queries.get(name);
+    // A result that is still for the old query counts as stale once the new one has waited too long.
+    this.#queries.set(name, { line, listener, awaitedSince: old?.awaitedSince ?? performance.now() });
+    this.#post(name, line);
+  }
+
+  unwatch(name) {
+    if (this.#queries.delete(name)) this.#post(name, { op: 'unwatch', query: name });
+  }
+
+  /** Whether the stream as a whole, or else the named query, may be over 500 ms behind. */
+  isStale(name) {
+    const now = performance.now();
+    const progress = this.#link?.progress;
+    if (!progress || progress.stale || now - this.#pongedAt > STALE_MS) return true;
+    const held = this.#queries.get(name);
+    if (!held) return false;
+    return progress.except.includes(name) || held.stale === true || now - (held.awaitedSince ?? now) > STALE_MS;
+  }
+
+  /** The longest that a ping has waited since the last call, or null if none has. */
+  takeDelayMs() {
+    const slowest = this.#slowestMs;
+    const [oldest] = this.#pings.values();
+    const waiting = oldest === undefined ? 0 : performance.now() - oldest;
+    this.#slowestMs = null;
+    return waiting > STALE_MS ? waiting : slowest;
+  }
+
+  async #follow() {
+    const link = { abort: new AbortController(), heardAt: performance.now(), outbox: new Map() };
+    this.#link = link;
+    try {
+      for await (const line of linesOf(await call('v1/watch', '', link.abort.signal))) this.#onLine(link, line);
+      this.failure = 'the node ended the stream';
+    } catch (error) {
+      this.failure = error.name === 'Error' ? error.message : 'the node does not answer';
+    }
+    link.abort.abort();
+    this.#link = null;
+    return RETRY_MS;
+  }
+
+  #onLine(link, line) {
+    link.heardAt = performance.now();
+    if ('stream' in line) this.#onOpen(link, line.stream);
+    else if ('progress' in line) this.#onProgress(link, line);
+    else if (!('query' in line)) throw new Error(line.error);
+    else if (!line.accepted) this.#onResult(line);
+  }
+
+  #onOpen(link, id) {
+    link.id = id;
+    this.failure = '';
+    for (const [name, held] of this.#queries) {
+      held.awaitedSince = -Infinity;
+      this.#post(name, held.line);
+    }
+  }
+
+  #onProgress(link, line) {
+    link.progress = line;
+    for (const held of this.#queries.values()) held.stale = false;
+    for (const [token, sentAt] of this.#pings) {
+      if (token > (line.pong ?? -1)) break;
+      this.#pings.delete(token);
+      this.#pongedAt = sentAt;
+      this.#slowestMs = Math.max(this.#slowestMs, link.heardAt - sentAt);
+    }
+  }
+
+  #onResult(line) {
+    const held = this.#queries.get(line.query);
+    if (!held) return;
+    held.awaitedSince = line.version === held.line.version || line.error ? null : held.awaitedSince;
+    held.stale = line.stale;
+    // While a rider is dragged, the answers are for places a moment ago. They are better than none.
+    if (line.error || line.version === held.line.version || !held.line.changes) held.listener(line);
+  }
+
+  #tick() {
+    const link = this.#link;
+    if (document.hidden) this.#pings.clear();
+    if (link && (document.hidden || performance.now() - link.heardAt > SILENCE_MS)) link.abort.abort();
+    else if (!document.hidden) this.#ping();
+  }
+
+  #ping() {
+    if (this.#pings.size >= MOST_PINGS) this.#pings.delete(this.#token);
+    this.#pings.set(++this.#token, performance.now());
+    this.#post(null, { op: 'ping', token: this.#token });
+  }
+
+  /** One request at a time keeps the lines in order. Meanwhile only the newest line for each name is kept. */
+  async #post(name, line) {
+    const link = this.#link;
+    if (!link?.id) return;
+    link.outbox.set(name, line);
+    if (link.posting) return;
+    link.posting = true;
+    try {
+      while (link.outbox.size > 0) {
+        const body = [...link.outbox.values()].map((each) => JSON.stringify(each)).join('\n');
+        link.outbox.clear();
+        await (await call(`v1/watch/${link.id}`, body)).text();
+      }
+    } catch {
+      link.abort.abort();
+    }
+    link.posting = false;
+  }
+}
