@@ -10,6 +10,7 @@ import io.starling.cli.remote.QueryCommand;
 import io.starling.cli.remote.ReplayCommand;
 import io.starling.cli.remote.RestoreCommand;
 import io.starling.cli.remote.StatusCommand;
+import io.starling.cli.remote.VerifyCommand;
 import io.starling.cli.remote.WatchCommand;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +49,7 @@ public final class Main {
                 CertsCommand.class,
                 BenchCommand.class,
                 MergeCommand.class,
+                VerifyCommand.class,
                 StatusCommand.class,
                 QueryCommand.class,
                 WatchCommand.class,

@@ -1,0 +1,113 @@
+package io.starling.cli.remote;
+
+import io.starling.api.v1.NodeStatus;
+import io.starling.client.StarlingClient;
+import io.starling.verify.check.Fault;
+import io.starling.verify.check.Verdict;
+import io.starling.verify.drive.Box;
+import io.starling.verify.drive.Recorder;
+import io.starling.verify.drive.Target;
+import io.starling.verify.history.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "verify",
+        description = {
+            "Records light traffic through every gateway, and checks it against the promises.",
+            "It uses ids and tags of its own, so it can run beside other traffic, and through any fault.",
+            "Given one server, it finds the other gateways. Given several, it speaks to those directly."
+        })
+public final class VerifyCommand implements Callable<Integer> {
+    @Mixin
+    ServerOptions server = new ServerOptions();
+
+    @Option(names = "--seconds", paramLabel = "T", description = "How long to record. Default: ${DEFAULT-VALUE}.")
+    double seconds = 30;
+
+    @Option(names = "--until", paramLabel = "FILE", description = "Stop sooner, when this file exists.")
+    @Nullable
+    Path until;
+
+    @Option(names = "--record", paramLabel = "FILE", description = "Keep the record. A failed one is always kept.")
+    @Nullable
+    Path record;
+
+    @Option(names = "--check", paramLabel = "FILE", description = "Only check a record. Needs no cluster.")
+    @Nullable
+    Path check;
+
+    @Option(
+            names = "--faults",
+            paramLabel = "FILE",
+            description = "Lines of START END NAME [CUT-OFF-GATEWAY...], in seconds since 1970. Read after the run.")
+    @Nullable
+    Path faults;
+
+    @Option(
+            names = "--box",
+            paramLabel = "W,S,E,N",
+            split = ",",
+            hideParamSyntax = true,
+            defaultValue = "12.96,52.23,13.84,52.77",
+            description = "Where most objects move. Choose where your regions are. Default: the bench's city.")
+    List<Double> box = List.of();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    long seed = 1;
+
+    @Override
+    public Integer call() throws IOException {
+        Path file = check != null ? check : record();
+        if (faults != null && !Files.isReadable(faults)) {
+            throw new IOException("Cannot read " + faults + ". Check the record again with --check " + file + ".");
+        }
+        Verdict verdict = Verdict.of(
+                reader -> HistoryFile.read(file, reader),
+                faults == null ? List.of() : Fault.parse(Files.readAllLines(faults)));
+        boolean passed = verdict.violations().isEmpty();
+        if (passed && check == null && record == null) {
+            Files.delete(file);
+        } else {
+            System.out.println("Record: " + file + ", " + Files.size(file) / 1000 + " kB");
+        }
+        verdict.report().forEach(System.out::println);
+        return passed ? 0 : 1;
+    }
+
+    private Path record() throws IOException {
+        if (box.size() != 4) {
+            throw new IllegalArgumentException("--box takes four numbers, WEST,SOUTH,EAST,NORTH, not " + box + ".");
+        }
+        var city = new Box(box.get(0), box.get(1), box.get(2), box.get(3));
+        try (StarlingClient client = server.connect()) {
+            var target = new Target(gateways(client), server.token == null ? "" : server.token, server.tls || server.authority != null, server.authority);
+            Path file = record != null ? record : Files.createTempFile("starling-", ".history");
+            long startNanos = System.nanoTime();
+            BooleanSupplier over = () -> System.nanoTime() - startNanos > seconds * 1e9 || (until != null && Files.exists(until));
+            try (var history = new HistoryFile(file)) {
+                System.err.println("Recording through " + String.join(", ", target.gateways()));
+                Recorder.run(target, client, city, seed, over, history);
+            }
+            return file;
+        }
+    }
+
+    private List<String> gateways(StarlingClient client) {
+        if (server.servers.size() > 1) {
+            return server.servers.stream().distinct().toList();
+        }
+        return ServerOptions.await(client.status()).getNodesList().stream()
+                .map(NodeStatus::getApi)
+                .filter(api -> !api.isEmpty())
+                .toList();
+    }
+}

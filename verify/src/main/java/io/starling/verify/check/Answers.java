@@ -1,0 +1,140 @@
+package io.starling.verify.check;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.Query;
+import io.starling.verify.check.Fleet.Detail;
+import io.starling.verify.history.Event;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The second pass over a history: judges every answer. */
+final class Answers implements Consumer<Event>, Stream.Claims {
+    /** Progress that counts as fresh until the next comes, or until its ping is too old. */
+    private record Fresh(Event event, long snapshot, long untilMicros) {}
+
+    private final Findings findings;
+    private final Fleet fleet;
+    private final Times times;
+    private final Outages outages;
+    private final Streams streams = new Streams(this);
+    private final Map<String, Fresh> freshByGateway = new HashMap<>();
+    private final Map<String, Long> sampledThrough = new HashMap<>();
+
+    Answers(Findings findings, Fleet fleet, Times times, Outages outages) {
+        this.findings = findings;
+        this.fleet = fleet;
+        this.times = times;
+        this.outages = outages;
+    }
+
+    @Override
+    public void accept(Event event) {
+        outages.accept(event);
+        switch (event.kind()) {
+            case QUERY -> onQuery(event);
+            case GET -> onLookup(event);
+            case SAMPLE, GLANCE -> onSample(event);
+            case END -> freshByGateway.values().forEach(fresh -> checkFresh(fresh, event.got()));
+            default -> streams.accept(event);
+        }
+    }
+
+    @Override
+    public void onResult(Event event, Stream.Standing standing, long snapshot, List<Member> news) {
+        findings.count("standing results");
+        if (standing.through == 0) {
+            times.checkFirstAnswer(event, standing.askedMicros, snapshot);
+        }
+        checkStanding(event, standing, snapshot, news);
+    }
+
+    @Override
+    public void onUnchanged(Event event, Stream.Standing standing, long snapshot) {
+        findings.count("claims of no change");
+        checkStanding(event, standing, snapshot, List.of());
+    }
+
+    @Override
+    public void onProgress(Event event, Progress progress, long pingMicros) {
+        Fresh previous = freshByGateway.remove(event.source());
+        if (previous != null) {
+            checkFresh(previous, event.got());
+        }
+        Frontier.Witness write = times.acknowledged.before(pingMicros);
+        if (progress.getSnapshot() < write.snapshot()) {
+            findings.add(Violation.FALSE_PONG, event, () -> "progress " + progress.getSnapshot() + " answers a ping of " + pingMicros / 1000 + " ms, sent after " + write);
+        }
+        if (!progress.getStale() && pingMicros >= 0 && event.got() < pingMicros + Times.FRESH_MICROS) {
+            freshByGateway.put(event.source(), new Fresh(event, progress.getSnapshot(), pingMicros + Times.FRESH_MICROS));
+        }
+        outages.onProgress(event, !progress.getStale());
+    }
+
+    @Override
+    public void onViolation(Violation kind, Event event, String detail) {
+        findings.add(kind, event, () -> detail);
+    }
+
+    private void checkFresh(Fresh fresh, long replacedMicros) {
+        times.checkFresh(fresh.event, Math.min(fresh.untilMicros, replacedMicros), fresh.snapshot);
+    }
+
+    private void checkStanding(Event event, Stream.Standing standing, long snapshot, List<Member> news) {
+        Query query = standing.watch.getQuery();
+        List<Member> members = List.copyOf(standing.members.values());
+        if (query.hasNearest() || standing.watch.getMoves()) {
+            fleet.checkResult(event, query, snapshot, members, member -> news.contains(member) ? Detail.EVERYTHING : Detail.PLACE);
+        } else {
+            // Changes merge, so a member may come with the report that brought it in, some snapshots ago.
+            fleet.checkResult(event, query, snapshot, members, member -> Detail.PRESENCE);
+            long asked = times.acknowledged.before(standing.askedMicros).snapshot();
+            news.forEach(member -> fleet.checkWasTrue(event, member, asked, snapshot));
+        }
+    }
+
+    private void onQuery(Event event) {
+        if (!event.succeeded()) {
+            return;
+        }
+        findings.count("one-shot answers");
+        Query query = event.request(Query.parser());
+        Answer answer = event.reply(Answer.parser());
+        List<Member> members = answer.getMembersList();
+        times.checkFirstAnswer(event, event.sent(), answer.getSnapshot());
+        fleet.checkResult(event, query, answer.getSnapshot(), members, member -> Detail.EVERYTHING);
+        if (query.hasNearest() && !members.equals(members.stream().sorted(Question.RANK).toList())) {
+            findings.add(Violation.WRONG_ORDER, event, () -> members.stream().map(member -> member.getId() + " " + member.getMeters()).toList().toString());
+        }
+    }
+
+    private void onLookup(Event event) {
+        if (event.succeeded()) {
+            findings.count("lookups");
+            GetReply reply = event.reply(GetReply.parser());
+            times.checkFirstAnswer(event, event.sent(), reply.getSnapshot());
+            fleet.checkLookup(event, event.request(GetRequest.parser()).getId(), reply);
+        }
+    }
+
+    private void onSample(Event event) {
+        Answer answer = event.reply(Answer.parser());
+        long snapshot = answer.getSnapshot();
+        Long before = sampledThrough.put(event.note(), snapshot);
+        if (before != null && snapshot < before) {
+            findings.add(Violation.SNAPSHOT_WENT_BACK, event, () -> event.note() + " got " + snapshot + " after " + before);
+        }
+        if (!answer.getStale()) {
+            times.checkFresh(event, event.sent(), snapshot);
+        }
+        if (snapshot != 0 && event.kind() == Event.Kind.SAMPLE) {
+            findings.count("client results");
+            fleet.checkResult(event, event.request(Query.parser()), snapshot, answer.getMembersList(), member -> Detail.PLACE);
+        }
+    }
+}

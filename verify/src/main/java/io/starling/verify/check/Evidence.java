@@ -1,0 +1,91 @@
+package io.starling.verify.check;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.verify.history.Event;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** The first pass over a history: gathers the writes, and what the answers tell of those that got no outcome. */
+final class Evidence implements Consumer<Event>, Stream.Claims {
+    private final Findings findings;
+    private final Fleet fleet;
+    private final Times times;
+    private final Streams streams = new Streams(this);
+
+    boolean ended;
+
+    Evidence(Findings findings, Fleet fleet, Times times) {
+        this.findings = findings;
+        this.fleet = fleet;
+        this.times = times;
+    }
+
+    @Override
+    public void accept(Event event) {
+        switch (event.kind()) {
+            case WRITE -> onWrite(event);
+            case QUERY, SAMPLE, GLANCE -> {
+                Answer answer = event.reply(Answer.parser());
+                onShown(event, answer.getSnapshot(), answer.getMembersList());
+            }
+            case GET -> {
+                GetReply reply = event.reply(GetReply.parser());
+                onShown(event, reply.getSnapshot(), reply.hasObject() ? List.of(Fleet.asMember(reply.getObject())) : List.of());
+            }
+            case END -> {
+                ended = true;
+                if (!event.succeeded()) {
+                    findings.add(Violation.INCONCLUSIVE, event, event::note);
+                }
+            }
+            default -> streams.accept(event);
+        }
+    }
+
+    @Override
+    public void onResult(Event event, Stream.Standing standing, long snapshot, List<Member> news) {
+        onShown(event, snapshot, news);
+    }
+
+    @Override
+    public void onProgress(Event event, Progress progress, long pingMicros) {
+        onShown(event, progress.getSnapshot(), List.of());
+    }
+
+    private void onShown(Event event, long snapshot, List<Member> members) {
+        times.shown.note(event.got(), snapshot, event);
+        members.forEach(member -> fleet.life(member.getId()).sighted(Fleet.version(member), member.getReported()));
+    }
+
+    private void onWrite(Event event) {
+        WriteRequest request = event.request(WriteRequest.parser());
+        WriteReply reply = event.reply(WriteReply.parser());
+        for (int i = 0; i < request.getWritesCount(); i++) {
+            var attempt = event.succeeded()
+                    ? new Operation.Attempt(event, reply.getOutcomes(i), reply.getSnapshots(i), stored(reply, i))
+                    : new Operation.Attempt(event, Outcome.UNKNOWN, 0, Version.NONE);
+            fleet.life(request.getWrites(i).getId()).add(request.getWrites(i), i, attempt);
+            findings.count("writes " + attempt.outcome().name().toLowerCase(Locale.ROOT));
+            times.shown.note(event.got(), attempt.snapshot(), event);
+            if (attempt.holds()) {
+                times.acknowledged.note(event.got(), attempt.snapshot(), event);
+                times.arrived.note(event.reached(), attempt.snapshot(), event);
+            }
+        }
+    }
+
+    private static Version stored(WriteReply reply, int index) {
+        return reply.getDetailsList().stream()
+                .filter(detail -> detail.getIndex() == index)
+                .map(detail -> new Version(detail.getEpoch(), detail.getSeq()))
+                .findFirst()
+                .orElse(Version.NONE);
+    }
+}

@@ -1,0 +1,203 @@
+package io.starling.verify.check;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.verify.check.Operation.Attempt;
+import io.starling.verify.history.Event;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One object: its writes, whether their outcomes are right, and from them its state at every snapshot. */
+final class Life {
+    /** The time from one write that is known to have applied to the next. */
+    static final class Span {
+        final State state;
+
+        /** What the state may have turned into, by writes whose fate nobody told. */
+        final List<State> doubts = new ArrayList<>();
+
+        long stillKnownAt;
+        long goneBy = Long.MAX_VALUE;
+
+        Span(State state) {
+            this.state = state;
+        }
+    }
+
+    final String id;
+    private final Findings findings;
+    private final Map<Version, Operation> reports = new LinkedHashMap<>();
+    private final Map<String, Operation> marks = new LinkedHashMap<>();
+    private final Map<Version, Long> sightings = new HashMap<>();
+    private final TreeMap<Long, Span> spans = new TreeMap<>(Map.of(Long.MIN_VALUE, new Span(State.UNBORN)));
+
+    Life(String id, Findings findings) {
+        this.id = id;
+        this.findings = findings;
+    }
+
+    void add(Write write, int index, Attempt attempt) {
+        Operation operation = write.getOp() == Write.Op.MARK
+                ? marks.computeIfAbsent(write.getMark().getKey(), key -> new Operation(write, attempt.event(), index))
+                : reports.computeIfAbsent(Version.of(write), key -> new Operation(write, attempt.event(), index));
+        operation.attempts.add(attempt);
+        if (attempt.event().sent() < operation.first.sent()) {
+            operation.first = attempt.event();
+        }
+    }
+
+    /** An answer showed this report, and named the snapshot that applied it. */
+    void sighted(Version version, long reported) {
+        sightings.putIfAbsent(version, reported);
+    }
+
+    @Nullable
+    Operation report(Version version) {
+        return reports.get(version);
+    }
+
+    Span at(long snapshot) {
+        return spans.floorEntry(snapshot).getValue();
+    }
+
+    /** Call once, after the last attempt and sighting. */
+    void replay(Times times) {
+        List<Operation> operations = new ArrayList<>(reports.values());
+        operations.addAll(marks.values());
+        operations.sort(Comparator.<Operation>comparingLong(operation -> operation.first.sent())
+                .thenComparingInt(operation -> operation.index));
+        var acknowledged = new TreeMap<Long, Version>(Map.of(Long.MIN_VALUE, Version.NONE));
+        for (int i = 0; i < operations.size(); ) {
+            Operation operation = operations.get(i);
+            int end = i + 1;
+            if (operation.isMark()) {
+                while (end < operations.size() && operations.get(end).round().equals(operation.round())) {
+                    end++;
+                }
+                replayRace(operations.subList(i, end), times);
+            } else {
+                replayReport(operation, times);
+                operation.attempts.stream()
+                        .filter(Attempt::holds)
+                        .forEach(attempt -> acknowledged.merge(attempt.event().got(), operation.version, Life::higher));
+            }
+            i = end;
+        }
+        Version highest = Version.NONE;
+        for (var entry : acknowledged.entrySet()) {
+            highest = higher(highest, entry.getValue());
+            entry.setValue(highest);
+        }
+        for (Operation report : reports.values()) {
+            for (Attempt attempt : report.attempts) {
+                checkOutcome(report, attempt, acknowledged.lowerEntry(attempt.event().sent()).getValue());
+            }
+        }
+    }
+
+    private void replayReport(Operation report, Times times) {
+        if (report.wasRefused()) {
+            return;
+        }
+        report.seenFrom = sightings.getOrDefault(report.version, 0L);
+        if (report.count(Outcome.APPLIED) > 1) {
+            findings.add(Violation.RETRY_DIFFERS, report.first, () -> "applied twice: " + report);
+        }
+        Span last = spans.lastEntry().getValue();
+        if (report.version.isAbove(last.state.version())) {
+            if (report.appliedAt() != 0) {
+                apply(report, times);
+            } else {
+                doubt(report, times);
+            }
+        } else if (report.appliedAt() != 0) {
+            findings.add(Violation.SEQUENCE_WENT_BACK, report.first, () -> report + " applied over " + last.state);
+        }
+    }
+
+    private void replayRace(List<Operation> race, Times times) {
+        State before = spans.lastEntry().getValue().state;
+        boolean due = before.matches(race.get(0).write.getMark().getCondition());
+        var winners = race.stream().filter(mark -> mark.appliedAt() != 0).toList();
+        var losers = race.stream().filter(mark -> mark.count(Outcome.CONFLICT) > 0).toList();
+        var open = race.stream()
+                .filter(mark -> !mark.wasRefused() && !winners.contains(mark) && !losers.contains(mark))
+                .toList();
+        findings.count(race.size() > 1 ? "races" : "lone marks");
+        if (winners.stream().anyMatch(losers::contains)) {
+            findings.add(Violation.RETRY_DIFFERS, race.get(0).first, () -> "both won and lost: " + race);
+        } else if (winners.size() > (due ? 1 : 0) || (due && winners.isEmpty() && open.isEmpty() && !losers.isEmpty())) {
+            findings.add(Violation.WRONG_CLAIM, race.get(0).first, () -> winners.size() + " won of " + race + " on " + before);
+        }
+        for (Operation mark : race) {
+            if (mark.count(Outcome.INVALID) + mark.count(Outcome.SUPERSEDED) + mark.count(Outcome.DUPLICATE) > 0) {
+                findings.add(Violation.WRONG_OUTCOME, mark.first, mark::toString);
+            }
+        }
+        if (!winners.isEmpty()) {
+            apply(winners.get(0), times);
+        } else if (due) {
+            open.forEach(mark -> doubt(mark, times));
+        }
+    }
+
+    private void apply(Operation operation, Times times) {
+        long snapshot = operation.appliedAt();
+        Event event = operation.first;
+        if (operation.attempts.stream().anyMatch(attempt -> attempt.holds() && attempt.snapshot() != snapshot)) {
+            findings.add(Violation.RETRY_DIFFERS, event, operation::toString);
+        }
+        Frontier.Witness shown = times.shown.before(event.sent());
+        if (snapshot <= shown.snapshot()) {
+            findings.add(Violation.SNAPSHOT_WENT_BACK, event, () -> operation + " was sent after " + shown);
+        }
+        var last = spans.lastEntry();
+        if (snapshot < last.getKey()) {
+            findings.add(Violation.SEQUENCE_WENT_BACK, event, () -> operation + " applied before " + last.getValue().state);
+        }
+        spans.put(Math.max(snapshot, last.getKey()), new Span(last.getValue().state.after(operation.write, snapshot, true)));
+    }
+
+    private void doubt(Operation operation, Times times) {
+        findings.count("writes in doubt");
+        Span last = spans.lastEntry().getValue();
+        last.doubts.add(last.state.after(operation.write, times.shown.before(operation.first.sent()).snapshot(), false));
+    }
+
+    /** @param floor the highest version that was acknowledged before the attempt was sent */
+    private void checkOutcome(Operation report, Attempt attempt, Version floor) {
+        if (attempt.holds() && floor.isAbove(report.version)) {
+            findings.add(Violation.LOST_WRITE, attempt.event(), () -> report + " held, after " + floor + " was acknowledged");
+        }
+        boolean wrong = attempt.outcome() == Outcome.INVALID || attempt.outcome() == Outcome.CONFLICT;
+        if (attempt.outcome() == Outcome.SUPERSEDED) {
+            Operation stored = reports.get(attempt.stored());
+            wrong = stored == null
+                    || stored.wasRefused()
+                    || stored.first.sent() > attempt.event().got()
+                    || !stored.version.isAbove(report.version)
+                    || floor.isAbove(stored.version)
+                    || overtook(stored, report, attempt.event());
+        }
+        if (wrong) {
+            findings.add(Violation.WRONG_OUTCOME, attempt.event(), () -> report + " names " + attempt.stored() + "; " + floor + " was acknowledged before");
+        }
+    }
+
+    /** Whether a write applied before the one in front of it in their only request. */
+    private static boolean overtook(Operation later, Operation earlier, Event request) {
+        return earlier.attempts.size() == 1
+                && !request.source().equals(Event.CLIENT)
+                && later.attempts.stream().anyMatch(attempt -> attempt.event().equals(request) && attempt.outcome() == Outcome.APPLIED);
+    }
+
+    private static Version higher(Version one, Version other) {
+        return one.isAbove(other) ? one : other;
+    }
+}

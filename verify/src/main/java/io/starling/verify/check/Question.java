@@ -1,0 +1,72 @@
+package io.starling.verify.check;
+
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Query;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query with the reach of one answer to it. A full nearest answer reaches to its last member. Given the reach, each
+ * object can be judged by itself, so that one whose state is in doubt does not make the others uncertain.
+ */
+final class Question {
+    /** The run's ids are ASCII, so this is the order of their bytes. */
+    static final Comparator<Member> RANK = Comparator.comparingDouble(Member::getMeters).thenComparing(Member::getId);
+
+    private static final double PRECISION_METERS = 0.001;
+
+    private final Query query;
+    private final Point centre;
+    private final double reachMeters;
+    private final @Nullable Member last;
+
+    Question(Query query, List<Member> members) {
+        this.query = query;
+        var nearest = query.getNearest();
+        centre = query.hasNearest()
+                ? Point.of(nearest.getLon(), nearest.getLat())
+                : Point.of(query.getCircle().getLon(), query.getCircle().getLat());
+        last = query.hasNearest() && members.size() >= nearest.getK() ? members.stream().max(RANK).orElse(null) : null;
+        double limit = query.hasCircle()
+                ? query.getCircle().getMeters()
+                : nearest.hasMaxMeters() ? nearest.getMaxMeters() : Double.POSITIVE_INFINITY;
+        reachMeters = last == null ? limit : Math.min(limit, last.getMeters());
+    }
+
+    boolean mustHold(String id, State state, long snapshot) {
+        return state.mustExistAt(snapshot) && (reaches(state, -PRECISION_METERS) || winsTie(id, state)) && wants(id, state);
+    }
+
+    boolean mayHold(String id, State state, long snapshot) {
+        return state.mayExistAt(snapshot) && reaches(state, PRECISION_METERS) && wants(id, state);
+    }
+
+    boolean isRightDistance(Member member, State state) {
+        return query.hasWithin() || Math.abs(member.getMeters() - meters(state)) <= PRECISION_METERS;
+    }
+
+    double meters(State state) {
+        return centre.meters(state.pointAfter(query.getAheadSeconds()));
+    }
+
+    private boolean wants(String id, State state) {
+        return state.matches(query.getFilter()) && !query.getExcludeList().contains(id);
+    }
+
+    private boolean reaches(State state, double slackMeters) {
+        if (query.hasWithin()) {
+            return Areas.contains(query.getWithin(), state.point());
+        }
+        Point point = state.pointAfter(query.getAheadSeconds());
+        return centre.chordMeters(point) <= reachMeters + slackMeters && centre.meters(point) <= reachMeters + slackMeters;
+    }
+
+    private boolean winsTie(String id, State state) {
+        return last != null
+                && query.getAheadSeconds() == 0
+                && state.point().lonE7() == last.getLonE7()
+                && state.point().latE7() == last.getLatE7()
+                && id.compareTo(last.getId()) < 0;
+    }
+}

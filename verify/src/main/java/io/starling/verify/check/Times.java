@@ -1,0 +1,42 @@
+package io.starling.verify.check;
+
+import io.starling.verify.check.Frontier.Witness;
+import io.starling.verify.history.Event;
+
+/** The promises that tie snapshots to real time. */
+final class Times {
+    static final long FRESH_MICROS = 500_000;
+
+    /** Writes, by when their acknowledgement came. */
+    final Frontier acknowledged = new Frontier();
+
+    /** Acknowledged writes, by when a gateway is known to have had them. */
+    final Frontier arrived = new Frontier();
+
+    /** Every snapshot that the cluster named, by when it was heard. */
+    final Frontier shown = new Frontier();
+
+    private final Findings findings;
+
+    Times(Findings findings) {
+        this.findings = findings;
+    }
+
+    void checkFirstAnswer(Event event, long askedMicros, long snapshot) {
+        Witness write = acknowledged.before(askedMicros);
+        Witness any = shown.before(askedMicros);
+        if (snapshot < write.snapshot()) {
+            findings.add(Violation.MISSED_OWN_WRITE, event, () -> "answered at " + snapshot + " after " + write);
+        } else if (snapshot < any.snapshot()) {
+            findings.add(Violation.SNAPSHOT_WENT_BACK, event, () -> "answered at " + snapshot + " after " + any);
+        }
+    }
+
+    void checkFresh(Event event, long freshAtMicros, long snapshot) {
+        findings.count("claims of freshness");
+        Witness write = arrived.before(freshAtMicros - FRESH_MICROS);
+        if (snapshot < write.snapshot()) {
+            findings.add(Violation.LATE_UNMARKED, event, () -> "fresh until " + freshAtMicros / 1000 + " ms with snapshot " + snapshot + ", which lacks " + write);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.starling.verify.check;
+
+/** The ways in which a history can break a promise. */
+public enum Violation {
+    /** An answer shows an older report than one that its snapshot must hold. */
+    LOST_WRITE,
+    /** A report applied after a higher one. */
+    SEQUENCE_WENT_BACK,
+    /** A snapshot is older than one that was shown before. */
+    SNAPSHOT_WENT_BACK,
+    /** A query's snapshot is older than a write that was acknowledged before it was sent. */
+    MISSED_OWN_WRITE,
+    MISSING,
+    EXTRA,
+    DOUBLED,
+    /** A member's place, labels, distance or time is not what its snapshot holds. */
+    WRONG_MEMBER,
+    WRONG_ORDER,
+    /** An answer shows a write that was refused, or never sent. */
+    REFUSED_BUT_APPLIED,
+    /** Answers disagree about whether, or when, an unknown write applied. */
+    UNKNOWN_BOTH_WAYS,
+    WRONG_OUTCOME,
+    /** Racing claims had two winners, or none where one was due. */
+    WRONG_CLAIM,
+    /** A retry got another outcome or snapshot than the first attempt. */
+    RETRY_DIFFERS,
+    /** A result counted as fresh without a write that had reached a gateway 500 ms before. */
+    LATE_UNMARKED,
+    /** Progress does not cover a write that was acknowledged before its pong's ping. */
+    FALSE_PONG,
+    /** A stream's messages do not fit together. */
+    BROKEN_STREAM,
+    /** A gateway answered over a second after it was cut off. */
+    MINORITY_ANSWERED,
+    /** The record cannot show that nothing was lost. */
+    INCONCLUSIVE
+}

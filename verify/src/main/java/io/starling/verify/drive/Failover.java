@@ -1,0 +1,106 @@
+package io.starling.verify.drive;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.ShardStatus;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.client.QueryResult;
+import io.starling.client.StandingQuery;
+import io.starling.client.StarlingClient;
+import io.starling.client.WriteResult;
+import io.starling.verify.history.Event;
+import io.starling.verify.history.Event.Kind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Traffic through the Java client, which shows what an application sees of a fault. */
+@SuppressWarnings("FutureReturnValueIgnored") // The callbacks run on the loop, and a failed call is only a gap.
+final class Failover implements Route {
+    private static final int QUERIES = 5;
+    private static final int LOOKS_PER_SAMPLE = 8;
+
+    private record Watched(StandingQuery standing, Query query) {}
+
+    private final Loop loop;
+    private final StarlingClient client;
+    private final Inputs inputs;
+    private final List<Watched> watched = new ArrayList<>();
+    private final Map<WriteRequest, Long> openSince = new LinkedHashMap<>();
+    private long numbers;
+    private long looks;
+
+    Failover(Loop loop, StarlingClient client, Inputs inputs) {
+        this.loop = loop;
+        this.client = client;
+        this.inputs = inputs;
+        for (int i = 0; i <= QUERIES; i++) {
+            Query query = i == 0 ? inputs.fleet() : inputs.query();
+            watched.add(new Watched(client.watch(i == 0 ? "fleet" : "q" + i, query, true, (standing, changes) -> {}), query));
+        }
+    }
+
+    @Override
+    public void write(List<Write> writes, Consumer<Outcome> whenKnown) {
+        var request = WriteRequest.newBuilder().setNumber(++numbers).addAllWrites(writes).build();
+        long sent = loop.nowMicros();
+        openSince.put(request, sent);
+        client.write(writes, results -> {
+            var reply = WriteReply.newBuilder();
+            for (int i = 0; i < writes.size(); i++) {
+                WriteResult result = results.get(i);
+                reply.addOutcomes(result.outcome()).addSnapshots(result.snapshot());
+                if (result.outcome() == Outcome.SUPERSEDED) {
+                    reply.addDetails(WriteDetail.newBuilder().setIndex(i).setEpoch(result.epoch()).setSeq(result.seq()));
+                }
+            }
+            loop.execute(() -> {
+                openSince.remove(request);
+                loop.record(Event.of(Kind.WRITE, Event.CLIENT, sent, loop.nowMicros(), request, reply.build()));
+                whenKnown.accept(reply.getOutcomes(writes.size() - 1));
+            });
+        });
+    }
+
+    @Override
+    public void giveUp() {
+        openSince.forEach((request, sent) -> loop.record(
+                Event.of(Kind.WRITE, Event.CLIENT, sent, loop.nowMicros(), request, WriteReply.getDefaultInstance())
+                        .withNote("no reply")));
+    }
+
+    void query() {
+        Query query = inputs.query();
+        long sent = loop.nowMicros();
+        client.query(query).thenAcceptAsync(
+                answer -> loop.record(Event.of(Kind.QUERY, Event.CLIENT, sent, loop.nowMicros(), query, answer)), loop);
+    }
+
+    void look() {
+        boolean whole = looks++ % LOOKS_PER_SAMPLE == 0;
+        for (Watched one : watched) {
+            long before = loop.nowMicros();
+            QueryResult result = one.standing.result();
+            var answer = Answer.newBuilder().setSnapshot(result.snapshot()).setStale(result.stale());
+            Event event = whole
+                    ? Event.of(Kind.SAMPLE, Event.CLIENT, before, loop.nowMicros(), one.query, answer.addAllMembers(result.members()).build())
+                    : Event.of(Kind.GLANCE, Event.CLIENT, before, loop.nowMicros(), Query.getDefaultInstance(), answer.build());
+            loop.record(event.withNote(one.standing.name()));
+        }
+    }
+
+    void countCopies() {
+        client.status().thenAcceptAsync(
+                status -> status.getShardsList().stream()
+                        .mapToInt(ShardStatus::getCopies)
+                        .min()
+                        .ifPresent(copies -> loop.note(Kind.COPIES, Event.CLIENT, Integer.toString(copies))),
+                loop);
+    }
+}

@@ -1,0 +1,87 @@
+package io.starling.verify.drive;
+
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.stub.MetadataUtils;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.verify.history.Event;
+import io.starling.verify.history.Event.Kind;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** One gateway, spoken to directly whatever its state, so that no failover hides what it says. */
+final class Gateway {
+    /** Longer than a usual pause, to hear what a node says when it wakes. */
+    static final long PATIENCE_SECONDS = 10;
+
+    final String address;
+    final Loop loop;
+    final ManagedChannel channel;
+    final StarlingGrpc.StarlingStub stub;
+    private final HttpClient http;
+    private final HttpRequest readyz;
+
+    Gateway(Loop loop, Target target, HttpClient http, String address) throws IOException {
+        this.loop = loop;
+        this.address = address;
+        this.http = http;
+        channel = Grpc.newChannelBuilder(address, target.credentials()).executor(loop).disableRetry().build();
+        var headers = new Metadata();
+        if (!target.token().isEmpty()) {
+            headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + target.token());
+        }
+        stub = StarlingGrpc.newStub(channel).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+        readyz = HttpRequest.newBuilder(URI.create((target.tls() ? "https://" : "http://") + address + "/readyz"))
+                .timeout(Duration.ofSeconds(1))
+                .build();
+    }
+
+    void query(Query query, Runnable whenAnswered) {
+        long sent = loop.nowMicros();
+        var answer = Answer.newBuilder();
+        withDeadline().query(query, new Replies<Answer>(answer::mergeFrom, status -> {
+            record(Event.of(Kind.QUERY, address, sent, loop.nowMicros(), query, answer.build()), status);
+            if (status.isOk()) {
+                whenAnswered.run();
+            }
+        }));
+    }
+
+    void get(String id) {
+        long sent = loop.nowMicros();
+        var request = GetRequest.newBuilder().setId(id).build();
+        var reply = GetReply.newBuilder();
+        withDeadline().get(request, new Replies<GetReply>(reply::mergeFrom, status ->
+                record(Event.of(Kind.GET, address, sent, loop.nowMicros(), request, reply.build()), status)));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void askIfReady() {
+        long sent = loop.nowMicros();
+        http.sendAsync(readyz, HttpResponse.BodyHandlers.discarding()).whenCompleteAsync((reply, failure) -> {
+            String note = reply == null ? "no reply" : reply.statusCode() == 200 ? "" : "HTTP " + reply.statusCode();
+            loop.record(Event.noted(Kind.READY, address, sent, loop.nowMicros(), note));
+        }, loop);
+    }
+
+    private void record(Event event, Status status) {
+        loop.record(status.isOk()
+                ? event
+                : Event.noted(event.kind(), address, event.sent(), event.got(), status.getCode().name()));
+    }
+
+    private StarlingGrpc.StarlingStub withDeadline() {
+        return stub.withDeadlineAfter(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    }
+}

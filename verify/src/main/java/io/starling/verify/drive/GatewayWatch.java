@@ -1,0 +1,91 @@
+package io.starling.verify.drive;
+
+import io.grpc.stub.ClientCallStreamObserver;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Watch;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
+import io.starling.verify.history.Event;
+import io.starling.verify.history.Event.Kind;
+import org.jspecify.annotations.Nullable;
+
+/** A stream of standing queries at one gateway: the whole fleet, some that stay, and some that keep being replaced. */
+final class GatewayWatch {
+    private static final int QUERIES = 8;
+    private static final int RESTLESS = 4;
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Inputs inputs;
+    private @Nullable ClientCallStreamObserver<WatchRequest> stream;
+    private int generation;
+    private long heardMicros;
+    private long pings;
+    private long versions;
+
+    GatewayWatch(Gateway gateway, Inputs inputs) {
+        this.gateway = gateway;
+        this.loop = gateway.loop;
+        this.inputs = inputs;
+    }
+
+    void tick() {
+        if (stream != null && loop.nowMicros() - heardMicros > Gateway.PATIENCE_SECONDS * 1_000_000) {
+            drop();
+            // The connection may be dead without a reset.
+            gateway.channel.enterIdle();
+        }
+        var request = WatchRequest.newBuilder();
+        if (stream == null) {
+            stream = open();
+            request.addOps(watch("fleet", inputs.fleet(), true));
+            for (int i = 0; i < QUERIES; i++) {
+                request.addOps(watch("q" + i, inputs.query(), inputs.chance(0.5)));
+            }
+        } else if (inputs.chance(0.3)) {
+            String name = "q" + inputs.random.nextInt(RESTLESS);
+            if (inputs.chance(0.3)) {
+                request.addOps(WatchOp.newBuilder().setUnwatch(name));
+            }
+            request.addOps(watch(name, inputs.query(), inputs.chance(0.5)));
+        }
+        WatchRequest built = request.addOps(WatchOp.newBuilder().setPing(++pings)).build();
+        long now = loop.nowMicros();
+        loop.record(Event.of(Kind.WATCH_SENT, gateway.address, now, now, built, WatchFrame.getDefaultInstance()));
+        stream.onNext(built);
+    }
+
+    private ClientCallStreamObserver<WatchRequest> open() {
+        int mine = generation;
+        heardMicros = loop.nowMicros();
+        loop.note(Kind.WATCH_OPEN, gateway.address, "");
+        gateway.channel.resetConnectBackoff();
+        return (ClientCallStreamObserver<WatchRequest>) gateway.stub.watch(new Replies<WatchFrame>(
+                frame -> {
+                    if (mine == generation) {
+                        heardMicros = loop.nowMicros();
+                        loop.record(Event.of(Kind.WATCH_FRAME, gateway.address, heardMicros, heardMicros, WatchRequest.getDefaultInstance(), frame));
+                    }
+                },
+                status -> {
+                    if (mine == generation) {
+                        drop();
+                    }
+                }));
+    }
+
+    private void drop() {
+        generation++;
+        if (stream != null) {
+            stream.cancel("Given up", null);
+            stream = null;
+        }
+    }
+
+    private WatchOp watch(String name, Query query, boolean moves) {
+        return WatchOp.newBuilder()
+                .setWatch(Watch.newBuilder().setName(name).setVersion(++versions).setQuery(query).setMoves(moves))
+                .build();
+    }
+}

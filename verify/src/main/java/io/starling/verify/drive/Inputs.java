@@ -1,0 +1,135 @@
+package io.starling.verify.drive;
+
+import io.starling.api.v1.Area;
+import io.starling.api.v1.Polygon;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
+import io.starling.client.Queries;
+import java.util.SplittableRandom;
+
+/** Draws places and queries, aimed at ties, edges, the poles and the 180th meridian. */
+final class Inputs {
+    static final String FREE = "verify:free";
+    static final String VAN = "verify:van";
+    static final String CLAIMED = "verify:claimed";
+    static final int OBJECTS = 120;
+
+    /** Places on this lattice make piles, and lie on the corners and edges of the areas. */
+    private static final int LATTICE = 4;
+
+    record Place(double lon, double lat) {}
+
+    final SplittableRandom random;
+
+    /** Every object of the run has this tag, and every query asks for it, so other traffic does not show. */
+    final String tag;
+
+    private final Box box;
+
+    Inputs(long seed, String tag, Box box) {
+        this.random = new SplittableRandom(seed);
+        this.tag = tag;
+        this.box = box;
+    }
+
+    boolean chance(double share) {
+        return random.nextDouble() < share;
+    }
+
+    String id(int object) {
+        return tag + "-" + object;
+    }
+
+    Place place() {
+        if (chance(0.12)) {
+            return remotePlace();
+        }
+        return chance(0.15)
+                ? onLattice(random.nextInt(LATTICE + 1), random.nextInt(LATTICE + 1))
+                : inBox(random.nextDouble(), random.nextDouble());
+    }
+
+    /** A few dozen metres on, or anywhere. */
+    Place next(Place from) {
+        if (chance(0.5)) {
+            return place();
+        }
+        double lon = Math.IEEEremainder(from.lon + random.nextDouble(-5e-4, 5e-4), 360);
+        return rounded(lon, Math.max(-90, Math.min(90, from.lat + random.nextDouble(-5e-4, 5e-4))));
+    }
+
+    Query fleet() {
+        return Queries.within(-180, -90, 180, -90, 180, 90, -180, 90, -180, -90)
+                .setFilter(Queries.having(tag))
+                .build();
+    }
+
+    Query query() {
+        Place centre = place();
+        double boxMeters = (box.north() - box.south()) * 111_000;
+        int k = 1 + random.nextInt(chance(0.1) ? 20 : 6);
+        Query.Builder query =
+                switch (random.nextInt(8)) {
+                    case 0, 1, 2 -> Queries.nearest(centre.lon, centre.lat, k);
+                    case 3 -> Queries.nearest(centre.lon, centre.lat, k, boxMeters * random.nextDouble(0.02, 0.2));
+                    case 4, 5 -> Queries.circle(centre.lon, centre.lat, boxMeters * random.nextDouble(0.02, 0.2));
+                    default -> Query.newBuilder().setWithin(area());
+                };
+        if (!query.hasWithin() && chance(0.25)) {
+            query.setAheadSeconds(1 + random.nextInt(120));
+        }
+        var filter = Queries.having(tag);
+        switch (random.nextInt(6)) {
+            case 0 -> filter.addAll(FREE).addNone(CLAIMED);
+            case 1 -> filter.addAny(VAN).addAny(CLAIMED);
+            case 2 -> query.addExclude(id(random.nextInt(OBJECTS)));
+            default -> {}
+        }
+        return query.setFilter(filter).build();
+    }
+
+    private Area.Builder area() {
+        var area = Area.newBuilder();
+        if (chance(0.2)) {
+            return area.addPolygons(Polygon.newBuilder().addRings(rectangle(179.98, -0.1, 180, 0.1)))
+                    .addPolygons(Polygon.newBuilder().addRings(rectangle(-180, -0.1, -179.98, 0.1)));
+        }
+        int x = random.nextInt(LATTICE - 1);
+        int y = random.nextInt(LATTICE - 1);
+        Ring outer = ring(onLattice(x, y), onLattice(x + 2, y), onLattice(x, y + 2));
+        Ring hole = ring(onLattice(x + 0.2, y + 0.2), onLattice(x + 0.2, y + 0.9), onLattice(x + 0.9, y + 0.2));
+        return area.addPolygons(Polygon.newBuilder().addRings(outer).addRings(hole));
+    }
+
+    private Place remotePlace() {
+        double side = chance(0.5) ? 1 : -1;
+        double offset = chance(0.2) ? 0 : random.nextDouble(0.04);
+        return chance(0.5)
+                ? rounded(random.nextDouble(-180, 180), side * (90 - offset))
+                : rounded(side * (180 - offset), random.nextDouble(-0.05, 0.05));
+    }
+
+    private Place onLattice(double x, double y) {
+        return inBox(x / LATTICE, y / LATTICE);
+    }
+
+    private Place inBox(double x, double y) {
+        return rounded(box.west() + x * (box.east() - box.west()), box.south() + y * (box.north() - box.south()));
+    }
+
+    private static Place rounded(double lon, double lat) {
+        return new Place(Math.round(lon * 1e7) / 1e7, Math.round(lat * 1e7) / 1e7);
+    }
+
+    private static Ring rectangle(double west, double south, double east, double north) {
+        return ring(new Place(west, south), new Place(east, south), new Place(east, north), new Place(west, north));
+    }
+
+    private static Ring ring(Place... corners) {
+        var ring = Ring.newBuilder();
+        for (int i = 0; i <= corners.length; i++) {
+            ring.addLonLat(corners[i % corners.length].lon).addLonLat(corners[i % corners.length].lat);
+        }
+        return ring.build();
+    }
+}

@@ -1,0 +1,187 @@
+package io.starling.verify.drive;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.client.Queries;
+import io.starling.client.Writes;
+import io.starling.verify.drive.Inputs.Place;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One object's life, as rounds that follow one another. The check relies on two rules. Only an update is ever left
+ * unknown, and what follows it is an update with tags, so no later state depends on whether it applied. And marks that
+ * race have keys that agree up to the slash.
+ */
+final class Mover {
+    private static final int RACERS = 3;
+    private static final int RETRY_MS = 50;
+    private static final int REMEMBERED = 30;
+
+    /** Well within the ten minutes for which a mark's key is kept. */
+    private static final long REPEAT_WITHIN_MICROS = 300_000_000;
+
+    private record Settled(Write write, long sentMicros) {}
+
+    private final Loop loop;
+    private final Inputs inputs;
+    private final String id;
+    private final Supplier<Route> routes;
+    private final List<Settled> settled = new ArrayList<>();
+    private Place place;
+    private long epoch;
+    private long seq;
+    private int round;
+    private int open;
+    private boolean needsTags = true;
+    private boolean stopped;
+
+    Mover(Loop loop, Inputs inputs, String id, Supplier<Route> routes) {
+        this.loop = loop;
+        this.inputs = inputs;
+        this.id = id;
+        this.routes = routes;
+        this.place = inputs.place();
+    }
+
+    void start() {
+        // Some rest long enough to expire, or to show a lost write before the next one hides it.
+        loop.after(inputs.random.nextInt(inputs.chance(0.02) ? 20_000 : 600), this::play);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isIdle() {
+        return open == 0;
+    }
+
+    Write lastRemoval() {
+        return Writes.remove(id, 0).setEpoch(epoch + 1).build();
+    }
+
+    private void play() {
+        if (stopped) {
+            return;
+        }
+        round++;
+        int draw = needsTags ? 0 : inputs.random.nextInt(100);
+        if (draw < 65) {
+            report(List.of(update(needsTags || inputs.chance(0.3))));
+        } else if (draw < 70) {
+            report(List.of(update(true), update(true)));
+        } else if (draw < 73) {
+            needsTags = inputs.chance(0.8);
+            insist(Writes.remove(id, ++seq).setEpoch(epoch).build());
+        } else if (draw < 81) {
+            for (int racer = 0; racer < RACERS; racer++) {
+                var claim = Writes.claim(id, Inputs.CLAIMED, Queries.having(Inputs.FREE), round + "/" + racer)
+                        .toBuilder();
+                claim.getMarkBuilder().addAdd(winner(racer));
+                insist(claim.build());
+            }
+        } else if (draw < 89) {
+            var release = Writes.release(id, Inputs.CLAIMED, round + "/").toBuilder();
+            for (int racer = 0; racer < RACERS; racer++) {
+                release.getMarkBuilder().addDrop(winner(racer));
+            }
+            insist(release.build());
+        } else {
+            repeat();
+        }
+    }
+
+    private Write update(boolean withTags) {
+        if (inputs.chance(0.02)) {
+            epoch++;
+            seq = 0;
+        }
+        place = inputs.next(place);
+        var update = Writes.update(id, ++seq, place.lon(), place.lat()).setEpoch(epoch);
+        // A heading means nothing on a pole.
+        if (inputs.chance(0.6) && Math.abs(place.lat()) < 90) {
+            update.setSpeed(inputs.random.nextInt(inputs.chance(0.2) ? 100 : 15));
+            if (inputs.chance(0.9)) {
+                update.setHeading(inputs.random.nextInt(360));
+            }
+        }
+        if (inputs.chance(0.15)) {
+            update.setTtlSeconds(0.25 * (1 + inputs.random.nextInt(inputs.chance(0.5) ? 2 : 40)));
+        }
+        if (withTags) {
+            var tags = update.getTagsBuilder().addValues(inputs.tag);
+            if (inputs.chance(0.6)) {
+                tags.addValues(Inputs.FREE);
+            }
+            if (inputs.chance(0.3)) {
+                tags.addValues(Inputs.VAN);
+            }
+        }
+        return update.build();
+    }
+
+    private void report(List<Write> updates) {
+        send(updates, inputs.chance(0.5), outcome -> needsTags = !isSettled(outcome));
+    }
+
+    private void insist(Write write) {
+        send(List.of(write), true, outcome -> {});
+    }
+
+    /** Sends again what is settled, or a report from the phone before the present one. Neither may change anything. */
+    private void repeat() {
+        settled.removeIf(old -> loop.nowMicros() - old.sentMicros > REPEAT_WITHIN_MICROS);
+        if (settled.isEmpty()) {
+            start();
+            return;
+        }
+        Write write = settled.get(inputs.chance(0.3) ? settled.size() - 1 : inputs.random.nextInt(settled.size())).write;
+        if (write.getEpoch() > 0 && inputs.chance(0.3)) {
+            write = write.toBuilder().setEpoch(write.getEpoch() - 1).setSeq(1_000_000_000L + round).build();
+        }
+        open++;
+        routes.get().write(List.of(write), outcome -> finish());
+    }
+
+    private void send(List<Write> writes, boolean retry, Consumer<Outcome> whenDone) {
+        open++;
+        long sentMicros = loop.nowMicros();
+        attempt(writes, retry, false, outcome -> {
+            if (isSettled(outcome)) {
+                settled.add(new Settled(writes.get(writes.size() - 1), sentMicros));
+                if (settled.size() > REMEMBERED) {
+                    settled.remove(0);
+                }
+            }
+            whenDone.accept(outcome);
+            finish();
+        });
+    }
+
+    private void attempt(List<Write> writes, boolean retry, boolean wasUnknown, Consumer<Outcome> whenDone) {
+        routes.get().write(writes, outcome -> {
+            if (retry && (outcome == Outcome.UNKNOWN || (wasUnknown && outcome == Outcome.REFUSED))) {
+                loop.after(RETRY_MS, () -> attempt(writes, true, true, whenDone));
+            } else {
+                whenDone.accept(outcome);
+            }
+        });
+    }
+
+    private void finish() {
+        if (--open == 0) {
+            start();
+        }
+    }
+
+    private static boolean isSettled(Outcome outcome) {
+        return outcome == Outcome.APPLIED || outcome == Outcome.DUPLICATE || outcome == Outcome.CONFLICT;
+    }
+
+    private static String winner(int racer) {
+        return "verify:by" + racer;
+    }
+}

@@ -1,0 +1,120 @@
+package io.starling.verify.drive;
+
+import io.starling.client.StarlingClient;
+import io.starling.verify.history.Event;
+import io.starling.verify.history.Event.Kind;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Runs light traffic of every kind against a cluster, and records it. It goes on whatever happens to the cluster. */
+public final class Recorder {
+    private static final int TICK_MS = 100;
+    private static final int LOOK_MS = 25;
+    private static final int STATUS_MS = 250;
+    private static final long STALL_MICROS = 150_000;
+    private static final long SETTLE_MICROS = 30_000_000;
+
+    /** One object in this many writes through the Java client. */
+    private static final int THROUGH_CLIENT = 4;
+
+    private final Loop loop;
+    private final Inputs inputs;
+    private final Failover failover;
+    private final List<Gateway> gateways = new ArrayList<>();
+    private final List<Route> routes = new ArrayList<>();
+    private final List<Mover> movers = new ArrayList<>();
+    private long lookedMicros;
+    private boolean readBack;
+
+    private Recorder(Loop loop, Inputs inputs, StarlingClient client) {
+        this.loop = loop;
+        this.inputs = inputs;
+        this.failover = new Failover(loop, client, inputs);
+    }
+
+    /**
+     * Records until {@code over}, reads everything back, and then removes its objects.
+     *
+     * @param client for the share of the traffic that fails over; the caller closes it
+     */
+    public static void run(Target target, StarlingClient client, Box box, long seed, BooleanSupplier over, Consumer<Event> history)
+            throws IOException {
+        var inputs = new Inputs(seed, "verify-" + UUID.randomUUID().toString().substring(0, 8), box);
+        var recorder = new Recorder(new Loop(history), inputs, client);
+        try {
+            HttpClient http = target.http();
+            for (String address : target.gateways()) {
+                recorder.gateways.add(new Gateway(recorder.loop, target, http, address));
+            }
+            recorder.loop.execute(() -> recorder.start(over));
+            recorder.loop.ended.join();
+            client.write(recorder.movers.stream().map(Mover::lastRemoval).toList(), results -> {});
+        } finally {
+            recorder.loop.stop();
+            recorder.gateways.forEach(gateway -> gateway.channel.shutdownNow());
+        }
+    }
+
+    private void start(BooleanSupplier over) {
+        for (Gateway gateway : gateways) {
+            routes.add(new GatewayWrites(gateway));
+            loop.every(TICK_MS, new GatewayWatch(gateway, inputs)::tick);
+            loop.every(TICK_MS, () -> ask(gateway));
+        }
+        for (int i = 0; i < Inputs.OBJECTS; i++) {
+            boolean throughClient = i % THROUGH_CLIENT == 0;
+            movers.add(new Mover(loop, inputs, inputs.id(i), () -> throughClient ? failover : routes.get(inputs.random.nextInt(routes.size()))));
+        }
+        movers.forEach(Mover::start);
+        lookedMicros = loop.nowMicros();
+        loop.every(LOOK_MS, this::look);
+        loop.every(TICK_MS, failover::query);
+        loop.every(STATUS_MS, failover::countCopies);
+        when(over, this::settle);
+    }
+
+    private void ask(Gateway gateway) {
+        gateway.askIfReady();
+        gateway.query(inputs.chance(0.1 / gateways.size()) ? inputs.fleet() : inputs.query(), () -> {});
+        gateway.get(inputs.id(inputs.random.nextInt(Inputs.OBJECTS)));
+    }
+
+    private void look() {
+        long now = loop.nowMicros();
+        if (now - lookedMicros > STALL_MICROS) {
+            loop.record(Event.noted(Kind.STALL, "", lookedMicros, now, ""));
+        }
+        lookedMicros = now;
+        failover.look();
+    }
+
+    private void settle() {
+        loop.note(Kind.SETTLE, "", "");
+        movers.forEach(Mover::stop);
+        long deadline = loop.nowMicros() + SETTLE_MICROS;
+        when(() -> movers.stream().allMatch(Mover::isIdle) || loop.nowMicros() > deadline, () -> {
+            loop.every(STATUS_MS, () -> gateways.forEach(gateway -> gateway.query(inputs.fleet(), () -> readBack = true)));
+            when(() -> readBack || loop.nowMicros() > deadline, this::end);
+        });
+    }
+
+    private void end() {
+        routes.forEach(Route::giveUp);
+        failover.giveUp();
+        loop.note(Kind.END, "", readBack ? "" : "no gateway answered at the end");
+        loop.ended.complete(null);
+    }
+
+    private void when(BooleanSupplier condition, Runnable action) {
+        if (condition.getAsBoolean()) {
+            action.run();
+        } else {
+            loop.after(TICK_MS, () -> when(condition, action));
+        }
+    }
+}

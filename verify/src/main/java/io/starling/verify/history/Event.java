@@ -1,0 +1,90 @@
+package io.starling.verify.history;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.UncheckedIOException;
+
+/**
+ * One exchange with the cluster. Times are microseconds from the start of the run, on one monotonic clock.
+ *
+ * @param source a gateway's address, or {@link #CLIENT}
+ * @param sent no later than the request left
+ * @param reached no earlier than the request got to the gateway
+ * @param got no earlier than the reply came
+ * @param note why there is no reply, unless the kind says otherwise
+ */
+public record Event(
+        Kind kind, String source, long sent, long reached, long got, ByteString request, ByteString reply, String note) {
+    /** The source of what went through the Java client, which fails over. */
+    public static final String CLIENT = "client";
+
+    /** A file holds the names, so they may be reordered but not changed. */
+    public enum Kind {
+        /** The note is the wall clock at time 0, in milliseconds since 1970. */
+        START,
+        /** A WriteRequest and its WriteReply. */
+        WRITE,
+        /** A Query and its whole Answer. */
+        QUERY,
+        /** A GetRequest and its GetReply. */
+        GET,
+        /** The gateway's stream of standing queries starts anew. */
+        WATCH_OPEN,
+        /** A WatchRequest. */
+        WATCH_SENT,
+        /** A WatchFrame. */
+        WATCH_FRAME,
+        /** A look at a standing query of the Java client: a Query and an Answer. The note is the query's name. */
+        SAMPLE,
+        /** As a sample, without the members. */
+        GLANCE,
+        /** A call of /readyz. */
+        READY,
+        /** The note is the least number of up-to-date copies that any shard has. */
+        COPIES,
+        /** The recorder itself did not run from {@code sent} to {@code got}. */
+        STALL,
+        /** The load is over. What follows settles open writes and reads everything back. */
+        SETTLE,
+        /** Without it, writes may be missing from the record. */
+        END
+    }
+
+    public static Event of(Kind kind, String source, long sent, long got, MessageLite request, MessageLite reply) {
+        return new Event(kind, source, sent, got, got, request.toByteString(), reply.toByteString(), "");
+    }
+
+    public static Event noted(Kind kind, String source, long sent, long got, String note) {
+        return new Event(kind, source, sent, got, got, ByteString.EMPTY, ByteString.EMPTY, note);
+    }
+
+    public Event withNote(String text) {
+        return new Event(kind, source, sent, reached, got, request, reply, text);
+    }
+
+    public Event reachedBy(long time) {
+        return new Event(kind, source, sent, time, got, request, reply, note);
+    }
+
+    public boolean succeeded() {
+        return note.isEmpty();
+    }
+
+    public <T> T request(Parser<T> parser) {
+        return parse(parser, request);
+    }
+
+    public <T> T reply(Parser<T> parser) {
+        return parse(parser, reply);
+    }
+
+    private static <T> T parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
