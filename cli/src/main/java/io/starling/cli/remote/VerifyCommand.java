@@ -89,10 +89,15 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         var city = new Box(box.get(0), box.get(1), box.get(2), box.get(3));
         try (StarlingClient client = server.connect()) {
-            var target = new Target(gateways(client), server.token == null ? "" : server.token, server.tls || server.authority != null, server.authority);
+            var target = new Target(
+                    gateways(client),
+                    server.token == null ? "" : server.token,
+                    server.tls || server.authority != null,
+                    server.authority);
             Path file = record != null ? record : Files.createTempFile("starling-", ".history");
             long startNanos = System.nanoTime();
-            BooleanSupplier over = () -> System.nanoTime() - startNanos > seconds * 1e9 || (until != null && Files.exists(until));
+            BooleanSupplier over =
+                    () -> System.nanoTime() - startNanos > seconds * 1e9 || (until != null && Files.exists(until));
             try (var history = new HistoryFile(file)) {
                 System.err.println("Recording through " + String.join(", ", target.gateways()));
                 Recorder.run(target, client, city, seed, over, history);

@@ -68,10 +68,15 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         }
         Frontier.Witness write = times.acknowledged.before(pingMicros);
         if (progress.getSnapshot() < write.snapshot()) {
-            findings.add(Violation.FALSE_PONG, event, () -> "progress " + progress.getSnapshot() + " answers a ping of " + pingMicros / 1000 + " ms, sent after " + write);
+            findings.add(
+                    Violation.FALSE_PONG,
+                    event,
+                    () -> "progress " + progress.getSnapshot() + " answers a ping of " + pingMicros / 1000
+                            + " ms, sent after " + write);
         }
         if (!progress.getStale() && pingMicros >= 0 && event.got() < pingMicros + Times.FRESH_MICROS) {
-            freshByGateway.put(event.source(), new Fresh(event, progress.getSnapshot(), pingMicros + Times.FRESH_MICROS));
+            freshByGateway.put(
+                    event.source(), new Fresh(event, progress.getSnapshot(), pingMicros + Times.FRESH_MICROS));
         }
         outages.onProgress(event, !progress.getStale());
     }
@@ -89,7 +94,12 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         Query query = standing.watch.getQuery();
         List<Member> members = List.copyOf(standing.members.values());
         if (query.hasNearest() || standing.watch.getMoves()) {
-            fleet.checkResult(event, query, snapshot, members, member -> news.contains(member) ? Detail.EVERYTHING : Detail.PLACE);
+            fleet.checkResult(
+                    event,
+                    query,
+                    snapshot,
+                    members,
+                    member -> news.contains(member) ? Detail.EVERYTHING : Detail.PLACE);
         } else {
             // Changes merge, so a member may come with the report that brought it in, some snapshots ago.
             fleet.checkResult(event, query, snapshot, members, member -> Detail.PRESENCE);
@@ -108,8 +118,15 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         List<Member> members = answer.getMembersList();
         times.checkFirstAnswer(event, event.sent(), answer.getSnapshot());
         fleet.checkResult(event, query, answer.getSnapshot(), members, member -> Detail.EVERYTHING);
-        if (query.hasNearest() && !members.equals(members.stream().sorted(Question.RANK).toList())) {
-            findings.add(Violation.WRONG_ORDER, event, () -> members.stream().map(member -> member.getId() + " " + member.getMeters()).toList().toString());
+        if (query.hasNearest()
+                && !members.equals(members.stream().sorted(Question.RANK).toList())) {
+            findings.add(
+                    Violation.WRONG_ORDER,
+                    event,
+                    () -> members.stream()
+                            .map(member -> member.getId() + " " + member.getMeters())
+                            .toList()
+                            .toString());
         }
     }
 
@@ -127,14 +144,16 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         long snapshot = answer.getSnapshot();
         Long before = sampledThrough.put(event.note(), snapshot);
         if (before != null && snapshot < before) {
-            findings.add(Violation.SNAPSHOT_WENT_BACK, event, () -> event.note() + " got " + snapshot + " after " + before);
+            findings.add(
+                    Violation.SNAPSHOT_WENT_BACK, event, () -> event.note() + " got " + snapshot + " after " + before);
         }
         if (!answer.getStale()) {
             times.checkFresh(event, event.sent(), snapshot);
         }
         if (snapshot != 0 && event.kind() == Event.Kind.SAMPLE) {
             findings.count("client results");
-            fleet.checkResult(event, event.request(Query.parser()), snapshot, answer.getMembersList(), member -> Detail.PLACE);
+            fleet.checkResult(
+                    event, event.request(Query.parser()), snapshot, answer.getMembersList(), member -> Detail.PLACE);
         }
     }
 }

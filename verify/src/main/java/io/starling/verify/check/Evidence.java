@@ -37,7 +37,10 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
             }
             case GET -> {
                 GetReply reply = event.reply(GetReply.parser());
-                onShown(event, reply.getSnapshot(), reply.hasObject() ? List.of(Fleet.asMember(reply.getObject())) : List.of());
+                onShown(
+                        event,
+                        reply.getSnapshot(),
+                        reply.hasObject() ? List.of(Fleet.asMember(reply.getObject())) : List.of());
             }
             case END -> {
                 ended = true;

@@ -21,7 +21,8 @@ public record Fault(long startMillis, long endMillis, String name, List<String> 
                         "A fault is START END NAME [CUT-OFF-GATEWAY...], in seconds since 1970, not '" + line + "'.");
             }
             List<String> words = List.of(line.strip().split("\\s+", -1));
-            faults.add(new Fault(millis(words.get(0)), millis(words.get(1)), words.get(2), words.subList(3, words.size())));
+            faults.add(new Fault(
+                    millis(words.get(0)), millis(words.get(1)), words.get(2), words.subList(3, words.size())));
         }
         faults.sort((one, other) -> Long.compare(one.startMillis, other.startMillis));
         return faults;

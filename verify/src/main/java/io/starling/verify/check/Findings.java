@@ -28,6 +28,12 @@ final class Findings {
     }
 
     static String describe(Event event) {
-        return String.format(Locale.ROOT, "%s of %s at %.3f-%.3f s", event.kind(), event.source(), event.sent() / 1e6, event.got() / 1e6);
+        return String.format(
+                Locale.ROOT,
+                "%s of %s at %.3f-%.3f s",
+                event.kind(),
+                event.source(),
+                event.sent() / 1e6,
+                event.got() / 1e6);
     }
 }

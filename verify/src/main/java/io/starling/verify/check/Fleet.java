@@ -42,7 +42,8 @@ final class Fleet {
     }
 
     void checkResult(Event event, Query query, long snapshot, List<Member> members, Function<Member, Detail> detail) {
-        Supplier<String> where = () -> " at snapshot " + snapshot + " of " + text(query) + " with " + members.size() + " members";
+        Supplier<String> where =
+                () -> " at snapshot " + snapshot + " of " + text(query) + " with " + members.size() + " members";
         Map<String, Member> byId = new HashMap<>();
         for (Member member : members) {
             life(member.getId());
@@ -59,11 +60,17 @@ final class Fleet {
             Life.Span span = life.at(snapshot);
             Predicate<State> fits = member == null
                     ? state -> !question.mustHold(life.id, state, snapshot)
-                    : state -> question.mayHold(life.id, state, snapshot) && shows(member, state, question, detail.apply(member));
+                    : state -> question.mayHold(life.id, state, snapshot)
+                            && shows(member, state, question, detail.apply(member));
             if (!isExplained(event, life, span, snapshot, fits)) {
                 boolean belongs = question.mayHold(life.id, span.state, snapshot);
-                findings.add(classify(life, span.state, member, belongs), event, () -> life.id + where.get()
-                        + (query.hasWithin() ? "" : "; true distance " + question.meters(span.state)) + contrast(life, span, member));
+                findings.add(
+                        classify(life, span.state, member, belongs),
+                        event,
+                        () -> life.id
+                                + where.get()
+                                + (query.hasWithin() ? "" : "; true distance " + question.meters(span.state))
+                                + contrast(life, span, member));
             }
         }
     }
@@ -76,7 +83,10 @@ final class Fleet {
                 || member.getReported() > to
                 || !span.state.version().equals(version(member))
                 || !isAt(member, span.state)) {
-            findings.add(classify(life, life.at(from).state, member, true), event, () -> life.id + " from snapshot " + from + " to " + to + contrast(life, life.at(from), member));
+            findings.add(
+                    classify(life, life.at(from).state, member, true),
+                    event,
+                    () -> life.id + " from snapshot " + from + " to " + to + contrast(life, life.at(from), member));
         }
     }
 
@@ -89,7 +99,10 @@ final class Fleet {
                 ? state -> !state.mustExistAt(snapshot)
                 : state -> state.mayExistAt(snapshot) && isAt(member, state) && isCurrent(member, state);
         if (!isExplained(event, life, span, snapshot, fits)) {
-            findings.add(classify(life, span.state, member, span.state.mayExistAt(snapshot)), event, () -> id + " at snapshot " + snapshot + contrast(life, span, member));
+            findings.add(
+                    classify(life, span.state, member, span.state.mayExistAt(snapshot)),
+                    event,
+                    () -> id + " at snapshot " + snapshot + contrast(life, span, member));
         }
     }
 
@@ -106,7 +119,11 @@ final class Fleet {
                 span.goneBy = Math.min(span.goneBy, snapshot);
             }
             if (span.goneBy <= span.stillKnownAt) {
-                findings.add(Violation.UNKNOWN_BOTH_WAYS, event, () -> life.id + ": one of " + span.doubts + " had applied by " + span.goneBy + ", and none at " + span.stillKnownAt);
+                findings.add(
+                        Violation.UNKNOWN_BOTH_WAYS,
+                        event,
+                        () -> life.id + ": one of " + span.doubts + " had applied by " + span.goneBy + ", and none at "
+                                + span.stillKnownAt);
             }
         }
         return known || doubted;
@@ -114,11 +131,14 @@ final class Fleet {
 
     private static boolean shows(Member member, State state, Question question, Detail detail) {
         return detail == Detail.PRESENCE
-                || (isAt(member, state) && question.isRightDistance(member, state) && (detail == Detail.PLACE || isCurrent(member, state)));
+                || (isAt(member, state)
+                        && question.isRightDistance(member, state)
+                        && (detail == Detail.PLACE || isCurrent(member, state)));
     }
 
     private static boolean isAt(Member member, State state) {
-        return member.getLonE7() == state.point().lonE7() && member.getLatE7() == state.point().latE7();
+        return member.getLonE7() == state.point().lonE7()
+                && member.getLatE7() == state.point().latE7();
     }
 
     private static boolean isCurrent(Member member, State state) {
@@ -145,7 +165,9 @@ final class Fleet {
     private static String contrast(Life life, Life.Span span, @Nullable Member member) {
         return "\n    expected " + span.state + (span.doubts.isEmpty() ? "" : " or " + span.doubts)
                 + "\n    from     " + life.report(span.state.version())
-                + (member == null ? "" : "\n    got      " + text(member) + "\n    from     " + life.report(version(member)));
+                + (member == null
+                        ? ""
+                        : "\n    got      " + text(member) + "\n    from     " + life.report(version(member)));
     }
 
     static Version version(Member member) {

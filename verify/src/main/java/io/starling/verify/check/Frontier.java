@@ -21,7 +21,8 @@ final class Frontier {
         if (snapshot <= before(time + 1).snapshot) {
             return;
         }
-        steps.put(time, new Witness(snapshot, Event.noted(event.kind(), event.source(), event.sent(), event.got(), "")));
+        steps.put(
+                time, new Witness(snapshot, Event.noted(event.kind(), event.source(), event.sent(), event.got(), "")));
         var later = steps.tailMap(time, false).values().iterator();
         while (later.hasNext() && later.next().snapshot <= snapshot) {
             later.remove();

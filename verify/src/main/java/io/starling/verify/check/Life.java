@@ -96,7 +96,10 @@ final class Life {
         }
         for (Operation report : reports.values()) {
             for (Attempt attempt : report.attempts) {
-                checkOutcome(report, attempt, acknowledged.lowerEntry(attempt.event().sent()).getValue());
+                checkOutcome(
+                        report,
+                        attempt,
+                        acknowledged.lowerEntry(attempt.event().sent()).getValue());
             }
         }
     }
@@ -125,15 +128,20 @@ final class Life {
         State before = spans.lastEntry().getValue().state;
         boolean due = before.matches(race.get(0).write.getMark().getCondition());
         var winners = race.stream().filter(mark -> mark.appliedAt() != 0).toList();
-        var losers = race.stream().filter(mark -> mark.count(Outcome.CONFLICT) > 0).toList();
+        var losers =
+                race.stream().filter(mark -> mark.count(Outcome.CONFLICT) > 0).toList();
         var open = race.stream()
                 .filter(mark -> !mark.wasRefused() && !winners.contains(mark) && !losers.contains(mark))
                 .toList();
         findings.count(race.size() > 1 ? "races" : "lone marks");
         if (winners.stream().anyMatch(losers::contains)) {
             findings.add(Violation.RETRY_DIFFERS, race.get(0).first, () -> "both won and lost: " + race);
-        } else if (winners.size() > (due ? 1 : 0) || (due && winners.isEmpty() && open.isEmpty() && !losers.isEmpty())) {
-            findings.add(Violation.WRONG_CLAIM, race.get(0).first, () -> winners.size() + " won of " + race + " on " + before);
+        } else if (winners.size() > (due ? 1 : 0)
+                || (due && winners.isEmpty() && open.isEmpty() && !losers.isEmpty())) {
+            findings.add(
+                    Violation.WRONG_CLAIM,
+                    race.get(0).first,
+                    () -> winners.size() + " won of " + race + " on " + before);
         }
         for (Operation mark : race) {
             if (mark.count(Outcome.INVALID) + mark.count(Outcome.SUPERSEDED) + mark.count(Outcome.DUPLICATE) > 0) {
@@ -159,21 +167,28 @@ final class Life {
         }
         var last = spans.lastEntry();
         if (snapshot < last.getKey()) {
-            findings.add(Violation.SEQUENCE_WENT_BACK, event, () -> operation + " applied before " + last.getValue().state);
+            findings.add(
+                    Violation.SEQUENCE_WENT_BACK, event, () -> operation + " applied before " + last.getValue().state);
         }
-        spans.put(Math.max(snapshot, last.getKey()), new Span(last.getValue().state.after(operation.write, snapshot, true)));
+        spans.put(
+                Math.max(snapshot, last.getKey()),
+                new Span(last.getValue().state.after(operation.write, snapshot, true)));
     }
 
     private void doubt(Operation operation, Times times) {
         findings.count("writes in doubt");
         Span last = spans.lastEntry().getValue();
-        last.doubts.add(last.state.after(operation.write, times.shown.before(operation.first.sent()).snapshot(), false));
+        last.doubts.add(last.state.after(
+                operation.write, times.shown.before(operation.first.sent()).snapshot(), false));
     }
 
     /** @param floor the highest version that was acknowledged before the attempt was sent */
     private void checkOutcome(Operation report, Attempt attempt, Version floor) {
         if (attempt.holds() && floor.isAbove(report.version)) {
-            findings.add(Violation.LOST_WRITE, attempt.event(), () -> report + " held, after " + floor + " was acknowledged");
+            findings.add(
+                    Violation.LOST_WRITE,
+                    attempt.event(),
+                    () -> report + " held, after " + floor + " was acknowledged");
         }
         boolean wrong = attempt.outcome() == Outcome.INVALID || attempt.outcome() == Outcome.CONFLICT;
         if (attempt.outcome() == Outcome.SUPERSEDED) {
@@ -186,7 +201,10 @@ final class Life {
                     || overtook(stored, report, attempt.event());
         }
         if (wrong) {
-            findings.add(Violation.WRONG_OUTCOME, attempt.event(), () -> report + " names " + attempt.stored() + "; " + floor + " was acknowledged before");
+            findings.add(
+                    Violation.WRONG_OUTCOME,
+                    attempt.event(),
+                    () -> report + " names " + attempt.stored() + "; " + floor + " was acknowledged before");
         }
     }
 
@@ -194,7 +212,8 @@ final class Life {
     private static boolean overtook(Operation later, Operation earlier, Event request) {
         return earlier.attempts.size() == 1
                 && !request.source().equals(Event.CLIENT)
-                && later.attempts.stream().anyMatch(attempt -> attempt.event().equals(request) && attempt.outcome() == Outcome.APPLIED);
+                && later.attempts.stream()
+                        .anyMatch(attempt -> attempt.event().equals(request) && attempt.outcome() == Outcome.APPLIED);
     }
 
     private static Version higher(Version one, Version other) {

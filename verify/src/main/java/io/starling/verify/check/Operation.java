@@ -52,7 +52,11 @@ final class Operation {
 
     /** The snapshot that applied it, or 0 if nobody said so. */
     long appliedAt() {
-        return attempts.stream().filter(Attempt::holds).mapToLong(Attempt::snapshot).findFirst().orElse(seenFrom);
+        return attempts.stream()
+                .filter(Attempt::holds)
+                .mapToLong(Attempt::snapshot)
+                .findFirst()
+                .orElse(seenFrom);
     }
 
     long count(Outcome outcome) {
@@ -65,6 +69,7 @@ final class Operation {
 
     @Override
     public String toString() {
-        return write.getOp() + " " + write.getId() + " " + (isMark() ? write.getMark().getKey() : version) + " " + attempts;
+        return write.getOp() + " " + write.getId() + " "
+                + (isMark() ? write.getMark().getKey() : version) + " " + attempts;
     }
 }

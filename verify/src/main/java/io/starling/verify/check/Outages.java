@@ -18,7 +18,8 @@ final class Outages {
     private static final long REFUSE_WITHIN_MICROS = 1_000_000;
     private static final int SPELLS_SHOWN = 12;
     private static final String ROW = "%-28s %8s %9s %11s %12s %13s %10s";
-    private static final Set<Outcome> SETTLED = Set.of(Outcome.APPLIED, Outcome.DUPLICATE, Outcome.SUPERSEDED, Outcome.CONFLICT);
+    private static final Set<Outcome> SETTLED =
+            Set.of(Outcome.APPLIED, Outcome.DUPLICATE, Outcome.SUPERSEDED, Outcome.CONFLICT);
 
     private final Findings findings;
     private final List<Fault> faults;
@@ -48,7 +49,9 @@ final class Outages {
                 boolean stale = event.reply(Answer.parser()).getStale();
                 // The wait for a first result is not a stale spell.
                 if (!stale || staleByQuery.containsKey(event.note())) {
-                    staleByQuery.computeIfAbsent(event.note(), name -> new Spells()).probe(event.sent(), !stale);
+                    staleByQuery
+                            .computeIfAbsent(event.note(), name -> new Spells())
+                            .probe(event.sent(), !stale);
                 }
             }
             case COPIES -> {
@@ -78,7 +81,16 @@ final class Outages {
                         + (spells.size() > SPELLS_SHOWN ? " and " + (spells.size() - SPELLS_SHOWN) + " more" : ""));
             }
         });
-        lines.add(String.format(Locale.ROOT, ROW, "Longest, in ms", "at (s)", "stale", "ack gap", "write wait", "copies short", "own stall"));
+        lines.add(String.format(
+                Locale.ROOT,
+                ROW,
+                "Longest, in ms",
+                "at (s)",
+                "stale",
+                "ack gap",
+                "write wait",
+                "copies short",
+                "own stall"));
         for (int i = 0; i < faults.size(); i++) {
             long until = i + 1 < faults.size() ? micros(faults.get(i + 1).startMillis()) : Long.MAX_VALUE;
             lines.add(row(faults.get(i).name(), micros(faults.get(i).startMillis()), until));
@@ -88,10 +100,16 @@ final class Outages {
     }
 
     private String row(String name, long from, long to) {
-        List<Spell> stale = staleByQuery.values().stream().flatMap(spells -> spells.list().stream()).toList();
+        List<Spell> stale = staleByQuery.values().stream()
+                .flatMap(spells -> spells.list().stream())
+                .toList();
         // A gap starts with the last acknowledgement, which comes a little before the fault.
         long lead = REFUSE_WITHIN_MICROS / 4;
-        return String.format(Locale.ROOT, ROW, name, String.format(Locale.ROOT, "%.2f", from / 1e6),
+        return String.format(
+                Locale.ROOT,
+                ROW,
+                name,
+                String.format(Locale.ROOT, "%.2f", from / 1e6),
                 Spells.longestMillis(stale, from, to),
                 Spells.longestMillis(ackGaps, from - lead, to - lead),
                 Spells.longestMillis(writeWaits, from - lead, to - lead),
@@ -100,7 +118,8 @@ final class Outages {
     }
 
     private void onWrite(Event event) {
-        boolean settled = event.reply(WriteReply.parser()).getOutcomesList().stream().anyMatch(SETTLED::contains);
+        boolean settled =
+                event.reply(WriteReply.parser()).getOutcomesList().stream().anyMatch(SETTLED::contains);
         probe(event, "no acks", settled);
         if (event.source().equals(Event.CLIENT)) {
             writeWaits.add(new Spell(event.sent(), event.got()));
@@ -121,7 +140,9 @@ final class Outages {
         if (event.source().equals(Event.CLIENT)) {
             return;
         }
-        byGatewayAndService.computeIfAbsent(event.source() + " " + service, name -> new Spells()).probe(event.sent(), served);
+        byGatewayAndService
+                .computeIfAbsent(event.source() + " " + service, name -> new Spells())
+                .probe(event.sent(), served);
         for (Fault fault : faults) {
             if (fault.cutOff().contains(event.source())
                     && event.sent() > micros(fault.startMillis()) + REFUSE_WITHIN_MICROS

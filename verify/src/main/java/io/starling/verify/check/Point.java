@@ -9,7 +9,8 @@ record Point(long lonE7, long latE7, double x, double y, double z) {
         long latE7 = e7(lat);
         double lambda = radians(lonE7);
         double phi = radians(latE7);
-        return new Point(lonE7, latE7, Math.cos(phi) * Math.cos(lambda), Math.cos(phi) * Math.sin(lambda), Math.sin(phi));
+        return new Point(
+                lonE7, latE7, Math.cos(phi) * Math.cos(lambda), Math.cos(phi) * Math.sin(lambda), Math.sin(phi));
     }
 
     static long e7(double degrees) {
@@ -22,7 +23,9 @@ record Point(long lonE7, long latE7, double x, double y, double z) {
     }
 
     double meters(Point to) {
-        return 2 * EARTH_METERS * Math.atan2(length(x - to.x, y - to.y, z - to.z), length(x + to.x, y + to.y, z + to.z));
+        return 2
+                * EARTH_METERS
+                * Math.atan2(length(x - to.x, y - to.y, z - to.z), length(x + to.x, y + to.y, z + to.z));
     }
 
     /** Moves the vector along a great circle. The coordinates stay those of the report. */

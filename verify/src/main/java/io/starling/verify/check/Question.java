@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Question {
     /** The run's ids are ASCII, so this is the order of their bytes. */
-    static final Comparator<Member> RANK = Comparator.comparingDouble(Member::getMeters).thenComparing(Member::getId);
+    static final Comparator<Member> RANK =
+            Comparator.comparingDouble(Member::getMeters).thenComparing(Member::getId);
 
     private static final double PRECISION_METERS = 0.001;
 
@@ -27,7 +28,9 @@ final class Question {
         centre = query.hasNearest()
                 ? Point.of(nearest.getLon(), nearest.getLat())
                 : Point.of(query.getCircle().getLon(), query.getCircle().getLat());
-        last = query.hasNearest() && members.size() >= nearest.getK() ? members.stream().max(RANK).orElse(null) : null;
+        last = query.hasNearest() && members.size() >= nearest.getK()
+                ? members.stream().max(RANK).orElse(null)
+                : null;
         double limit = query.hasCircle()
                 ? query.getCircle().getMeters()
                 : nearest.hasMaxMeters() ? nearest.getMaxMeters() : Double.POSITIVE_INFINITY;
@@ -35,7 +38,9 @@ final class Question {
     }
 
     boolean mustHold(String id, State state, long snapshot) {
-        return state.mustExistAt(snapshot) && (reaches(state, -PRECISION_METERS) || winsTie(id, state)) && wants(id, state);
+        return state.mustExistAt(snapshot)
+                && (reaches(state, -PRECISION_METERS) || winsTie(id, state))
+                && wants(id, state);
     }
 
     boolean mayHold(String id, State state, long snapshot) {
@@ -59,7 +64,8 @@ final class Question {
             return Areas.contains(query.getWithin(), state.point());
         }
         Point point = state.pointAfter(query.getAheadSeconds());
-        return centre.chordMeters(point) <= reachMeters + slackMeters && centre.meters(point) <= reachMeters + slackMeters;
+        return centre.chordMeters(point) <= reachMeters + slackMeters
+                && centre.meters(point) <= reachMeters + slackMeters;
     }
 
     private boolean winsTie(String id, State state) {

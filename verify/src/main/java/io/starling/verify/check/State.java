@@ -11,11 +11,18 @@ import java.util.Set;
  * @param report the newest update or removal
  * @param reported the snapshot that applied it; if not {@code dated}, a snapshot before that one
  */
-record State(Version version, Write report, Point point, long reported, boolean dated, Set<String> tags, Set<String> marks) {
+record State(
+        Version version, Write report, Point point, long reported, boolean dated, Set<String> tags, Set<String> marks) {
     private static final double TOP_SPEED = 70;
 
     static final State UNBORN = new State(
-            Version.NONE, Write.newBuilder().setOp(Write.Op.REMOVE).build(), Point.of(0, 0), 0, true, Set.of(), Set.of());
+            Version.NONE,
+            Write.newBuilder().setOp(Write.Op.REMOVE).build(),
+            Point.of(0, 0),
+            0,
+            true,
+            Set.of(),
+            Set.of());
 
     State after(Write write, long snapshot, boolean exactly) {
         return switch (write.getOp()) {
@@ -26,14 +33,15 @@ record State(Version version, Write report, Point point, long reported, boolean 
                 yield new State(version, report, point, reported, dated, tags, Set.copyOf(changed));
             }
             case REMOVE -> new State(Version.of(write), write, point, snapshot, exactly, Set.of(), Set.of());
-            default -> new State(
-                    Version.of(write),
-                    write,
-                    Point.of(write.getLon(), write.getLat()),
-                    snapshot,
-                    exactly,
-                    write.hasTags() ? Set.copyOf(write.getTags().getValuesList()) : tags,
-                    marks);
+            default ->
+                new State(
+                        Version.of(write),
+                        write,
+                        Point.of(write.getLon(), write.getLat()),
+                        snapshot,
+                        exactly,
+                        write.hasTags() ? Set.copyOf(write.getTags().getValuesList()) : tags,
+                        marks);
         };
     }
 
@@ -68,7 +76,8 @@ record State(Version version, Write report, Point point, long reported, boolean 
 
     @Override
     public String toString() {
-        return report.getOp() + " " + version + (dated ? " at " : " unknown, after ") + reported + " place " + point.lonE7() + ","
-                + point.latE7() + (report.hasTtlSeconds() ? " ttl " + report.getTtlSeconds() : "") + " tags " + tags + " marks " + marks;
+        return report.getOp() + " " + version + (dated ? " at " : " unknown, after ") + reported + " place "
+                + point.lonE7() + "," + point.latE7() + (report.hasTtlSeconds() ? " ttl " + report.getTtlSeconds() : "")
+                + " tags " + tags + " marks " + marks;
     }
 }

@@ -89,7 +89,9 @@ final class Stream {
 
     private void onReceipt(Event event, Receipt receipt) {
         @Nullable Standing standing = unanswered.poll();
-        if (standing == null || standing.watch.getVersion() != receipt.getVersion() || !receipt.getError().isEmpty()) {
+        if (standing == null
+                || standing.watch.getVersion() != receipt.getVersion()
+                || !receipt.getError().isEmpty()) {
             claims.onViolation(Violation.BROKEN_STREAM, event, "unexpected receipt " + receipt);
             return;
         }
@@ -117,7 +119,9 @@ final class Stream {
             fits &= members.put(member.getKey(), member) == null;
         }
         for (Member moved : change.getMovedList()) {
-            Member member = members.computeIfPresent(moved.getKey(), (key, old) -> moved.toBuilder().setId(old.getId()).build());
+            Member member = members.computeIfPresent(
+                    moved.getKey(),
+                    (key, old) -> moved.toBuilder().setId(old.getId()).build());
             if (member == null) {
                 fits = false;
             } else {
@@ -129,7 +133,10 @@ final class Stream {
         }
         if (!result.getMore()) {
             if (snapshot < standing.through) {
-                claims.onViolation(Violation.SNAPSHOT_WENT_BACK, event, standing.watch.getName() + " got " + snapshot + " after " + standing.through);
+                claims.onViolation(
+                        Violation.SNAPSHOT_WENT_BACK,
+                        event,
+                        standing.watch.getName() + " got " + snapshot + " after " + standing.through);
             }
             claims.onResult(event, standing, snapshot, news);
             standing.through = snapshot;
@@ -143,7 +150,10 @@ final class Stream {
         }
         progressed = snapshot;
         byNumber.forEach((number, standing) -> {
-            if (!standing.dropped && standing.through != 0 && standing.through < snapshot && !progress.getExceptList().contains(number)) {
+            if (!standing.dropped
+                    && standing.through != 0
+                    && standing.through < snapshot
+                    && !progress.getExceptList().contains(number)) {
                 claims.onUnchanged(event, standing, snapshot);
                 standing.through = snapshot;
             }

@@ -36,7 +36,11 @@ final class Times {
         findings.count("claims of freshness");
         Witness write = arrived.before(freshAtMicros - FRESH_MICROS);
         if (snapshot < write.snapshot()) {
-            findings.add(Violation.LATE_UNMARKED, event, () -> "fresh until " + freshAtMicros / 1000 + " ms with snapshot " + snapshot + ", which lacks " + write);
+            findings.add(
+                    Violation.LATE_UNMARKED,
+                    event,
+                    () -> "fresh until " + freshAtMicros / 1000 + " ms with snapshot " + snapshot + ", which lacks "
+                            + write);
         }
     }
 }

@@ -24,7 +24,10 @@ public record Verdict(Map<Violation, Long> violations, List<String> report) {
             throw new IllegalArgumentException("The record has no end, so writes may be missing from it.");
         }
         if (times.acknowledged.before(Long.MAX_VALUE).snapshot() == 0) {
-            findings.add(Violation.INCONCLUSIVE, Event.noted(Event.Kind.END, "the run", 0, 0, ""), () -> "no write was acknowledged. A token needs the roles read and write.");
+            findings.add(
+                    Violation.INCONCLUSIVE,
+                    Event.noted(Event.Kind.END, "the run", 0, 0, ""),
+                    () -> "no write was acknowledged. A token needs the roles read and write.");
         }
         fleet.replay(times);
         var outages = new Outages(findings, faults);
@@ -33,7 +36,8 @@ public record Verdict(Map<Violation, Long> violations, List<String> report) {
         List<String> report = new ArrayList<>(findings.details);
         report.addAll(outages.describe());
         report.add("Checked: " + findings.checked);
-        report.add(findings.violations.isEmpty() ? "PASSED: every promise was kept." : "FAILED: " + findings.violations);
+        report.add(
+                findings.violations.isEmpty() ? "PASSED: every promise was kept." : "FAILED: " + findings.violations);
         return new Verdict(findings.violations, report);
     }
 }

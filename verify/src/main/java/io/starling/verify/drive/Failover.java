@@ -42,13 +42,17 @@ final class Failover implements Route {
         this.inputs = inputs;
         for (int i = 0; i <= QUERIES; i++) {
             Query query = i == 0 ? inputs.fleet() : inputs.query();
-            watched.add(new Watched(client.watch(i == 0 ? "fleet" : "q" + i, query, true, (standing, changes) -> {}), query));
+            watched.add(new Watched(
+                    client.watch(i == 0 ? "fleet" : "q" + i, query, true, (standing, changes) -> {}), query));
         }
     }
 
     @Override
     public void write(List<Write> writes, Consumer<Outcome> whenKnown) {
-        var request = WriteRequest.newBuilder().setNumber(++numbers).addAllWrites(writes).build();
+        var request = WriteRequest.newBuilder()
+                .setNumber(++numbers)
+                .addAllWrites(writes)
+                .build();
         long sent = loop.nowMicros();
         openSince.put(request, sent);
         client.write(writes, results -> {
@@ -57,7 +61,10 @@ final class Failover implements Route {
                 WriteResult result = results.get(i);
                 reply.addOutcomes(result.outcome()).addSnapshots(result.snapshot());
                 if (result.outcome() == Outcome.SUPERSEDED) {
-                    reply.addDetails(WriteDetail.newBuilder().setIndex(i).setEpoch(result.epoch()).setSeq(result.seq()));
+                    reply.addDetails(WriteDetail.newBuilder()
+                            .setIndex(i)
+                            .setEpoch(result.epoch())
+                            .setSeq(result.seq()));
                 }
             }
             loop.execute(() -> {
@@ -78,8 +85,11 @@ final class Failover implements Route {
     void query() {
         Query query = inputs.query();
         long sent = loop.nowMicros();
-        client.query(query).thenAcceptAsync(
-                answer -> loop.record(Event.of(Kind.QUERY, Event.CLIENT, sent, loop.nowMicros(), query, answer)), loop);
+        client.query(query)
+                .thenAcceptAsync(
+                        answer ->
+                                loop.record(Event.of(Kind.QUERY, Event.CLIENT, sent, loop.nowMicros(), query, answer)),
+                        loop);
     }
 
     void look() {
@@ -89,18 +99,31 @@ final class Failover implements Route {
             QueryResult result = one.standing.result();
             var answer = Answer.newBuilder().setSnapshot(result.snapshot()).setStale(result.stale());
             Event event = whole
-                    ? Event.of(Kind.SAMPLE, Event.CLIENT, before, loop.nowMicros(), one.query, answer.addAllMembers(result.members()).build())
-                    : Event.of(Kind.GLANCE, Event.CLIENT, before, loop.nowMicros(), Query.getDefaultInstance(), answer.build());
+                    ? Event.of(
+                            Kind.SAMPLE,
+                            Event.CLIENT,
+                            before,
+                            loop.nowMicros(),
+                            one.query,
+                            answer.addAllMembers(result.members()).build())
+                    : Event.of(
+                            Kind.GLANCE,
+                            Event.CLIENT,
+                            before,
+                            loop.nowMicros(),
+                            Query.getDefaultInstance(),
+                            answer.build());
             loop.record(event.withNote(one.standing.name()));
         }
     }
 
     void countCopies() {
-        client.status().thenAcceptAsync(
-                status -> status.getShardsList().stream()
-                        .mapToInt(ShardStatus::getCopies)
-                        .min()
-                        .ifPresent(copies -> loop.note(Kind.COPIES, Event.CLIENT, Integer.toString(copies))),
-                loop);
+        client.status()
+                .thenAcceptAsync(
+                        status -> status.getShardsList().stream()
+                                .mapToInt(ShardStatus::getCopies)
+                                .min()
+                                .ifPresent(copies -> loop.note(Kind.COPIES, Event.CLIENT, Integer.toString(copies))),
+                        loop);
     }
 }

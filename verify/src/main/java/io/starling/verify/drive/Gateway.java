@@ -36,7 +36,10 @@ final class Gateway {
         this.loop = loop;
         this.address = address;
         this.http = http;
-        channel = Grpc.newChannelBuilder(address, target.credentials()).executor(loop).disableRetry().build();
+        channel = Grpc.newChannelBuilder(address, target.credentials())
+                .executor(loop)
+                .disableRetry()
+                .build();
         var headers = new Metadata();
         if (!target.token().isEmpty()) {
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + target.token());
@@ -62,23 +65,40 @@ final class Gateway {
         long sent = loop.nowMicros();
         var request = GetRequest.newBuilder().setId(id).build();
         var reply = GetReply.newBuilder();
-        withDeadline().get(request, new Replies<GetReply>(reply::mergeFrom, status ->
-                record(Event.of(Kind.GET, address, sent, loop.nowMicros(), request, reply.build()), status)));
+        withDeadline()
+                .get(
+                        request,
+                        new Replies<GetReply>(
+                                reply::mergeFrom,
+                                status -> record(
+                                        Event.of(Kind.GET, address, sent, loop.nowMicros(), request, reply.build()),
+                                        status)));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
     void askIfReady() {
         long sent = loop.nowMicros();
-        http.sendAsync(readyz, HttpResponse.BodyHandlers.discarding()).whenCompleteAsync((reply, failure) -> {
-            String note = reply == null ? "no reply" : reply.statusCode() == 200 ? "" : "HTTP " + reply.statusCode();
-            loop.record(Event.noted(Kind.READY, address, sent, loop.nowMicros(), note));
-        }, loop);
+        http.sendAsync(readyz, HttpResponse.BodyHandlers.discarding())
+                .whenCompleteAsync(
+                        (reply, failure) -> {
+                            String note = reply == null
+                                    ? "no reply"
+                                    : reply.statusCode() == 200 ? "" : "HTTP " + reply.statusCode();
+                            loop.record(Event.noted(Kind.READY, address, sent, loop.nowMicros(), note));
+                        },
+                        loop);
     }
 
     private void record(Event event, Status status) {
-        loop.record(status.isOk()
-                ? event
-                : Event.noted(event.kind(), address, event.sent(), event.got(), status.getCode().name()));
+        loop.record(
+                status.isOk()
+                        ? event
+                        : Event.noted(
+                                event.kind(),
+                                address,
+                                event.sent(),
+                                event.got(),
+                                status.getCode().name()));
     }
 
     private StarlingGrpc.StarlingStub withDeadline() {

@@ -50,7 +50,8 @@ final class GatewayWatch {
             }
             request.addOps(watch(name, inputs.query(), inputs.chance(0.5)));
         }
-        WatchRequest built = request.addOps(WatchOp.newBuilder().setPing(++pings)).build();
+        WatchRequest built =
+                request.addOps(WatchOp.newBuilder().setPing(++pings)).build();
         long now = loop.nowMicros();
         loop.record(Event.of(Kind.WATCH_SENT, gateway.address, now, now, built, WatchFrame.getDefaultInstance()));
         stream.onNext(built);
@@ -65,7 +66,13 @@ final class GatewayWatch {
                 frame -> {
                     if (mine == generation) {
                         heardMicros = loop.nowMicros();
-                        loop.record(Event.of(Kind.WATCH_FRAME, gateway.address, heardMicros, heardMicros, WatchRequest.getDefaultInstance(), frame));
+                        loop.record(Event.of(
+                                Kind.WATCH_FRAME,
+                                gateway.address,
+                                heardMicros,
+                                heardMicros,
+                                WatchRequest.getDefaultInstance(),
+                                frame));
                     }
                 },
                 status -> {
@@ -85,7 +92,11 @@ final class GatewayWatch {
 
     private WatchOp watch(String name, Query query, boolean moves) {
         return WatchOp.newBuilder()
-                .setWatch(Watch.newBuilder().setName(name).setVersion(++versions).setQuery(query).setMoves(moves))
+                .setWatch(Watch.newBuilder()
+                        .setName(name)
+                        .setVersion(++versions)
+                        .setQuery(query)
+                        .setMoves(moves))
                 .build();
     }
 }

@@ -54,15 +54,22 @@ final class GatewayWrites implements Route {
 
     @Override
     public void write(List<Write> writes, Consumer<Outcome> whenKnown) {
-        if (!open.isEmpty() && loop.nowMicros() - open.firstEntry().getValue().sent > Gateway.PATIENCE_SECONDS * 1_000_000) {
+        if (!open.isEmpty()
+                && loop.nowMicros() - open.firstEntry().getValue().sent > Gateway.PATIENCE_SECONDS * 1_000_000) {
             giveUp();
         }
-        var request = WriteRequest.newBuilder().setNumber(++numbers).addAllWrites(writes).build();
+        var request = WriteRequest.newBuilder()
+                .setNumber(++numbers)
+                .addAllWrites(writes)
+                .build();
         var waiting = new Open(request, loop.nowMicros(), whenKnown);
         open.put(request.getNumber(), waiting);
         var to = stream();
         to.onNext(request);
-        to.onNext(WriteRequest.newBuilder().setNumber(++numbers).addWrites(NAMELESS).build());
+        to.onNext(WriteRequest.newBuilder()
+                .setNumber(++numbers)
+                .addWrites(NAMELESS)
+                .build());
         loop.after(WAIT_MS, () -> waiting.tell(Outcome.UNKNOWN));
     }
 
@@ -84,18 +91,21 @@ final class GatewayWrites implements Route {
     private ClientCallStreamObserver<WriteRequest> stream() {
         if (stream == null) {
             int mine = generation;
-            stream = (ClientCallStreamObserver<WriteRequest>) gateway.stub.write(new Replies<WriteReply>(this::onReply, status -> {
-                if (mine == generation) {
-                    giveUp();
-                }
-            }));
+            stream = (ClientCallStreamObserver<WriteRequest>)
+                    gateway.stub.write(new Replies<WriteReply>(this::onReply, status -> {
+                        if (mine == generation) {
+                            giveUp();
+                        }
+                    }));
         }
         return stream;
     }
 
     private void onReply(WriteReply reply) {
         long now = loop.nowMicros();
-        open.headMap(reply.getNumber(), true).values().forEach(earlier -> earlier.reached = Math.min(earlier.reached, now));
+        open.headMap(reply.getNumber(), true)
+                .values()
+                .forEach(earlier -> earlier.reached = Math.min(earlier.reached, now));
         Open waiting = open.remove(reply.getNumber());
         if (waiting != null) {
             loop.record(event(waiting, reply).reachedBy(waiting.reached));

@@ -68,13 +68,12 @@ final class Inputs {
         Place centre = place();
         double boxMeters = (box.north() - box.south()) * 111_000;
         int k = 1 + random.nextInt(chance(0.1) ? 20 : 6);
-        Query.Builder query =
-                switch (random.nextInt(8)) {
-                    case 0, 1, 2 -> Queries.nearest(centre.lon, centre.lat, k);
-                    case 3 -> Queries.nearest(centre.lon, centre.lat, k, boxMeters * random.nextDouble(0.02, 0.2));
-                    case 4, 5 -> Queries.circle(centre.lon, centre.lat, boxMeters * random.nextDouble(0.02, 0.2));
-                    default -> Query.newBuilder().setWithin(area());
-                };
+        Query.Builder query = switch (random.nextInt(8)) {
+            case 0, 1, 2 -> Queries.nearest(centre.lon, centre.lat, k);
+            case 3 -> Queries.nearest(centre.lon, centre.lat, k, boxMeters * random.nextDouble(0.02, 0.2));
+            case 4, 5 -> Queries.circle(centre.lon, centre.lat, boxMeters * random.nextDouble(0.02, 0.2));
+            default -> Query.newBuilder().setWithin(area());
+        };
         if (!query.hasWithin() && chance(0.25)) {
             query.setAheadSeconds(1 + random.nextInt(120));
         }

@@ -78,8 +78,8 @@ final class Mover {
             insist(Writes.remove(id, ++seq).setEpoch(epoch).build());
         } else if (draw < 81) {
             for (int racer = 0; racer < RACERS; racer++) {
-                var claim = Writes.claim(id, Inputs.CLAIMED, Queries.having(Inputs.FREE), round + "/" + racer)
-                        .toBuilder();
+                var claim =
+                        Writes.claim(id, Inputs.CLAIMED, Queries.having(Inputs.FREE), round + "/" + racer).toBuilder();
                 claim.getMarkBuilder().addAdd(winner(racer));
                 insist(claim.build());
             }
@@ -138,9 +138,13 @@ final class Mover {
             start();
             return;
         }
-        Write write = settled.get(inputs.chance(0.3) ? settled.size() - 1 : inputs.random.nextInt(settled.size())).write;
+        Write write =
+                settled.get(inputs.chance(0.3) ? settled.size() - 1 : inputs.random.nextInt(settled.size())).write;
         if (write.getEpoch() > 0 && inputs.chance(0.3)) {
-            write = write.toBuilder().setEpoch(write.getEpoch() - 1).setSeq(1_000_000_000L + round).build();
+            write = write.toBuilder()
+                    .setEpoch(write.getEpoch() - 1)
+                    .setSeq(1_000_000_000L + round)
+                    .build();
         }
         open++;
         routes.get().write(List.of(write), outcome -> finish());

@@ -42,7 +42,8 @@ public final class Recorder {
      *
      * @param client for the share of the traffic that fails over; the caller closes it
      */
-    public static void run(Target target, StarlingClient client, Box box, long seed, BooleanSupplier over, Consumer<Event> history)
+    public static void run(
+            Target target, StarlingClient client, Box box, long seed, BooleanSupplier over, Consumer<Event> history)
             throws IOException {
         var inputs = new Inputs(seed, "verify-" + UUID.randomUUID().toString().substring(0, 8), box);
         var recorder = new Recorder(new Loop(history), inputs, client);
@@ -68,7 +69,11 @@ public final class Recorder {
         }
         for (int i = 0; i < Inputs.OBJECTS; i++) {
             boolean throughClient = i % THROUGH_CLIENT == 0;
-            movers.add(new Mover(loop, inputs, inputs.id(i), () -> throughClient ? failover : routes.get(inputs.random.nextInt(routes.size()))));
+            movers.add(new Mover(
+                    loop,
+                    inputs,
+                    inputs.id(i),
+                    () -> throughClient ? failover : routes.get(inputs.random.nextInt(routes.size()))));
         }
         movers.forEach(Mover::start);
         lookedMicros = loop.nowMicros();
@@ -98,7 +103,8 @@ public final class Recorder {
         movers.forEach(Mover::stop);
         long deadline = loop.nowMicros() + SETTLE_MICROS;
         when(() -> movers.stream().allMatch(Mover::isIdle) || loop.nowMicros() > deadline, () -> {
-            loop.every(STATUS_MS, () -> gateways.forEach(gateway -> gateway.query(inputs.fleet(), () -> readBack = true)));
+            loop.every(
+                    STATUS_MS, () -> gateways.forEach(gateway -> gateway.query(inputs.fleet(), () -> readBack = true)));
             when(() -> readBack || loop.nowMicros() > deadline, this::end);
         });
     }

@@ -23,10 +23,16 @@ import org.jspecify.annotations.Nullable;
  * @param token empty for none
  * @param authority a PEM file, or null for the authorities that Java trusts
  */
-public record Target(List<String> gateways, String token, boolean tls, @Nullable Path authority) {
+public record Target(
+        List<String> gateways,
+        String token,
+        boolean tls,
+        @Nullable Path authority) {
     ChannelCredentials credentials() throws IOException {
         if (authority != null) {
-            return TlsChannelCredentials.newBuilder().trustManager(authority.toFile()).build();
+            return TlsChannelCredentials.newBuilder()
+                    .trustManager(authority.toFile())
+                    .build();
         }
         return tls ? TlsChannelCredentials.create() : InsecureChannelCredentials.create();
     }
@@ -39,7 +45,8 @@ public record Target(List<String> gateways, String token, boolean tls, @Nullable
         try (InputStream pem = Files.newInputStream(authority)) {
             var store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
-            for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
                 store.setCertificateEntry("authority-" + store.size(), certificate);
             }
             var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());

@@ -16,7 +16,14 @@ import java.io.UncheckedIOException;
  * @param note why there is no reply, unless the kind says otherwise
  */
 public record Event(
-        Kind kind, String source, long sent, long reached, long got, ByteString request, ByteString reply, String note) {
+        Kind kind,
+        String source,
+        long sent,
+        long reached,
+        long got,
+        ByteString request,
+        ByteString reply,
+        String note) {
     /** The source of what went through the Java client, which fails over. */
     public static final String CLIENT = "client";
 
