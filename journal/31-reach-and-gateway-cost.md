@@ -37,4 +37,10 @@ ran at once on a busy machine, once each, and the times include the watches and 
 | Plain queries, 13% with several parts | 1,462 ns | 1,283 ns |
 | Looking 10 to 60 s ahead, 94% with several parts | 3,634 ns | 2,853 ns |
 
+Those runs used the serial collector, which hid a mistake. Under G1, which nodes use, the same prefetcher made things
+worse. The likely cause is that it stored references in a long-lived array, and G1 puts a memory fence after such a
+store. With no such stores in the prefetcher, the list of touched plans, the held pieces and the netting, plain queries
+took 772 ns a change under G1, against 997 ns with no prefetcher and 1,161 ns with the first one, which commit 66d4e47
+holds (one run each, at once).
+
 Parts and plans in flat arrays would save more, and were not tried.

@@ -13,8 +13,11 @@ import java.util.List;
  */
 final class NetChange {
     private static final int NO_PART = -1;
+
+    /** A table left larger than this would cost a cache miss for each key of the many small folds. */
+    private static final int SMALL_FOLD = 512;
+
     private static final int KEPT_FATES = 1 << 14;
-    private static final byte[] EMPTY = new byte[0];
 
     /** What became of one object. */
     private static final class Fate {
@@ -22,12 +25,12 @@ final class NetChange {
         boolean wasMember;
         int lastSeenIn;
         int heldBy;
-        byte[] idSource = EMPTY;
+        int idPiece;
         int idFrom;
         int idTo;
 
         /** The newest member is {@code start} to {@code end}, less its id field from {@code gap} to {@code gapEnd}. */
-        byte[] source = EMPTY;
+        int piece;
 
         int start;
         int gap;
@@ -55,7 +58,7 @@ final class NetChange {
                 reader.open(pieces.source(piece), pieces.offset(piece), pieces.length(piece));
                 while (reader.next()) {
                     if (reader.step != ChangeReader.Step.RESET) {
-                        note(index);
+                        note(index, piece);
                     } else {
                         Invariant.check(
                                 !part.published && piece == part.firstPiece,
@@ -71,13 +74,16 @@ final class NetChange {
         for (int i = 0; i < count; i++) {
             write(fates.get(i), moves, change);
         }
+        if (count > SMALL_FOLD) {
+            fateByKey.trim(SMALL_FOLD);
+        }
         count = 0;
         if (fates.size() > KEPT_FATES) {
             fates.subList(KEPT_FATES, fates.size()).clear();
         }
     }
 
-    private void note(int part) {
+    private void note(int part, int piece) {
         Fate fate = fateOf(reader.key);
         if (fate.lastSeenIn != part) {
             fate.lastSeenIn = part;
@@ -91,13 +97,13 @@ final class NetChange {
             return;
         }
         fate.heldBy = part;
-        fate.source = reader.bytes;
+        fate.piece = piece;
         fate.start = reader.start;
         fate.gap = reader.idStart;
         fate.gapEnd = reader.idEnd;
         fate.end = reader.end;
         if (reader.step == ChangeReader.Step.ENTERED) {
-            fate.idSource = reader.bytes;
+            fate.idPiece = piece;
             fate.idFrom = reader.idStart;
             fate.idTo = reader.idEnd;
         }
@@ -130,14 +136,12 @@ final class NetChange {
             int tail = fate.end - fate.gapEnd;
             change.beginField(
                     fate.wasMember ? Change.MOVED_FIELD_NUMBER : Change.ENTERED_FIELD_NUMBER, head + idBytes + tail);
-            change.append(fate.source, fate.start, head);
+            change.append(pieces.source(fate.piece), fate.start, head);
             if (idBytes > 0) {
-                change.append(fate.idSource, fate.idFrom, idBytes);
+                change.append(pieces.source(fate.idPiece), fate.idFrom, idBytes);
             }
-            change.append(fate.source, fate.gapEnd, tail);
+            change.append(pieces.source(fate.piece), fate.gapEnd, tail);
         }
         fateByKey.remove(fate.key);
-        fate.source = EMPTY;
-        fate.idSource = EMPTY;
     }
 }

@@ -1,7 +1,9 @@
 package io.starling.cluster.queries;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The changes that parts have had and their subscribers have not, as ranges of the frames that they came in. Each
@@ -13,7 +15,15 @@ final class Pieces {
     private static final byte[] EMPTY = new byte[0];
 
     private final IntArrayList free = new IntArrayList();
-    private byte[][] sources = new byte[0][];
+
+    /** The frames' bytes, and how many pieces lie in each. */
+    private final List<byte[]> frames = new ArrayList<>();
+
+    private final IntArrayList piecesInFrame = new IntArrayList();
+    private final IntArrayList freeFrames = new IntArrayList();
+    private int lastFrame = NONE;
+
+    private int[] sources = new int[0];
     private int[] offsets = new int[0];
     private int[] lengths = new int[0];
     private int[] following = new int[0];
@@ -28,7 +38,7 @@ final class Pieces {
             lengths = Arrays.copyOf(lengths, capacity);
             following = Arrays.copyOf(following, capacity);
         }
-        sources[piece] = source;
+        sources[piece] = retain(source);
         offsets[piece] = offset;
         lengths[piece] = length;
         following[piece] = NONE;
@@ -42,7 +52,7 @@ final class Pieces {
     }
 
     byte[] source(int piece) {
-        return sources[piece];
+        return frames.get(sources[piece]);
     }
 
     int offset(int piece) {
@@ -59,10 +69,28 @@ final class Pieces {
 
     void release(Part part) {
         for (int piece = part.firstPiece; piece != NONE; piece = following[piece]) {
-            sources[piece] = EMPTY;
+            if (--piecesInFrame.elements()[sources[piece]] == 0) {
+                frames.set(sources[piece], EMPTY);
+                freeFrames.add(sources[piece]);
+                lastFrame = NONE;
+            }
             free.add(piece);
             part.plan.heldPieces--;
         }
         part.firstPiece = NONE;
+    }
+
+    private int retain(byte[] frame) {
+        if (lastFrame == NONE || frames.get(lastFrame) != frame) {
+            if (freeFrames.isEmpty()) {
+                freeFrames.add(frames.size());
+                frames.add(EMPTY);
+                piecesInFrame.add(0);
+            }
+            lastFrame = freeFrames.popInt();
+            frames.set(lastFrame, frame);
+        }
+        piecesInFrame.elements()[lastFrame]++;
+        return lastFrame;
     }
 }

@@ -1,19 +1,17 @@
 package io.starling.cluster.queries;
 
 import io.starling.cluster.region.PartialEntries;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Pulls into the cache what a frame's next entries will need. Each entry leads through several objects that are far
  * apart, and waiting for them one by one takes longer than all the rest. In short loops the waits overlap.
+ * Each loop looks the parts up again: storing a reference would cost a memory fence under G1, which ends the overlap.
  */
 final class Prefetcher {
     private static final int BATCH = 64;
 
     private final PartTable table;
     private final long[] ids = new long[BATCH];
-    private final @Nullable Part[] parts = new Part[BATCH];
-    private final NearestMerge[] merges = new NearestMerge[BATCH];
 
     /** Keeps the compiler from dropping the reads. */
     long sum;
@@ -28,21 +26,21 @@ final class Prefetcher {
         while (count < BATCH && ahead.next()) {
             ids[count++] = ahead.part();
         }
-        for (int i = 0; i < count; i++) {
-            parts[i] = table.find(ids[i]);
-        }
         long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += table.find(ids[i]) == null ? 0 : 1;
+        }
         int merging = 0;
         for (int i = 0; i < count; i++) {
-            Part part = parts[i];
+            Part part = table.find(ids[i]);
             if (part != null) {
                 read += part.plan.parts.length + part.plan.number;
             }
         }
         for (int i = 0; i < count; i++) {
-            Part part = parts[i];
+            Part part = table.find(ids[i]);
             if (part != null && part.plan.merge != null) {
-                merges[merging++] = part.plan.merge;
+                ids[merging++] = ids[i];
                 read += part.plan.merge.size();
                 for (Part other : part.plan.parts) {
                     read += other.count;
@@ -50,7 +48,10 @@ final class Prefetcher {
             }
         }
         for (int i = 0; i < merging; i++) {
-            read += merges[i].touch();
+            Part part = table.find(ids[i]);
+            if (part != null && part.plan.merge != null) {
+                read += part.plan.merge.touch();
+            }
         }
         sum += read;
         return count;

@@ -30,7 +30,9 @@ final class Publisher {
     private final Prefetcher prefetcher;
     private final ChangeReader reader = new ChangeReader();
     private final ProtoBuffer change = new ProtoBuffer();
-    private final List<Plan> touched = new ArrayList<>();
+
+    /** New for each step, because G1 makes a store into an old array far dearer. */
+    private List<Plan> touched = new ArrayList<>();
 
     Publisher(Env env, Plans plans) {
         this.env = env;
@@ -46,6 +48,7 @@ final class Publisher {
      * @param leftBehind hosts that held the frontier before, and have not reported this one
      */
     void step(long before, long frontier, List<HostLink> due, List<HostLink> leftBehind) {
+        touched = new ArrayList<>(touched.size());
         List<HostLink> changed = new ArrayList<>(leftBehind);
         for (HostLink link : due) {
             if (link.applied != 0 && link.applied != before) {
@@ -64,7 +67,6 @@ final class Publisher {
                 publish(plan, frontier);
             }
         }
-        touched.clear();
     }
 
     private void apply(ByteString entries) {

@@ -46,21 +46,23 @@ public final class PartialEntries {
 
     /** A cursor, which starts before the first entry. */
     public static final class Reader {
+        private final byte[] bytes;
         private final ByteBuffer buffer;
         private int at;
         private int next;
 
         public Reader(ByteString entries) {
-            this(ByteBuffer.wrap(entries.toByteArray()).order(ByteOrder.LITTLE_ENDIAN));
+            this(entries.toByteArray());
         }
 
-        private Reader(ByteBuffer buffer) {
-            this.buffer = buffer;
+        private Reader(byte[] bytes) {
+            this.bytes = bytes;
+            buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         }
 
         /** Another cursor, before the first of the same entries. */
         public Reader twin() {
-            return new Reader(buffer);
+            return new Reader(bytes);
         }
 
         public boolean next() {
@@ -91,7 +93,7 @@ public final class PartialEntries {
 
         /** Holds every entry's change, and is never written again. */
         public byte[] bytes() {
-            return buffer.array();
+            return bytes;
         }
 
         public int changeOffset() {
