@@ -1,0 +1,37 @@
+# What speed classes gain
+
+## The problem
+
+Objects are grouped by speed class. The targets were that this makes the index 3 times cheaper on look-ahead queries than
+one class does, and costs nothing on queries about the present.
+
+## Options
+
+All three builds ran `IndexBenchmark` at scale 0.25 in one JVM, taking turns. Each figure is the CPU of the whole index
+in µs for each update, for seeds 11, 12 and 13. The machine's load differed between seeds, so compare within a column.
+
+| Build | `ahead` | `rush` |
+|---|---|---|
+| One class (commit b52b36b) | 8.79, 6.71, 8.05 | 2.53, 1.87, 1.56 |
+| Five classes (commit 3e5c4b5) | 6.09, 4.36, 5.23 | not run: it is the same code as the next |
+| Five classes, divided by heading while look-ahead queries are common | 5.62, 4.26, 4.88 | 2.60, 1.89, 1.63 |
+
+**Both targets are missed.** Classes make `ahead` 1.6 times cheaper, not 3, and cost 1 to 5% on `rush`.
+They also cut the longest step on `ahead` from 10-16 ms to 4-5 ms.
+
+## Why
+
+Classes can only make searches cheaper, and searches are 27% of the profile of `ahead`. Another 28% is finding the queries
+along each report's track, which does not depend on the grids, and the rest is the work of `rush`. Even free searches would
+give a ratio of only about 2.2.
+
+The one-class build is also a strong rival. Its cells hold a rough velocity beside each place, so it rejects an object without
+fetching its record, and its window goes by the fastest object seen (30 m/s here), not by the limit of 70 m/s.
+
+We expected much more from headings than the 2 to 8% that they gave. They shrink each window, but there are up to 55 grids, and
+a search reads at least one cell in each. Cells of 32 objects, not 64, made `ahead` 4% and `rush` 6% dearer.
+
+## The choice
+
+Classes with headings. What to try next: keep the objects that most queries want (the free ones) in grids of their own, so that
+a search reads a third of the entries; and follow an object's old and new track in one walk.

@@ -1,0 +1,41 @@
+# Where the index spends its time
+
+## The problem
+
+The budget was 1.5 µs for each update, or 3 cores. The first exact build (commit ba4b6c3) took 2.5 to 3.5 µs in
+`IndexBenchmark rush`, on a busy machine. Its profile was flat, and mostly cache misses.
+
+## What was tried
+
+Each row compares two builds that ran at the same time, in µs for each update. Rows ran under different loads.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Fetch query lists and cells in batches, scan them without branches, keep a small polygon as one array (commit a1ed48f) | 3.34, 3.55 | 2.65, 3.01 | Yes |
+| Fewer spare candidates, and somewhat larger query cells (commit f3e9075) | 2.56 | 2.37 | Yes |
+| Fetch the ids of objects with hits early | 2.41 | 2.37 | Yes |
+| Fetch the changed records again before matching | 2.41 | 2.37 | No: too little for the code |
+| Transparent huge pages | 3.50 | 2.96 | A JVM flag |
+
+## A rider on another continent
+
+A query is listed under an ellipse around its guard circle. For a circle thousands of kilometres wide that ellipse held the
+whole fleet, so each report paid for an exact distance to each such query. With one rider in a thousand abroad
+(`IndexBenchmark abroad 0.1`) an update cost 3.68 µs, against 2.56 in `rush`. Such queries are now kept in a plain list and
+tested by the chord between unit vectors: 2.43, against 2.37. The same list serves the poles and the 180th meridian.
+
+## Where it stands
+
+The budget is missed: 2.1 to 2.6 µs at the full load, on the busy machine. No quiet machine was measured.
+
+| Share of `rush` | Work |
+|---|---|
+| 32% | Finding the queries that cover each change |
+| 17% | Applying reports to the records and grids |
+| 12% | Searching, for new nearest queries and those that run short |
+| 9% | Re-ranking and encoding nearest results |
+| 8% | Judging and encoding areas |
+| 8% | Fetching queries into the cache |
+| 5% | Listing and unlisting queries |
+
+What to try next: covers of 16 bytes, not 24, and starting each walk below the empty top levels of the query cells.
