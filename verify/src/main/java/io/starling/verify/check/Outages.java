@@ -16,6 +16,7 @@ import java.util.TreeMap;
 /** What faults cost in time, at each gateway and through the Java client, and whether cut-off gateways refused. */
 final class Outages {
     private static final long REFUSE_WITHIN_MICROS = 1_000_000;
+    private static final long SHORTEST_SHOWN_MICROS = 250_000;
     private static final int SPELLS_SHOWN = 12;
     private static final String ROW = "%-28s %8s %9s %11s %12s %13s %10s";
     private static final Set<Outcome> SETTLED =
@@ -75,7 +76,9 @@ final class Outages {
     List<String> describe() {
         List<String> lines = new ArrayList<>();
         byGatewayAndService.forEach((name, probes) -> {
-            List<Spell> spells = probes.list();
+            List<Spell> spells = probes.list().stream()
+                    .filter(spell -> spell.to() - spell.from() >= SHORTEST_SHOWN_MICROS)
+                    .toList();
             if (!spells.isEmpty()) {
                 lines.add(name + " (s): " + spells.subList(0, Math.min(spells.size(), SPELLS_SHOWN))
                         + (spells.size() > SPELLS_SHOWN ? " and " + (spells.size() - SPELLS_SHOWN) + " more" : ""));

@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** Follows one stream of standing queries as its subscriber would, and passes on each claim that it makes. */
 final class Stream {
     interface Claims {
-        /** @param news the members that this frame told of */
+        /** The query has a whole result. The news are the members that this frame told of. */
         void onResult(Event event, Standing standing, long snapshot, List<Member> news);
 
         /** The query has no unsent change up to the snapshot. */
         default void onUnchanged(Event event, Standing standing, long snapshot) {}
 
-        /** @param pingMicros when the ping that it answers was sent, or -1 */
+        /** The time is when the ping that it answers was sent, or -1. */
         default void onProgress(Event event, Progress progress, long pingMicros) {}
 
         default void onViolation(Violation kind, Event event, String detail) {}

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * @param report for people, with the summary last
  */
 public record Verdict(Map<Violation, Long> violations, List<String> report) {
-    /** @param history plays the events to a reader, and is called twice, so that answers need not stay in memory */
+    /** Has the history play its events twice, so that the answers need not stay in memory. */
     public static Verdict of(Consumer<Consumer<Event>> history, List<Fault> faults) {
         var findings = new Findings();
         var fleet = new Fleet(findings);

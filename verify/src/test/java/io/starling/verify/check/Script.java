@@ -1,0 +1,154 @@
+package io.starling.verify.check;
+
+import com.google.protobuf.MessageLite;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Change;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Result;
+import io.starling.api.v1.Watch;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.verify.history.Event;
+import io.starling.verify.history.Event.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Spells out a small history, one exchange after another. */
+final class Script {
+    static final String GATEWAY = "gateway:1";
+
+    final List<Event> events = new ArrayList<>(List.of(Event.noted(Kind.START, "", 0, 0, "0")));
+    final List<Fault> faults = new ArrayList<>();
+    private long nowMicros;
+
+    Script sleep(long millis) {
+        nowMicros += millis * 1000;
+        return this;
+    }
+
+    Script write(Write.Builder write, Outcome outcome, long snapshot) {
+        return write(write, WriteReply.newBuilder().addOutcomes(outcome).addSnapshots(snapshot));
+    }
+
+    Script superseded(Write.Builder write, long epoch, long seq) {
+        var stored = WriteDetail.newBuilder().setEpoch(epoch).setSeq(seq);
+        return write(
+                write,
+                WriteReply.newBuilder()
+                        .addOutcomes(Outcome.SUPERSEDED)
+                        .addSnapshots(0)
+                        .addDetails(stored));
+    }
+
+    /** Delays the last reply, without changing when its request arrived. */
+    Script answeredAfter(long millis) {
+        Event last = events.remove(events.size() - 1);
+        events.add(new Event(
+                last.kind(),
+                last.source(),
+                last.sent(),
+                last.reached(),
+                last.got() + millis * 1000,
+                last.request(),
+                last.reply(),
+                ""));
+        return this;
+    }
+
+    Script query(Query.Builder query, long snapshot, Member... members) {
+        return add(
+                Kind.QUERY,
+                query.build(),
+                Answer.newBuilder()
+                        .setSnapshot(snapshot)
+                        .addAllMembers(List.of(members))
+                        .build());
+    }
+
+    Script absent(String id, long snapshot) {
+        return add(
+                Kind.GET,
+                GetRequest.newBuilder().setId(id).build(),
+                GetReply.newBuilder().setSnapshot(snapshot).build());
+    }
+
+    Script glance(long snapshot, boolean stale) {
+        return add(
+                Kind.GLANCE,
+                Query.getDefaultInstance(),
+                Answer.newBuilder().setSnapshot(snapshot).setStale(stale).build());
+    }
+
+    Script watch(Query.Builder query, boolean moves) {
+        events.add(Event.noted(Kind.WATCH_OPEN, GATEWAY, nowMicros, nowMicros, ""));
+        return send(WatchOp.newBuilder()
+                        .setWatch(
+                                Watch.newBuilder().setName("q").setQuery(query).setMoves(moves)))
+                .frame(WatchFrame.newBuilder().addReceipts(Receipt.newBuilder().setName("q")));
+    }
+
+    Script ping(long token) {
+        return send(WatchOp.newBuilder().setPing(token));
+    }
+
+    Script result(long snapshot, Member... members) {
+        var change = Change.newBuilder().setReset(true);
+        for (Member member : members) {
+            change.addEntered(member.toBuilder().setKey(change.getEnteredCount()));
+        }
+        return change(snapshot, change);
+    }
+
+    Script change(long snapshot, Change.Builder change) {
+        return frame(WatchFrame.newBuilder()
+                .setSnapshot(snapshot)
+                .addResults(Result.newBuilder().setChange(change)));
+    }
+
+    Script progress(long snapshot, long pong, Integer... except) {
+        return frame(WatchFrame.newBuilder()
+                .setProgress(Progress.newBuilder()
+                        .setSnapshot(snapshot)
+                        .setPong(pong)
+                        .addAllExcept(List.of(except))));
+    }
+
+    Script cutOff(long millis) {
+        faults.add(new Fault(nowMicros / 1000, nowMicros / 1000 + millis, "cut", List.of(GATEWAY)));
+        return this;
+    }
+
+    Verdict verdict() {
+        events.add(Event.noted(Kind.END, "", nowMicros, nowMicros, ""));
+        return Verdict.of(events::forEach, faults);
+    }
+
+    private Script write(Write.Builder write, WriteReply.Builder reply) {
+        return add(Kind.WRITE, WriteRequest.newBuilder().addWrites(write).build(), reply.build());
+    }
+
+    private Script send(WatchOp.Builder op) {
+        return add(Kind.WATCH_SENT, WatchRequest.newBuilder().addOps(op).build(), WatchFrame.getDefaultInstance());
+    }
+
+    private Script frame(WatchFrame.Builder frame) {
+        return add(Kind.WATCH_FRAME, WatchRequest.getDefaultInstance(), frame.build());
+    }
+
+    private Script add(Kind kind, MessageLite request, MessageLite reply) {
+        nowMicros += 1000;
+        events.add(Event.of(kind, GATEWAY, nowMicros - 500, nowMicros, request, reply));
+        return this;
+    }
+}

@@ -1,0 +1,310 @@
+package io.starling.verify.check;
+
+import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.CONFLICT;
+import static io.starling.api.v1.Outcome.DUPLICATE;
+import static io.starling.api.v1.Outcome.REFUSED;
+import static io.starling.api.v1.Outcome.UNKNOWN;
+import static io.starling.verify.check.Violation.*;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Write;
+import io.starling.client.Queries;
+import io.starling.client.Writes;
+import io.starling.verify.history.Event;
+import io.starling.verify.history.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each case is one history in two versions: a right one, which must pass, and one with a planted violation. */
+class VerdictTest {
+    private static final double METERS_PER_DEGREE = 6_371_008.8 * Math.PI / 180;
+
+    // Objects stand on the equator, so a distance from 0,0 is their longitude.
+    private static final Member A = member("a", 1, 1, 10);
+    private static final Member B = member("b", 1, 2, 20);
+    private static final Member A_MOVED = member("a", 2, 3, 30);
+
+    record Case(String name, Violation expected, BiFunction<Script, Boolean, Script> story) {
+        @Override
+        public String toString() {
+            return name;
+        }
+    }
+
+    static List<Case> cases() {
+        return List.of(
+                new Case(
+                        "an acknowledged move is lost",
+                        LOST_WRITE,
+                        (s, bad) -> moved(s).query(all(), 30, bad ? A : A_MOVED, B)),
+                new Case("an acknowledged object is lost", MISSING, (s, bad) -> s.absent(bad ? "a" : "c", 20)),
+                new Case(
+                        "a query misses an acknowledged write",
+                        MISSED_OWN_WRITE,
+                        (s, bad) -> s.query(nearest(1), bad ? 10 : 20, A)),
+                new Case("a neighbour is skipped", MISSING, (s, bad) -> s.query(nearest(1), 20, bad ? B : A)),
+                new Case("fewer than k", MISSING, (s, bad) -> s.query(nearest(bad ? 2 : 1), 20, A)),
+                new Case("more than k", EXTRA, (s, bad) -> s.query(nearest(bad ? 1 : 2), 20, A, B)),
+                new Case(
+                        "a member is doubled",
+                        DOUBLED,
+                        (s, bad) -> bad ? s.query(all(), 20, A, B, A) : s.query(all(), 20, A, B)),
+                new Case(
+                        "ranks are swapped",
+                        WRONG_ORDER,
+                        (s, bad) -> s.query(nearest(2), 20, bad ? B : A, bad ? A : B)),
+                new Case(
+                        "a tie goes to the higher id",
+                        MISSING,
+                        (s, bad) -> s.write(update("c", 1, 1), APPLIED, 30)
+                                .query(nearest(1), 30, bad ? member("c", 1, 1, 30) : A)),
+                new Case(
+                        "a distance is 2 mm off",
+                        WRONG_MEMBER,
+                        (s, bad) -> s.query(
+                                nearest(1),
+                                20,
+                                A.toBuilder()
+                                        .setMeters(A.getMeters() + (bad ? 0.002 : 0))
+                                        .build())),
+                new Case(
+                        "a circle is too wide",
+                        EXTRA,
+                        (s, bad) -> s.query(Queries.circle(0, 0, METERS_PER_DEGREE + (bad ? -0.002 : 0.002)), 20, A)),
+                new Case(
+                        "a polygon's edge is outside",
+                        MISSING,
+                        (s, bad) -> s.query(Queries.within(0, -1, bad ? 2 : 1.9999999, 1, 0, 1, 0, -1), 20)),
+                new Case(
+                        "the 180th meridian hides a neighbour",
+                        MISSING,
+                        (s, bad) -> s.write(update("c", 1, -179.9), APPLIED, 30)
+                                .query(Queries.nearest(179.9, 0, 1, bad ? 23_000 : 22_000), 30)),
+                new Case(
+                        "look-ahead is ignored",
+                        MISSING,
+                        (s, bad) -> s.write(update("c", 1, 0.02).setSpeed(99).setHeading(270), APPLIED, 30)
+                                .query(Queries.circle(0, 0, 100).setAheadSeconds(bad ? 32 : 23), 30)),
+                new Case(
+                        "a filter is ignored",
+                        EXTRA,
+                        (s, bad) -> s.query(nearest(1).setFilter(Queries.having(bad ? "van" : "free")), 20, A)),
+                new Case(
+                        "an object outlives its expiry",
+                        EXTRA,
+                        (s, bad) -> s.write(update("a", 2, 3).setTtlSeconds(1), APPLIED, 30)
+                                .query(all(), bad ? 1_000_030 : 1_000_029, A_MOVED, B)),
+                new Case(
+                        "an object expires early",
+                        MISSING,
+                        (s, bad) -> s.write(update("a", 2, 3).setTtlSeconds(1), APPLIED, 30)
+                                .absent("a", bad ? 1_000_029 : 1_000_030)),
+                new Case(
+                        "a removed object stays",
+                        LOST_WRITE,
+                        (s, bad) -> s.write(Writes.remove("a", 2), APPLIED, 30).query(nearest(1), 30, bad ? A : B)),
+                new Case(
+                        "a refused write applies",
+                        REFUSED_BUT_APPLIED,
+                        (s, bad) -> s.write(update("a", 2, 3), bad ? REFUSED : UNKNOWN, 0)
+                                .query(all(), 30, A_MOVED, B)),
+                new Case(
+                        "an unknown write is shown and undone",
+                        LOST_WRITE,
+                        (s, bad) -> s.write(update("a", 2, 3), UNKNOWN, 0)
+                                .query(all(), 30, A_MOVED, B)
+                                .query(all(), 40, bad ? A : A_MOVED, B)),
+                new Case(
+                        "an unseen unknown write acts and is undone",
+                        UNKNOWN_BOTH_WAYS,
+                        (s, bad) -> s.write(update("a", 2, 3), UNKNOWN, 0)
+                                .query(nearest(1), 30, bad ? B : A)
+                                .query(nearest(1), 40, bad ? A : B)),
+                new Case(
+                        "an old epoch wins",
+                        SEQUENCE_WENT_BACK,
+                        (s, bad) -> s.write(update("a", 1, 3).setEpoch(bad ? 2 : 1), APPLIED, 30)
+                                .write(update("a", 9, 4).setEpoch(1), APPLIED, 40)),
+                new Case(
+                        "superseded names an old report",
+                        WRONG_OUTCOME,
+                        (s, bad) -> moved(s).superseded(update("a", 0, 1), 0, bad ? 1 : 2)),
+                new Case(
+                        "a retry applies again",
+                        RETRY_DIFFERS,
+                        (s, bad) -> s.write(update("b", 1, 2), bad ? APPLIED : DUPLICATE, 20)),
+                new Case(
+                        "a write joins a snapshot that was shown",
+                        SNAPSHOT_WENT_BACK,
+                        (s, bad) -> moved(s.absent("c", bad ? 30 : 29))),
+                new Case(
+                        "two claims win",
+                        WRONG_CLAIM,
+                        (s, bad) ->
+                                s.write(claim("1/0"), APPLIED, 30).write(claim("1/1"), bad ? APPLIED : CONFLICT, 40)),
+                new Case(
+                        "no claim wins",
+                        WRONG_CLAIM,
+                        (s, bad) ->
+                                s.write(claim("1/0"), CONFLICT, 30).write(claim("1/1"), bad ? CONFLICT : UNKNOWN, 0)),
+                new Case(
+                        "a winner's retry loses",
+                        RETRY_DIFFERS,
+                        (s, bad) ->
+                                s.write(claim("1/0"), APPLIED, 30).write(claim("1/0"), bad ? CONFLICT : APPLIED, 30)),
+                new Case(
+                        "a mark is lost",
+                        WRONG_MEMBER,
+                        (s, bad) -> s.write(claim("1/0"), APPLIED, 30)
+                                .query(
+                                        nearest(1),
+                                        30,
+                                        bad
+                                                ? A
+                                                : A.toBuilder()
+                                                        .addMarks("claimed")
+                                                        .build())),
+                new Case(
+                        "progress hides a change",
+                        LOST_WRITE,
+                        (s, bad) ->
+                                moved(s.watch(nearest(1), true).result(20, A)).progress(30, 0, bad ? 7 : 0)),
+                new Case(
+                        "progress hides a move",
+                        LOST_WRITE,
+                        (s, bad) -> moved(s.watch(all(), bad).result(20, A, B)).progress(30, 0)),
+                new Case(
+                        "an area starts with an old report",
+                        LOST_WRITE,
+                        (s, bad) -> moved(s).watch(all(), false).result(30, bad ? A : A_MOVED, B)),
+                new Case(
+                        "a result goes back",
+                        SNAPSHOT_WENT_BACK,
+                        (s, bad) -> s.watch(nearest(1), true)
+                                .result(20, A)
+                                .progress(25, 0)
+                                .result(bad ? 24 : 25, A)),
+                new Case(
+                        "a reconnect goes back",
+                        SNAPSHOT_WENT_BACK,
+                        (s, bad) -> s.watch(nearest(1), true)
+                                .result(25, A)
+                                .watch(nearest(1), true)
+                                .result(bad ? 24 : 25, A)),
+                new Case(
+                        "a stranger leaves",
+                        BROKEN_STREAM,
+                        (s, bad) -> moved(s.watch(nearest(1), true).result(20, A))
+                                .change(
+                                        30,
+                                        Change.newBuilder().addLeft(bad ? 5 : 0).addEntered(B))),
+                new Case(
+                        "a pong comes early",
+                        FALSE_PONG,
+                        (s, bad) -> s.watch(all(), true).ping(1).progress(bad ? 19 : 20, 1)),
+                new Case(
+                        "a stream hides a waiting write",
+                        LATE_UNMARKED,
+                        (s, bad) -> moved(s).answeredAfter(900)
+                                .watch(all(), true)
+                                .ping(1)
+                                .sleep(400)
+                                .progress(20, 1)
+                                .sleep(bad ? 200 : 50)),
+                new Case(
+                        "the client hides a late result",
+                        LATE_UNMARKED,
+                        (s, bad) -> moved(s).sleep(501).glance(20, !bad)),
+                new Case(
+                        "a cut-off gateway answers",
+                        MINORITY_ANSWERED,
+                        (s, bad) -> s.cutOff(5000).sleep(bad ? 1001 : 990).absent("c", 20)),
+                new Case("nothing is acknowledged", INCONCLUSIVE, (s, bad) -> bad ? new Script().absent("a", 5) : s));
+    }
+
+    @ParameterizedTest
+    @MethodSource("cases")
+    void passesTheRightHistoryAndCatchesThePlantedOne(Case planted) {
+        Verdict right = planted.story.apply(twoObjects(), false).verdict();
+        assertThat(right.violations()).as("%s", right.report()).isEmpty();
+        assertThat(planted.story.apply(twoObjects(), true).verdict().violations())
+                .containsKey(planted.expected);
+    }
+
+    @Test
+    void everyKindOfViolationIsPlanted() {
+        assertThat(cases()).map(Case::expected).contains(Violation.values());
+    }
+
+    @Test
+    void measuresAStaleSpell() {
+        Script script =
+                twoObjects().glance(20, false).glance(20, true).sleep(799).glance(30, false);
+        assertThat(script.verdict().report()).anyMatch(line -> line.matches("whole run +0.00 +800 .*"));
+    }
+
+    @Test
+    void aRecordIsReadBackWholeOrNotAtAll(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("history");
+        List<Event> events = moved(twoObjects()).answeredAfter(5).query(all(), 30, A_MOVED, B).events;
+        try (var history = new HistoryFile(file)) {
+            events.forEach(history);
+        }
+        List<Event> read = new ArrayList<>();
+        HistoryFile.read(file, read::add);
+        assertThat(read).isEqualTo(events);
+        assertThatThrownBy(() -> Verdict.of(read::forEach, List.of())).hasMessageContaining("no end");
+
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 3));
+        assertThatThrownBy(() -> HistoryFile.read(file, event -> {})).hasMessageContaining("not a whole record");
+    }
+
+    private static Script twoObjects() {
+        return new Script().write(update("a", 1, 1), APPLIED, 10).write(update("b", 1, 2), APPLIED, 20);
+    }
+
+    private static Script moved(Script script) {
+        return script.write(update("a", 2, 3), APPLIED, 30);
+    }
+
+    private static Write.Builder update(String id, long seq, double lon) {
+        return Writes.update(id, seq, lon, 0).setTags(Writes.tags("free"));
+    }
+
+    private static Write.Builder claim(String key) {
+        return Writes.claim("a", "claimed", Queries.having("free"), key).toBuilder();
+    }
+
+    private static Query.Builder nearest(int k) {
+        return Queries.nearest(0, 0, k);
+    }
+
+    private static Query.Builder all() {
+        return Queries.within(-9, -9, 9, -9, 9, 9, -9, 9, -9, -9);
+    }
+
+    private static Member member(String id, long seq, int lon, long reported) {
+        return Member.newBuilder()
+                .setId(id)
+                .setSeq(seq)
+                .setLonE7(lon * 10_000_000)
+                .setMeters(lon * METERS_PER_DEGREE)
+                .setReported(reported)
+                .addTags("free")
+                .build();
+    }
+}
