@@ -32,5 +32,6 @@ tells a member's fate by the time that it enters, so the answer is now decoded a
 ## How it was checked
 
 `QueryGatewayTest` runs a gateway, four hosts and their feeds against a full scan, on a lattice where ties and objects
-on borders are common, with restarts, pauses, lost and held messages, a slow subscriber and map changes. 400 seeds
-passed.
+on borders are common, with restarts, pauses, lost and held messages, a slow subscriber and map changes. Two seeds in
+200 found that a host kept parts for 5 s when the message that ended the last of them was lost, which held up a region's
+retirement. A gateway now answers frames that it has no use for.

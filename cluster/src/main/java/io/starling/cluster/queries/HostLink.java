@@ -78,6 +78,7 @@ final class HostLink {
         session = firstSession;
         resetNanos = env.nanos() - RETRY_NANOS;
         quietUntilNanos = resetNanos;
+        sentNanos = resetNanos - DOUBT_NANOS;
     }
 
     void install(Install install, long notBefore) {
@@ -117,6 +118,8 @@ final class HostLink {
                     || unacknowledgedBytes >= ACKNOWLEDGED_BYTES) {
                 send();
             }
+        } else if (confirmed < sent && heardNanos - sentNanos >= DOUBT_NANOS) {
+            send(); // The host still sends frames, so the last drops may have been lost.
         } else if (nowNanos - sentNanos >= FORGET_NANOS) {
             forgetSession();
         }
@@ -124,6 +127,13 @@ final class HostLink {
 
     boolean inSession(RegionMessage message) {
         return message.getSession() == session && message.getGatewayIncarnation() == env.incarnation();
+    }
+
+    /** The host still serves an ended session. Opening the next one makes it drop those parts. */
+    void onStrayFrame() {
+        if (confirmed == 0 && env.nanos() - sentNanos >= DOUBT_NANOS) {
+            send();
+        }
     }
 
     /** Returns false if a frame before this one was lost. */

@@ -151,10 +151,14 @@ public final class QueryGateway implements Actor, QueryPort {
 
     private void onHostMessage(Address from, RegionMessage message) {
         HostLink link = hosts.link(from);
-        if (link == null || !link.inSession(message)) {
+        if (link == null) {
             return;
         }
-        if (!message.hasFrame()) {
+        if (!link.inSession(message)) {
+            if (message.hasFrame()) {
+                link.onStrayFrame();
+            }
+        } else if (!message.hasFrame()) {
             reset(link, message.getRefusal());
         } else if (!link.onFrame(message.getNumber(), message.getFrame())) {
             reset(link, "a message from the host was lost");

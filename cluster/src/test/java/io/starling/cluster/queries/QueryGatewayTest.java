@@ -30,7 +30,8 @@ final class QueryGatewayTest {
 
     static LongStream seeds() {
         long first = Long.getLong("seed", 1);
-        return LongStream.range(first, first + Long.getLong("seeds", 8));
+        // In the first two, lost messages left parts at a host that the gateway had no more use for.
+        return LongStream.concat(LongStream.of(1007, 1054), LongStream.range(first, first + Long.getLong("seeds", 8)));
     }
 
     @ParameterizedTest(name = "seed {0}")
