@@ -1,0 +1,122 @@
+// The page on one ordinary node with tokens, whose objects the test places itself.
+import assert from 'node:assert/strict';
+import { randomUUID } from 'node:crypto';
+import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { after, before, test } from 'node:test';
+import { dragRider, drawArea, openPage, paintedPixels, photograph, PORT, shows, starling, until } from './harness.js';
+
+const API = `127.0.0.1:${PORT + 21}`;
+const [READER, WRITER] = [randomUUID(), randomUUID()];
+const MARKUP = '<img src=x><b>bold</b>';
+const folder = mkdtempSync(`${tmpdir()}/starling-map-`);
+let node, browser, page, faults;
+let seq = 0;
+
+async function startNode() {
+  const name = `127.0.0.1:${PORT + 22}`;
+  node = starling('node', '--dir', `${folder}/data`, '--name', name, '--api', API, '--tokens', `${folder}/tokens`);
+  await until('the node is ready', () => fetch(`http://${API}/readyz`).then((reply) => reply.ok, () => false));
+}
+
+async function stopNode() {
+  node.signal('SIGKILL');
+  await node.ended;
+}
+
+async function place(objects) {
+  seq++;
+  const body = objects.map((object) => JSON.stringify({ op: 'update', seq, ...object })).join('\n');
+  await until('the writes are applied', async () => {
+    const reply = await fetch(`http://${API}/v1/write`, { method: 'POST', body, headers: { authorization: `Bearer ${WRITER}` } });
+    return (await reply.text()).match(/"applied"|"duplicate"/g)?.length === objects.length;
+  });
+}
+
+async function giveToken(token) {
+  await page.fill('#token input', token);
+  await page.keyboard.press('Enter');
+}
+
+before(async () => {
+  writeFileSync(`${folder}/tokens`, `read ${READER}\nwrite ${WRITER}\n`);
+  await startNode();
+  ({ browser, page, faults } = await openPage(`http://${API}/`));
+});
+
+after(async () => {
+  await browser?.close();
+  await stopNode();
+  rmSync(folder, { recursive: true });
+});
+
+test('asks for a token until it gets a good one, and has no demo controls', async () => {
+  await giveToken('not-one-of-the-tokens');
+  await shows(page, '#token[open] .error', /token/);
+  await photograph(page, 'token');
+  await giveToken(READER);
+  await shows(page, '#notice', /No objects yet/);
+  assert.deepEqual(await page.getByRole('button').allTextContents(), ['+', '−', 'Draw an area', 'Clear', 'Show all']);
+});
+
+test('ranks the nearest as a rider is dragged, with ids and tags as text', async () => {
+  // Seven in a row from west to east, across the middle of the map.
+  const ids = [MARKUP, 'b', 'c', 'd', 'e', 'f', 'g'];
+  await place(ids.map((id, index) => ({ id, lon: 151.2 + index / 100, lat: -33.9, tags: index ? [] : [MARKUP] })));
+  await shows(page, '#sample', /^7 in view/);
+  await page.mouse.click(1270, 300);
+  await shows(page, '#nearest .id', /^g\|f\|e\|d\|c$/);
+  await dragRider(page, 360, 300);
+  await shows(page, '#nearest .id', /^<img src=x><b>bold<\/b>\|b\|c\|d\|e$/);
+  assert.equal(await page.textContent('#nearest .tags'), MARKUP);
+  const first = await page.locator('#map .rank').first().boundingBox();
+  await page.click('#clear');
+  await page.mouse.move(first.x + first.width / 2, first.y + first.height / 2);
+  await shows(page, '#pointer', /^<img src=x>/);
+  assert.equal(await page.locator('b, img[src=x]').count(), 0);
+  await page.mouse.click(360, 300);
+});
+
+test('counts an area as objects leave it', async () => {
+  await drawArea(page, [740, 300], [1275, 300], [1275, 460], [740, 460]);
+  await shows(page, '.area-count', /^4 inside/);
+  await place([{ id: 'g', lon: 151.205, lat: -33.9 }]);
+  await shows(page, '.area-count', /^3 inside/);
+  await shows(page, '#nearest .id', /\|g\|b\|c\|d$/);
+});
+
+test('marks results stale by itself while the node is frozen', async () => {
+  await shows(page, '#state', /^live$/);
+  node.signal('SIGSTOP');
+  await shows(page, '#state', /stale|reconnecting/);
+  await shows(page, '.area-count', /stale/);
+  assert.match(await page.locator('#map .rank').first().evaluate((rank) => getComputedStyle(rank).filter), /grayscale/);
+  await photograph(page, 'stale');
+  node.signal('SIGCONT');
+  await shows(page, '.area-count', /^3 inside$/);
+});
+
+test('has its queries again after a restart', async () => {
+  await stopNode();
+  await shows(page, '#state', /reconnecting/);
+  await startNode();
+  await place([{ id: 'g', lon: 151.26, lat: -33.9 }]);
+  await shows(page, '.area-count', /^4 inside$/);
+  await shows(page, '#nearest .id', /\|b\|c\|d\|e$/);
+});
+
+test('draws a large fleet as density, from a bounded sample', async () => {
+  const spiral = (index) => {
+    const degrees = 0.1 * (index / 60_000) ** 1.5;
+    return { id: `car-${index}`, lon: 151.23 + degrees * Math.cos(index * 2.4), lat: -33.9 + degrees * Math.sin(index * 2.4) };
+  };
+  await page.click('#clear');
+  await place(Array.from({ length: 60_000 }, (_, index) => spiral(index)));
+  await shows(page, '#total-objects', /60,007/);
+  await page.click('#fit');
+  await shows(page, '#sample', /^about (5[6-9]|6[0-3]),\d{3} in view, 1 in 8 drawn/);
+  await page.locator('#density').waitFor();
+  assert.ok((await paintedPixels(page)) > 50_000);
+  await photograph(page, 'density');
+  assert.deepEqual(faults, []);
+});
