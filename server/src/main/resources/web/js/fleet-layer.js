@@ -118,7 +118,7 @@ export class FleetLayer {
     for (const [id, dot] of this.#dots) {
       if (!this.hidden.has(id)) groups.at(this.highlighted.has(id) ? -1 : dot.object.speedClass).dots.push(dot);
     }
-    const side = this.#dots.size < 200 ? 6 : Math.max(2, Math.min(5, this.#map.getZoom() - 12.4));
+    const side = this.#dots.size < 200 ? 6 : Math.max(2, Math.min(5, this.#map.getZoom() - 12));
     for (const { color, dots } of groups) {
       context.fillStyle = color;
       // Squares are several times cheaper than discs, and this small they look the same.

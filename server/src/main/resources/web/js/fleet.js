@@ -13,12 +13,12 @@ export const WORLD = L.latLngBounds([-90, -180], [90, 180]);
 /** A power of two, so that a thinner sample is part of a thicker one and the dots stay the same. */
 export const oneInFor = (objects, most = MOST_DOTS) => 2 ** Math.max(0, Math.ceil(Math.log2(objects / most)));
 
+export const clamp = (degrees, most) => Math.max(-most, Math.min(most, degrees));
+
 export const polygonOf = (corners) => ({
   type: 'Polygon',
   coordinates: [[...corners, corners[0]].map(({ lng, lat }) => [clamp(lng, 180), clamp(lat, 90)])],
 });
-
-export const clamp = (degrees, most) => Math.max(-most, Math.min(most, degrees));
 
 function sampleWithin(box, oneIn) {
   const corners = [box.getSouthWest(), box.getSouthEast(), box.getNorthEast(), box.getNorthWest()];

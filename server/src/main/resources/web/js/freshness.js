@@ -4,7 +4,8 @@ import { STALE_MS } from './stream.js';
 
 export const SAMPLE_MS = 250;
 const SAMPLES = 60_000 / SAMPLE_MS;
-const [LEAST_MS, MOST_MS] = [3, 3000];
+const [LEAST_MS, MOST_MS] = [5, 2000];
+const LOG_RANGE = Math.log(MOST_MS / LEAST_MS);
 const AXIS_PIXELS = 42;
 
 const samples = [];
@@ -24,7 +25,7 @@ function draw(canvas) {
   const context = freshContext(canvas, width, height);
   const step = (width - AXIS_PIXELS) / SAMPLES;
   const xOf = (index) => width - (samples.length - index) * step;
-  const yOf = (ms) => (height - 2) * (1 - Math.max(0, Math.min(1, Math.log(ms / LEAST_MS) / Math.log(MOST_MS / LEAST_MS)))) + 1;
+  const yOf = (ms) => (height - 2) * (1 - Math.max(0, Math.min(1, Math.log(ms / LEAST_MS) / LOG_RANGE))) + 1;
 
   context.font = '10px system-ui, sans-serif';
   for (const ms of [10, 100, STALE_MS]) {

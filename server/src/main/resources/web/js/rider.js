@@ -3,6 +3,7 @@ import { clamp } from './fleet.js';
 import { byId, count, element, labelsOf, say } from './page.js';
 
 const NAME = 'rider';
+const BADGE_ROOM_PIXELS = 18;
 const HINT = byId('rider-hint').textContent;
 
 const distance = (meters) => (meters < 10_000 ? `${count(meters)} m` : `${count(meters / 1000)} km`);
@@ -25,9 +26,10 @@ export class Rider {
     this.#pane.style.zIndex = 620;
     this.#renderer = L.svg({ pane: NAME });
     this.#result.addTo(map);
-    const icon = L.divIcon({ className: 'rider', iconSize: [20, 20] });
+    const icon = L.divIcon({ className: 'rider', iconSize: [16, 16] });
     this.#marker = L.marker([0, 0], { icon, pane: NAME, draggable: true, zIndexOffset: 1000, title: 'Rider' });
     this.#marker.on('drag', () => this.#ask());
+    map.on('zoomend', () => this.#draw());
     byId('rider-tags').addEventListener('input', () => map.hasLayer(this.#marker) && this.#ask());
   }
 
@@ -79,8 +81,12 @@ export class Rider {
   #draw() {
     const style = { renderer: this.#renderer, className: 'result', color: '#fff', weight: 1.5, interactive: false };
     this.#result.clearLayers();
+    const here = this.#map.latLngToLayerPoint(this.#marker.getLatLng());
     this.#nearest.forEach(({ lon, lat }, index) => {
-      const icon = L.divIcon({ className: 'rank', html: element('span', '', index + 1), iconSize: [17, 17] });
+      // So close to the rider, numbered badges would only cover each other.
+      const close = this.#map.latLngToLayerPoint([lat, lon]).distanceTo(here) < BADGE_ROOM_PIXELS;
+      const html = element('span', '', close ? '' : index + 1);
+      const icon = L.divIcon({ className: 'rank', html, iconSize: close ? [7, 7] : [17, 17] });
       this.#result.addLayer(L.polyline([this.#marker.getLatLng(), [lat, lon]], style));
       this.#result.addLayer(L.marker([lat, lon], { icon, pane: NAME, interactive: false, keyboard: false }));
     });

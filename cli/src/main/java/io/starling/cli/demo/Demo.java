@@ -17,11 +17,11 @@ import java.util.function.Consumer;
 /** One run of the demo, from the cluster's start to the verdict. */
 final class Demo {
     // Small enough for three nodes, the city and a browser to share two cores.
-    private static final double SCALE = 0.004;
+    private static final double SCALE = 0.002;
     private static final double DENSITY = 0.3;
 
-    private static final int WARMUP_SECONDS = 6;
-    private static final int CROWD_TRAVEL_SECONDS = 40;
+    private static final int WARMUP_SECONDS = 8;
+    private static final int CROWD_TRAVEL_SECONDS = 60;
     private static final int CHECK_LAG_SECONDS = 1;
 
     private final DemoCluster cluster;
