@@ -55,7 +55,10 @@ test("another site's page cannot use the controls", async () => {
     site.close();
   }
   const { nodes } = await (await fetch(`${ADDRESS}demo/`)).json();
-  assert.deepEqual(nodes.map((node) => node.running), [true, true, true]);
+  assert.deepEqual(
+    nodes.map((node) => node.running),
+    [true, true, true],
+  );
 });
 
 test('outlives the node that served it, and restarts that node', async () => {

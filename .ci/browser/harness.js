@@ -41,7 +41,9 @@ export async function openPage(address) {
 }
 
 export const shows = (page, selector, pattern) =>
-  until(`${selector} shows ${pattern}`, async () => pattern.test((await page.locator(selector).allTextContents()).join('|')));
+  until(`${selector} shows ${pattern}`, async () =>
+    pattern.test((await page.locator(selector).allTextContents()).join('|')),
+  );
 
 export async function photograph(page, name) {
   if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png` });

@@ -16,7 +16,12 @@ let seq = 0;
 async function startNode() {
   const name = `127.0.0.1:${PORT + 22}`;
   node = starling('node', '--dir', `${folder}/data`, '--name', name, '--api', API, '--tokens', `${folder}/tokens`);
-  await until('the node is ready', () => fetch(`http://${API}/readyz`).then((reply) => reply.ok, () => false));
+  await until('the node is ready', () =>
+    fetch(`http://${API}/readyz`).then(
+      (reply) => reply.ok,
+      () => false,
+    ),
+  );
 }
 
 async function stopNode() {
@@ -28,7 +33,11 @@ async function place(objects) {
   seq++;
   const body = objects.map((object) => JSON.stringify({ op: 'update', seq, ...object })).join('\n');
   await until('the writes are applied', async () => {
-    const reply = await fetch(`http://${API}/v1/write`, { method: 'POST', body, headers: { authorization: `Bearer ${WRITER}` } });
+    const reply = await fetch(`http://${API}/v1/write`, {
+      method: 'POST',
+      body,
+      headers: { authorization: `Bearer ${WRITER}` },
+    });
     return (await reply.text()).match(/"applied"|"duplicate"/g)?.length === objects.length;
   });
 }
@@ -90,7 +99,13 @@ test('marks results stale by itself while the node is frozen', async () => {
   node.signal('SIGSTOP');
   await shows(page, '#state', /stale|reconnecting/);
   await shows(page, '.area-count', /stale/);
-  assert.match(await page.locator('#map .rank').first().evaluate((rank) => getComputedStyle(rank).filter), /grayscale/);
+  assert.match(
+    await page
+      .locator('#map .rank')
+      .first()
+      .evaluate((rank) => getComputedStyle(rank).filter),
+    /grayscale/,
+  );
   await photograph(page, 'stale');
   node.signal('SIGCONT');
   await shows(page, '.area-count', /^3 inside$/);
@@ -108,7 +123,11 @@ test('has its queries again after a restart', async () => {
 test('draws a large fleet as density, from a bounded sample', async () => {
   const spiral = (index) => {
     const degrees = 0.1 * (index / 60_000) ** 1.5;
-    return { id: `car-${index}`, lon: 151.23 + degrees * Math.cos(index * 2.4), lat: -33.9 + degrees * Math.sin(index * 2.4) };
+    return {
+      id: `car-${index}`,
+      lon: 151.23 + degrees * Math.cos(index * 2.4),
+      lat: -33.9 + degrees * Math.sin(index * 2.4),
+    };
   };
   await page.click('#clear');
   await place(Array.from({ length: 60_000 }, (_, index) => spiral(index)));

@@ -10,12 +10,16 @@ function askForToken(reason) {
     const dialog = byId('token');
     const input = dialog.querySelector('input');
     dialog.querySelector('.error').textContent = reason;
-    dialog.addEventListener('close', () => {
-      if (input.checkValidity()) sessionStorage.setItem('token', input.value.trim());
-      input.value = '';
-      asking = null;
-      resolve();
-    }, { once: true });
+    dialog.addEventListener(
+      'close',
+      () => {
+        if (input.checkValidity()) sessionStorage.setItem('token', input.value.trim());
+        input.value = '';
+        asking = null;
+        resolve();
+      },
+      { once: true },
+    );
     dialog.showModal();
   });
   return asking;

@@ -47,7 +47,9 @@ export async function startDemo(path, map) {
 
   repeat(async () => {
     // When the demo has ended, the stream's notice says so already.
-    await call(path).then(async (response) => show(await response.json())).catch(() => {});
+    await call(path)
+      .then(async (response) => show(await response.json()))
+      .catch(() => {});
     return POLL_MS;
   });
 }

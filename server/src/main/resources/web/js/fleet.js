@@ -1,5 +1,5 @@
-// Keeps a bounded sample of the objects in view. A node scans the regions in view to draw one, so the more objects those
-// hold, the less often it is asked.
+// Keeps a bounded sample of the objects in view. A node scans the regions in view to draw one, so the more objects
+// those hold, the less often it is asked.
 import { query } from './api.js';
 import { repeat } from './page.js';
 

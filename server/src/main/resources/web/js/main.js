@@ -52,13 +52,19 @@ function showLegend(peakPerKm2) {
 function showSample(sample) {
   fleetLayer.show(sample);
   const objects = count(sample.objects.length * sample.oneIn);
-  say(byId('sample'), sample.oneIn > 1 ? `about ${objects} in view, 1 in ${count(sample.oneIn)} drawn` : `${objects} in view`);
+  say(
+    byId('sample'),
+    sample.oneIn > 1 ? `about ${objects} in view, 1 in ${count(sample.oneIn)} drawn` : `${objects} in view`,
+  );
 }
 
 function describePointer({ latlng, containerPoint }) {
   const [object, region] = [fleetLayer.objectAt(containerPoint), regions.at(latlng)];
   const load = region && `${plural(region.objects, 'object')}, ${plural(region.queries, 'query', 'queries')}`;
-  const lines = [object && `${object.id}  ${labelsOf(object)}`, region && `Region ${region.id} on ${region.owner}: ${load}`];
+  const lines = [
+    object && `${object.id}  ${labelsOf(object)}`,
+    region && `Region ${region.id} on ${region.owner}: ${load}`,
+  ];
   say(byId('pointer'), lines.filter(Boolean).join('\n'));
 }
 

@@ -22,7 +22,11 @@ function troubleOf(node) {
 function workOf(node, regions) {
   const owned = regions.filter((region) => region.owner === node.name);
   const busy = Math.max(0, ...node.hosts.map((host) => host.busy));
-  const work = [plural(owned.length, 'region'), `${count(100 * busy)}% busy`, `${count(node.residentBytes / 2 ** 20)} MB`];
+  const work = [
+    plural(owned.length, 'region'),
+    `${count(100 * busy)}% busy`,
+    `${count(node.residentBytes / 2 ** 20)} MB`,
+  ];
   return node.draining ? `draining · ${work[0]}` : work.join(' · ');
 }
 
@@ -42,7 +46,8 @@ function update(entry, node, status, regions) {
   entry.title.textContent = entry.name + (node && entry.name === status.leader ? ' · leader' : '');
   entry.detail.textContent = entry.trouble || workOf(node, regions);
   if (node) entry.seenAt = performance.now();
-  else if (performance.now() - entry.seenAt > REMEMBER_MS && !entry.row.querySelector('button')) known.delete(entry.name);
+  else if (performance.now() - entry.seenAt > REMEMBER_MS && !entry.row.querySelector('button'))
+    known.delete(entry.name);
 }
 
 const byName = (a, b) => a.localeCompare(b, 'en', { numeric: true });

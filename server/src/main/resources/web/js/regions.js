@@ -54,6 +54,10 @@ export class Regions {
     const options = { renderer: this.#renderer, interactive: false, className: 'region', weight: 1, opacity: 0.6 };
     const shape = this.#shapes.get(region.id) ?? L.rectangle(boxOf(region), options).addTo(this.#map);
     const serves = region.phase === 'serving';
-    return shape.setStyle({ color: colorOf(region.owner), fillOpacity: serves ? 0.09 : 0, dashArray: serves ? null : '5' });
+    return shape.setStyle({
+      color: colorOf(region.owner),
+      fillOpacity: serves ? 0.09 : 0,
+      dashArray: serves ? null : '5',
+    });
   }
 }

@@ -25,7 +25,7 @@ public final class SiteGuard {
                         && local.getAddress().isLoopbackAddress());
     }
 
-    /** @param openOnLoopback whether all that protects the server is that other machines cannot reach it */
+    /** The same for any server. One that is open on loopback is protected only by being out of reach. */
     public static Optional<String> refusal(HttpHeaders headers, boolean openOnLoopback) {
         String host = headers.get(HttpHeaderNames.HOST, "localhost");
         // A site that points its own name at 127.0.0.1 counts as the same origin, but still sends that name.
