@@ -13,9 +13,12 @@ Each row compares two builds that ran at the same time, in µs for each update. 
 |---|---|---|---|
 | Fetch query lists and cells in batches, scan them without branches, keep a small polygon as one array (commit a1ed48f) | 3.34, 3.55 | 2.65, 3.01 | Yes |
 | Fewer spare candidates, and somewhat larger query cells (commit f3e9075) | 2.56 | 2.37 | Yes |
-| Fetch the ids of objects with hits early | 2.41 | 2.37 | Yes |
-| Fetch the changed records again before matching | 2.41 | 2.37 | No: too little for the code |
 | Transparent huge pages | 3.50 | 2.96 | A JVM flag |
+
+The same pair of builds could differ by 4% in one run and not at all in the next, so smaller gains cannot be told from noise.
+These were all within it: larger batches, smaller query cells, giving queries their turns in handle order, and fetching ids or
+records early. Two early fetches stayed: that of ids, and that of the changed records before matching, because a profile of
+five real machines had 5% of the region threads' time on that one read. Its gain there has not been measured.
 
 ## A rider on another continent
 
@@ -26,7 +29,7 @@ tested by the chord between unit vectors: 2.43, against 2.37. The same list serv
 
 ## Where it stands
 
-The budget is missed: 2.1 to 2.6 µs at the full load, on the busy machine. No quiet machine was measured.
+The budget is missed: 2.1 to 2.6 µs at the full load, on the busy machine. The benchmark has not run on a quiet one.
 
 | Share of `rush` | Work |
 |---|---|

@@ -4,6 +4,7 @@ import java.util.Objects;
 
 /** Finds the queries that each changed object may have entered, left or moved in. */
 final class Matcher {
+    private static final int BATCH = 64;
 
     /** The queries whose filters need no tag. The others hang from their tags. */
     private final QueryLayer untagged = new QueryLayer();
@@ -74,6 +75,9 @@ final class Matcher {
         ChangeLog log = fleet.log;
         ObjectTable table = fleet.table;
         for (int change = 0; change < log.size(); change++) {
+            if (change % BATCH == 0) {
+                fetchRecords(change, Math.min(log.size(), change + BATCH));
+            }
             int slot = log.slot(change);
             int oldLabels = log.oldLabels(change);
             int labels = fleet.labelsOf(slot);
@@ -124,6 +128,15 @@ final class Matcher {
                 }
             }
         }
+    }
+
+    /** The thread has worked on other regions since these were written. */
+    private void fetchRecords(int from, int to) {
+        long sum = 0;
+        for (int change = from; change < to; change++) {
+            sum += fleet.table.touch(fleet.log.slot(change));
+        }
+        touched = sum;
     }
 
     /** Most hits end in an object entering a result, with its id. */
