@@ -95,22 +95,28 @@ final class HostLink {
         added(Long.BYTES);
     }
 
-    /** Returns false if the orders must wait, because the host has just refused two sessions. */
-    boolean flush() {
+    /**
+     * Returns false if the orders must wait, because the host has just refused two sessions.
+     *
+     * @param notBefore a snapshot for the installs to wait for, if it is later than their barrier
+     */
+    boolean flush(long notBefore) {
         if (env.nanos() - quietUntilNanos < 0) {
             return false;
         }
         if (ordersBytes > 0) {
+            orders.setNotBefore(Math.max(notBefore, orders.getNotBefore()));
             send();
         }
         return true;
     }
 
-    void tick(long nowNanos) {
+    /** Drops wait for an install to travel with, until the last orders are {@code lingerNanos} old. */
+    void tick(long nowNanos, long lingerNanos) {
         if (sent == 0) {
             return;
         }
-        if (ordersBytes > 0) {
+        if (ordersBytes > 0 && nowNanos - sentNanos >= lingerNanos) {
             send();
         } else if (standingParts + oneShots.size() > 0) {
             boolean doubt = confirmed < sent || nowNanos - heardNanos >= 2 * DOUBT_NANOS;

@@ -13,12 +13,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The view's regions and the links to their hosts. */
 final class Hosts {
     /** What a view or a closed region means for the plans. */
     record MapChange(boolean closed, boolean moved, boolean opened) {}
+
+    /** Above this many hosts, packets cost more than a few milliseconds of waiting. */
+    private static final int MANY_HOSTS = 48;
+
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final Env env;
     private final List<HostLink> unsent = new ArrayList<>();
@@ -102,13 +108,23 @@ final class Hosts {
         return true;
     }
 
-    void flush() {
-        unsent.removeIf(HostLink::flush);
+    /**
+     * Sends the waiting installs. With many hosts that happens only on a beat, and they name the newest cut, which the
+     * hosts are about to reach: the answers then travel in the frames that are due anyway.
+     *
+     * @param beat whether a cut or a tick has just come
+     */
+    void flush(boolean beat, long newestCut) {
+        if (links.size() <= MANY_HOSTS) {
+            unsent.removeIf(link -> link.flush(0));
+        } else if (beat) {
+            unsent.removeIf(link -> link.flush(newestCut));
+        }
     }
 
     void tick() {
         long now = env.nanos();
-        links.values().forEach(link -> link.tick(now));
+        links.values().forEach(link -> link.tick(now, links.size() > MANY_HOSTS ? LINGER_NANOS : 0));
     }
 
     private Route newRoute(Region region, Map<Address, HostLink> linksBefore) {

@@ -105,6 +105,7 @@ public final class QueryGateway implements Actor, QueryPort {
 
     @Override
     public void onIdle() {
+        boolean beat = cutArrived || ticked;
         publish();
         door.admit(barrierAsked && ticking);
         if (inbox.turn()) {
@@ -119,7 +120,7 @@ public final class QueryGateway implements Actor, QueryPort {
             resting = true;
             env.schedule(REST_NANOS, () -> resting = false);
         }
-        hosts.flush();
+        hosts.flush(beat, freshness.newestSnapshot());
         if (!barrierAsked && (streams.awaitsBarrier() || oneShots.awaitsBarrier())) {
             barrierAsked = true;
             tellAgent(Report.newBuilder().setBarrier(true));
