@@ -24,7 +24,7 @@ final class Hosts {
     /** Above this many hosts, packets cost more than a few milliseconds of waiting. */
     private static final int MANY_HOSTS = 48;
 
-    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Env env;
     private final List<HostLink> unsent = new ArrayList<>();
