@@ -6,7 +6,6 @@ import io.starling.api.v1.WriteReply;
 import io.starling.verify.check.Spells.Spell;
 import io.starling.verify.history.Event;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,7 +16,7 @@ import java.util.TreeMap;
 final class Outages {
     private static final long REFUSE_WITHIN_MICROS = 1_000_000;
     private static final long SHORTEST_SHOWN_MICROS = 250_000;
-    private static final int SPELLS_SHOWN = 12;
+    private static final int SPELLS_SHOWN = 30;
     private static final String ROW = "%-28s %8s %9s %11s %12s %13s %10s";
     private static final Set<Outcome> SETTLED =
             Set.of(Outcome.APPLIED, Outcome.DUPLICATE, Outcome.SUPERSEDED, Outcome.CONFLICT);
@@ -25,7 +24,7 @@ final class Outages {
     private final Findings findings;
     private final List<Fault> faults;
     private final Map<String, Spells> byGatewayAndService = new TreeMap<>();
-    private final Map<String, Spells> staleByQuery = new HashMap<>();
+    private final Map<String, Spells> staleByQuery = new TreeMap<>();
     private final Spells shortOfCopies = new Spells();
     private final List<Spell> writeWaits = new ArrayList<>();
     private final List<Spell> ackGaps = new ArrayList<>();
@@ -75,15 +74,8 @@ final class Outages {
 
     List<String> describe() {
         List<String> lines = new ArrayList<>();
-        byGatewayAndService.forEach((name, probes) -> {
-            List<Spell> spells = probes.list().stream()
-                    .filter(spell -> spell.to() - spell.from() >= SHORTEST_SHOWN_MICROS)
-                    .toList();
-            if (!spells.isEmpty()) {
-                lines.add(name + " (s): " + spells.subList(0, Math.min(spells.size(), SPELLS_SHOWN))
-                        + (spells.size() > SPELLS_SHOWN ? " and " + (spells.size() - SPELLS_SHOWN) + " more" : ""));
-            }
-        });
+        byGatewayAndService.forEach((name, probes) -> addLongSpells(lines, name, probes));
+        staleByQuery.forEach((name, probes) -> addLongSpells(lines, "client's query " + name + " stale", probes));
         lines.add(String.format(
                 Locale.ROOT,
                 ROW,
@@ -100,6 +92,16 @@ final class Outages {
         }
         lines.add(row("whole run", 0, Long.MAX_VALUE));
         return lines;
+    }
+
+    private static void addLongSpells(List<String> lines, String name, Spells probes) {
+        List<Spell> spells = probes.list().stream()
+                .filter(spell -> spell.to() - spell.from() >= SHORTEST_SHOWN_MICROS)
+                .toList();
+        if (!spells.isEmpty()) {
+            lines.add(name + " (s): " + spells.subList(0, Math.min(spells.size(), SPELLS_SHOWN))
+                    + (spells.size() > SPELLS_SHOWN ? " and " + (spells.size() - SPELLS_SHOWN) + " more" : ""));
+        }
     }
 
     private String row(String name, long from, long to) {
