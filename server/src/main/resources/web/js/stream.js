@@ -29,9 +29,10 @@ export class Stream {
   /** Starts or replaces a query. The listener gets each result line, or a line with an error. */
   watch(name, question, listener) {
     const line = { op: 'watch', query: name, version: ++this.#version, ...question };
-    const old = this.#queries.get(name);
-    // A result that is still for the old query counts as stale once the new one has waited too long.
-    this.#queries.set(name, { line, listener, awaitedSince: old?.awaitedSince ?? performance.now() });
+    // The result shown is for an older query until these are answered, and is stale once one has waited too long.
+    const unanswered = this.#queries.get(name)?.unanswered ?? [];
+    unanswered.push({ version: line.version, at: performance.now() });
+    this.#queries.set(name, { line, listener, unanswered });
     this.#post(name, line);
   }
 
@@ -46,7 +47,7 @@ export class Stream {
     if (!progress || progress.stale || now - this.#pongedAt > STALE_MS) return true;
     const held = this.#queries.get(name);
     if (!held) return false;
-    return progress.except.includes(name) || held.stale === true || now - (held.awaitedSince ?? now) > STALE_MS;
+    return progress.except.includes(name) || held.stale === true || now - (held.unanswered[0]?.at ?? now) > STALE_MS;
   }
 
   /** The longest that a ping has waited since the last call, or null if none has. */
@@ -84,7 +85,7 @@ export class Stream {
     link.id = id;
     this.failure = '';
     for (const [name, held] of this.#queries) {
-      held.awaitedSince = -Infinity;
+      held.unanswered = [{ version: held.line.version, at: -Infinity }];
       this.#post(name, held.line);
     }
   }
@@ -103,7 +104,7 @@ export class Stream {
   #onResult(line) {
     const held = this.#queries.get(line.query);
     if (!held) return;
-    held.awaitedSince = line.version === held.line.version || line.error ? null : held.awaitedSince;
+    held.unanswered = held.unanswered.filter(({ version }) => !line.error && version > line.version);
     held.stale = line.stale;
     // While a rider is dragged, the answers are for places a moment ago. They are better than none.
     if (line.error || line.version === held.line.version || !held.line.changes) held.listener(line);

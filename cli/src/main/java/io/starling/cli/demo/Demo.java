@@ -67,8 +67,9 @@ final class Demo {
             var controls = new Controls(cluster, city, load, oracle);
             door.open(controls);
             System.out.printf(
-                    "%nThe live map is at %s%nThe API is at %s. Ctrl-C stops the demo and deletes its data.%n%n",
-                    door.address(), String.join(", ", cluster.gateways()));
+                    "%nThe live map is at %s%nCtrl-C stops the demo and deletes its data.%n"
+                            + "Query it at %s. Write nothing: the checker would take your objects for errors.%n%n",
+                    door.address(), cluster.gateways().get(0));
             show.accept(door.address());
             load.run(System.currentTimeMillis(), second -> {
                 commentary.onSecond(second);
