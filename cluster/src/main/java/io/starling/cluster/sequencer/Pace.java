@@ -1,6 +1,5 @@
 package io.starling.cluster.sequencer;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
@@ -10,7 +9,13 @@ final class Pace {
     static final long IDLE_NANOS = MILLISECONDS.toNanos(50);
 
     private static final long QUICKEST_NANOS = MILLISECONDS.toNanos(10);
-    private static final long NANOS_PER_HOST = MICROSECONDS.toNanos(60);
+
+    /**
+     * Each cut costs every ledger node and gateway one message for each host. Past this many hosts, the time between
+     * cuts grows with the square root of their number, so that delay and messages share the growth.
+     */
+    private static final double HOSTS_AT_QUICKEST = 24;
+
     private static final long BEHIND_NANOS = MILLISECONDS.toNanos(250);
     private static final double SATURATED_BUSY = 0.7;
     private static final double MOST_SLOWDOWN = 4;
@@ -39,6 +44,6 @@ final class Pace {
                 .count();
         behind = swamped > 0 && 16 * swamped >= hosts.size();
         slowdown = 2 * late > hosts.size() ? Math.min(MOST_SLOWDOWN, slowdown * 1.2) : Math.max(1, slowdown * 0.9);
-        nanos = (long) (slowdown * Math.max(QUICKEST_NANOS, QUICKEST_NANOS / 2 + NANOS_PER_HOST * hosts.size()));
+        nanos = (long) (slowdown * QUICKEST_NANOS * Math.sqrt(Math.max(1, hosts.size() / HOSTS_AT_QUICKEST)));
     }
 }

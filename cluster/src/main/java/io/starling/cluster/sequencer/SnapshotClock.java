@@ -1,19 +1,17 @@
 package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Snapshots;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that one
- * clock's jump expires nothing.
+ * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that no
+ * jump of clocks expires anything while the cluster runs. Only after all voters were down does it take their word.
  */
 final class SnapshotClock {
     private static final double MOST_SLEW = 0.05;
-    private static final long JUMP_MICROS = SECONDS.toMicros(2);
 
     private final ClusterState state;
     private final Roster roster;
@@ -48,8 +46,7 @@ final class SnapshotClock {
             // Of two middle clocks the earlier is taken, since only a clock that is ahead can expire anything.
             long error = offsets[(offsets.length - 1) / 2] + NANOSECONDS.toMicros(nowNanos) - time;
             long slew = (long) (elapsedMicros * MOST_SLEW);
-            boolean jump = error > (resuming ? 0 : JUMP_MICROS) && (resuming || offsets.length > 1);
-            time += jump ? error : Math.max(-slew, Math.min(slew, error));
+            time += resuming && error > 0 ? error : Math.max(-slew, Math.min(slew, error));
         }
         return Snapshots.next(state.snapshot(), time);
     }

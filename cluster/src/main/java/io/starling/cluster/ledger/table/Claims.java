@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every page is allocated here.
 final class Claims implements IdIndex.Names {
-    private static final long KEPT_MICROS = TimeUnit.MINUTES.toMicros(10);
+    /** Ten real minutes, even while snapshot time runs 5% fast to meet the clocks. */
+    private static final long KEPT_MICROS = TimeUnit.SECONDS.toMicros(630);
+
     private static final int PAGE_BYTES = 4096;
     private static final int OUTCOME = 8;
     private static final int NAME_LENGTH = 9;

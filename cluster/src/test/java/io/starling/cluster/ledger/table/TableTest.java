@@ -80,7 +80,7 @@ class TableTest {
 
         RowResult mark(StoredObject before, Mark mark, long snapshot) {
             List<String> name = List.of(before.getId(), mark.getKey());
-            claims.values().removeIf(claim -> claim.getSnapshot() < snapshot - 600 * SECOND);
+            claims.values().removeIf(claim -> claim.getSnapshot() < snapshot - 630 * SECOND);
             return claims.computeIfAbsent(name, first -> {
                 List<String> labels = Stream.concat(before.getTagsList().stream(), before.getMarksList().stream())
                         .toList();
