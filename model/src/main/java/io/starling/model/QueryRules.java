@@ -1,5 +1,6 @@
 package io.starling.model;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
@@ -83,10 +84,11 @@ public final class QueryRules {
         }
     }
 
+    /** Compares sizes on the wire, which protobuf counts without encoding the text. */
     private static boolean fits(String text, int mostBytes) {
-        // No char takes more than three bytes, so most texts need not be encoded.
         return !text.isEmpty()
-                && (text.length() <= mostBytes / 3 || text.getBytes(StandardCharsets.UTF_8).length <= mostBytes);
+                && CodedOutputStream.computeStringSizeNoTag(text)
+                        <= CodedOutputStream.computeUInt32SizeNoTag(mostBytes) + mostBytes;
     }
 
     /** A newer client's field may narrow the result, so to skip it would give a wrong answer. */

@@ -2,7 +2,7 @@ package io.starling.model;
 
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
-import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteOrBuilder;
 import java.util.List;
 
 /** What makes a write valid, whichever interface it came through. Each check throws {@link BadInput}. */
@@ -11,7 +11,7 @@ public final class WriteRules {
 
     private WriteRules() {}
 
-    public static void check(Write write) {
+    public static void check(WriteOrBuilder write) {
         checkId(write.getId());
         if (!write.getUnknownFields().isEmpty()
                 || (write.hasMark() && !write.getMark().getUnknownFields().isEmpty())) {
@@ -46,7 +46,7 @@ public final class WriteRules {
         QueryRules.checkText("id", id, Limits.ID_BYTES);
     }
 
-    private static void checkUpdate(Write write) {
+    private static void checkUpdate(WriteOrBuilder write) {
         checkOrder(write);
         forbidOthers(write, "update");
         require(write.hasLon(), "lon");
@@ -98,7 +98,7 @@ public final class WriteRules {
         checkLabels("stored.marks", stored.getMarksList());
     }
 
-    private static void checkOrder(Write write) {
+    private static void checkOrder(WriteOrBuilder write) {
         require(write.hasSeq(), "seq");
         checkCount("seq", write.getSeq());
         checkCount("epoch", write.getEpoch());
@@ -121,12 +121,12 @@ public final class WriteRules {
         QueryRules.checkTexts(field, labels, Limits.TAGS, Limits.TAG_BYTES);
     }
 
-    private static void forbidOrder(Write write, String op) {
+    private static void forbidOrder(WriteOrBuilder write, String op) {
         forbid(write.hasSeq(), "seq", op);
         forbid(write.getEpoch() != 0, "epoch", op);
     }
 
-    private static void forbidReport(Write write, String op) {
+    private static void forbidReport(WriteOrBuilder write, String op) {
         forbid(write.hasLon(), "lon", op);
         forbid(write.hasLat(), "lat", op);
         forbid(write.hasSpeed(), "speed", op);
@@ -135,7 +135,7 @@ public final class WriteRules {
         forbid(write.hasTags(), "tags", op);
     }
 
-    private static void forbidOthers(Write write, String op) {
+    private static void forbidOthers(WriteOrBuilder write, String op) {
         forbid(write.hasMark(), "add, drop, if or key", op);
         forbid(write.hasStored(), "stored", op);
     }

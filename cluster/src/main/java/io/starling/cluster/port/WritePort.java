@@ -12,7 +12,11 @@ public interface WritePort {
      * Checks and encodes the writes on the caller's thread, and replies exactly once, on any thread. Requests from one
      * thread reach each shard in order.
      */
-    void write(WriteRequest request, Consumer<WriteReply> reply);
+    void write(Writes writes, Consumer<WriteReply> reply);
+
+    default void write(WriteRequest request, Consumer<WriteReply> reply) {
+        write(Writes.of(request), reply);
+    }
 
     /** Looks up a valid id, at a snapshot that covers every write acknowledged before the call. */
     void get(String id, Reply<GetReply> reply);

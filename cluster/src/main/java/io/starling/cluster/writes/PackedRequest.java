@@ -1,12 +1,12 @@
 package io.starling.cluster.writes;
 
 import io.starling.api.v1.Outcome;
-import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
+import io.starling.api.v1.WriteOrBuilder;
 import io.starling.api.v1.WriteReply;
-import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.RowResult;
 import io.starling.model.BadInput;
 import io.starling.model.WriteRules;
@@ -48,12 +48,12 @@ final class PackedRequest {
     }
 
     /** Checks and packs the writes. */
-    PackedRequest(WriteRequest request, Door.Ticket ticket, Listener listener, Consumer<WriteReply> reply) {
-        this.number = request.getNumber();
+    PackedRequest(Writes request, Door.Ticket ticket, Listener listener, Consumer<WriteReply> reply) {
+        this.number = request.number();
         this.ticket = ticket;
         this.listener = listener;
         this.reply = reply;
-        int count = request.getWritesCount();
+        int count = request.count();
         outcomes = new byte[count];
         snapshots = new long[count];
         var writer = new RowWriter(count);
@@ -62,7 +62,7 @@ final class PackedRequest {
         int[] nextRow = new int[Shards.COUNT];
         int[] nextByte = new int[Shards.COUNT];
         for (int i = 0; i < count; i++) {
-            shards[i] = pack(request.getWrites(i), i, writer);
+            shards[i] = pack(request, i, writer);
             ends[i + 1] = writer.size();
             if (shards[i] != INVALID) {
                 nextRow[shards[i]]++;
@@ -85,9 +85,9 @@ final class PackedRequest {
     }
 
     /** The reply to a request that was not let in. Its writes are not looked at, so that a refusal costs little. */
-    static WriteReply refusal(WriteRequest request, String reason, int retryAfterMs) {
-        var refusal = WriteReply.newBuilder().setNumber(request.getNumber());
-        for (int i = 0; i < request.getWritesCount(); i++) {
+    static WriteReply refusal(Writes request, String reason, int retryAfterMs) {
+        var refusal = WriteReply.newBuilder().setNumber(request.number());
+        for (int i = 0; i < request.count(); i++) {
             refusal.addOutcomesValue(Outcome.REFUSED_VALUE).addSnapshots(0);
         }
         return refusal.setReason(reason).setRetryAfterMs(retryAfterMs).build();
@@ -103,8 +103,9 @@ final class PackedRequest {
         reply();
     }
 
-    private byte pack(Write write, int index, RowWriter writer) {
+    private byte pack(Writes request, int index, RowWriter writer) {
         try {
+            WriteOrBuilder write = request.get(index);
             WriteRules.check(write);
             return (byte) writer.add(write);
         } catch (BadInput bad) {

@@ -3,7 +3,6 @@ package io.starling.cluster.writes;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.WriteReply;
-import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -13,6 +12,7 @@ import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.Pacer;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
+import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.BatchResult;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
@@ -78,10 +78,10 @@ public final class WriteRouter implements Actor, WritePort {
     }
 
     @Override
-    public void write(WriteRequest request, Consumer<WriteReply> reply) {
-        int count = request.getWritesCount();
+    public void write(Writes request, Consumer<WriteReply> reply) {
+        int count = request.count();
         if (count == 0) {
-            reply.accept(WriteReply.newBuilder().setNumber(request.getNumber()).build());
+            reply.accept(WriteReply.newBuilder().setNumber(request.number()).build());
             return;
         }
         long nowNanos = env.nanos();

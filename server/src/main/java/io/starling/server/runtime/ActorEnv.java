@@ -99,7 +99,6 @@ final class ActorEnv implements Env {
             inBurst = false;
             guard(actor::onIdle);
         }
-        endpoint.flush();
     }
 
     @Override

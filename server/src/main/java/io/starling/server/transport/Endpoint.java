@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.wire.Envelope;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -33,7 +32,6 @@ public final class Endpoint {
     private final Transport transport;
     private final Map<Address, Link> links = new HashMap<>();
     private final Map<Address, Inbound> inbound = new HashMap<>();
-    private final List<Link> unflushed = new ArrayList<>();
     private final DoubleConsumer sentMessages;
     private final DoubleConsumer sentBytes;
     private final DoubleConsumer droppedMessages;
@@ -52,7 +50,7 @@ public final class Endpoint {
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Queues the message until the next {@link #flush}, or drops it if the queue is full. */
+    /** Sends at once, since actors bundle by themselves and may work for long after a send. A full queue drops it. */
     public void send(Address to, Envelope message) {
         Link link = links.get(to);
         if (link == null) {
@@ -67,16 +65,7 @@ public final class Endpoint {
         transport.messagesSent.increment();
         sentMessages.accept(1);
         sentBytes.accept(message.getSerializedSize());
-        if (link.queue(Frames.encode(message))) {
-            unflushed.add(link);
-        }
-    }
-
-    public void flush() {
-        for (int i = 0; i < unflushed.size(); i++) {
-            unflushed.get(i).flush();
-        }
-        unflushed.clear();
+        link.send(Frames.encode(message));
     }
 
     /** The bytes that no socket has taken yet. */

@@ -38,7 +38,6 @@ final class Link {
     private final Queue<ByteBuf> waiting = new ArrayDeque<>(2);
     private @Nullable Channel channel;
     private boolean welcomed;
-    private boolean unflushed;
     private int pauses;
     private long queuedBytes;
     private int usedAtSweep;
@@ -50,26 +49,17 @@ final class Link {
         dialer = new Dialer(to.node(), endpoint.loop, transport.resolver);
     }
 
-    /** Takes the frame, and returns true if it is the first one that needs a flush. */
-    boolean queue(ByteBuf frame) {
+    void send(ByteBuf frame) {
         usedAtSweep = endpoint.sweeps();
         account(cost(frame));
         if (channel == null || !welcomed) {
             waiting.add(frame);
             dialIfDue();
-            return false;
+            return;
         }
-        write(channel, frame);
-        boolean first = !unflushed;
-        unflushed = true;
-        return first;
-    }
-
-    void flush() {
-        unflushed = false;
-        if (channel != null) {
-            channel.flush();
-        }
+        Channel open = channel;
+        write(open, frame);
+        open.flush();
     }
 
     long queuedBytes() {

@@ -10,12 +10,12 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.WriteReply;
-import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
+import io.starling.cluster.port.Writes;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -41,12 +41,13 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     }
 
     @Override
-    public void write(WriteRequest request, Consumer<WriteReply> reply) {
-        var applied = WriteReply.newBuilder().setNumber(request.getNumber());
-        request.getWritesList()
-                .forEach(write -> applied.addOutcomes(Outcome.APPLIED).addSnapshots(write.getSeq()));
+    public void write(Writes request, Consumer<WriteReply> reply) {
+        var applied = WriteReply.newBuilder().setNumber(request.number());
+        for (int i = 0; i < request.count(); i++) {
+            applied.addOutcomes(Outcome.APPLIED).addSnapshots(request.get(i).getSeq());
+        }
         acknowledger.execute(() -> reply.accept(applied.build()));
-        writes.addAndGet(request.getWritesCount());
+        writes.addAndGet(request.count());
     }
 
     @Override

@@ -13,7 +13,11 @@ public final class Ids {
     private Ids() {}
 
     public static int shard(byte[] id) {
-        return hash(id, 0, id.length, 0) & (Shards.COUNT - 1);
+        return shard(id, 0, id.length);
+    }
+
+    static int shard(byte[] bytes, int offset, int length) {
+        return hash(bytes, offset, length, 0) & (Shards.COUNT - 1);
     }
 
     public static int hash(byte[] bytes, int offset, int length, long seed) {

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.rows;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteOrBuilder;
 import io.starling.model.Limits;
 import io.starling.model.geo.Degrees;
 import java.nio.charset.StandardCharsets;
@@ -36,13 +37,12 @@ public final class RowWriter {
     }
 
     /** Appends a row and returns its shard. */
-    public int add(Write write) {
+    public int add(WriteOrBuilder write) {
         reserve(MOST_FIXED_BYTES);
-        byte[] id = write.getId().getBytes(StandardCharsets.UTF_8);
         int start = size;
-        bytes[start + 1] = (byte) id.length;
-        System.arraycopy(id, 0, bytes, start + 2, id.length);
-        size += 2 + id.length;
+        int idBytes = copyText(write.getId(), start + 2);
+        bytes[start + 1] = (byte) idBytes;
+        size += 2 + idBytes;
         int flags = switch (write.getOpValue()) {
             case Write.Op.UPDATE_VALUE -> putOrder(write) | putReport(write);
             case Write.Op.REMOVE_VALUE -> putOrder(write);
@@ -50,10 +50,26 @@ public final class RowWriter {
             default -> putPayload(write.getStored().toByteString());
         };
         bytes[start] = (byte) (flags | write.getOpValue());
-        return Ids.shard(id);
+        return Ids.shard(bytes, start + 2, idBytes);
     }
 
-    private int putOrder(Write write) {
+    /** Returns the length in UTF-8. ASCII is copied without making an array. */
+    private int copyText(String text, int offset) {
+        int allBits = 0;
+        for (int i = 0; i < text.length(); i++) {
+            char unit = text.charAt(i);
+            allBits |= unit;
+            bytes[offset + i] = (byte) unit;
+        }
+        if (allBits < 0x80) {
+            return text.length();
+        }
+        byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+        System.arraycopy(encoded, 0, bytes, offset, encoded.length);
+        return encoded.length;
+    }
+
+    private int putOrder(WriteOrBuilder write) {
         putCount(write.getSeq());
         if (write.getEpoch() == 0) {
             return 0;
@@ -62,7 +78,7 @@ public final class RowWriter {
         return Row.EPOCH;
     }
 
-    private int putReport(Write write) {
+    private int putReport(WriteOrBuilder write) {
         int flags = 0;
         putInt(Degrees.toE7(write.getLon()));
         putInt(Degrees.toE7(write.getLat()));

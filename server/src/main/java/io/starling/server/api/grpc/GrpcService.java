@@ -46,6 +46,7 @@ public final class GrpcService {
         return ServerServiceDefinition.builder(StarlingGrpc.SERVICE_NAME)
                 .addMethod(method(
                         StarlingGrpc.getWriteMethod(),
+                        EncodedWrites::read,
                         Role.WRITE,
                         (call, roles) -> new WriteCall(call, memory, ports.writes(), roles)))
                 .addMethod(method(
@@ -100,9 +101,16 @@ public final class GrpcService {
 
     private <T> ServerMethodDefinition<Supplier<T>, ByteString> method(
             MethodDescriptor<T, ?> method, Role role, BiFunction<ServerCall<?, ByteString>, Set<Role>, Call<T>> start) {
-        MethodDescriptor<Supplier<T>, ByteString> encoded = method.toBuilder(
-                        new Guarded<>(method.getRequestMarshaller()), new Encoded())
-                .build();
+        return method(method, method::parseRequest, role, start);
+    }
+
+    private <T> ServerMethodDefinition<Supplier<T>, ByteString> method(
+            MethodDescriptor<?, ?> method,
+            Guarded.Reader<T> reader,
+            Role role,
+            BiFunction<ServerCall<?, ByteString>, Set<Role>, Call<T>> start) {
+        MethodDescriptor<Supplier<T>, ByteString> encoded =
+                method.toBuilder(new Guarded<>(method, reader), new Encoded()).build();
         return ServerMethodDefinition.create(encoded, (call, headers) -> {
             Set<Role> roles = authority.rolesOf(headers.get(AUTHORIZATION));
             if (!roles.contains(role)) {

@@ -20,18 +20,23 @@ import java.util.function.Supplier;
  * bytes on the wire can become a hundred on the heap, so the entries of a large message are counted first.
  */
 final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
-    private final MethodDescriptor.Marshaller<T> marshaller;
+    private final Reader<T> reader;
     private final Descriptor type;
 
-    Guarded(MethodDescriptor.Marshaller<T> marshaller) {
-        this.marshaller = marshaller;
-        T prototype = ((MethodDescriptor.PrototypeMarshaller<T>) marshaller).getMessagePrototype();
+    interface Reader<T> {
+        T read(InputStream stream) throws IOException;
+    }
+
+    Guarded(MethodDescriptor<?, ?> method, Reader<T> reader) {
+        this.reader = reader;
+        Object prototype =
+                ((MethodDescriptor.PrototypeMarshaller<?>) method.getRequestMarshaller()).getMessagePrototype();
         type = ((Message) Objects.requireNonNull(prototype)).getDescriptorForType();
     }
 
     @Override
     public InputStream stream(Supplier<T> message) {
-        return marshaller.stream(message.get());
+        throw new UnsupportedOperationException("A server sends no requests");
     }
 
     @Override
@@ -47,7 +52,7 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
                 }
                 checked = new ByteArrayInputStream(bytes);
             }
-            T message = marshaller.parse(checked);
+            T message = reader.read(checked);
             return () -> message;
         } catch (IOException | StatusRuntimeException broken) {
             Throwable cause = broken.getCause() == null ? broken : broken.getCause();

@@ -5,7 +5,6 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
-import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.WritePort;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
@@ -13,7 +12,7 @@ import io.starling.server.api.guard.Role;
 import java.util.Set;
 
 /** A stream of writes. It stops reading while too many wait for the ledger, or too many replies for the client. */
-final class WriteCall extends Call<WriteRequest> {
+final class WriteCall extends Call<EncodedWrites> {
     /** Above what the write router admits, so that overload is refused with a delay instead of ageing in a socket. */
     private static final int MOST_UNANSWERED = 1 << 20;
 
@@ -35,12 +34,12 @@ final class WriteCall extends Call<WriteRequest> {
     }
 
     @Override
-    void take(WriteRequest request) {
-        if (!roles.contains(Role.ADMIN) && restores(request)) {
+    void take(EncodedWrites request) {
+        if (!roles.contains(Role.ADMIN) && request.mentions(Write.Op.RESTORE)) {
             fail(Status.PERMISSION_DENIED, "RESTORE: " + Authority.denial(roles, Role.ADMIN));
             return;
         }
-        int weight = request.getWritesCount() + REQUEST_WEIGHT;
+        int weight = request.count() + REQUEST_WEIGHT;
         synchronized (this) {
             unanswered += weight;
         }
@@ -83,14 +82,5 @@ final class WriteCall extends Call<WriteRequest> {
         boolean resumes = paused && unanswered < MOST_UNANSWERED && waitingBytes() < MOST_WAITING_BYTES;
         paused &= !resumes;
         return resumes;
-    }
-
-    private static boolean restores(WriteRequest request) {
-        for (Write write : request.getWritesList()) {
-            if (write.getOpValue() == Write.Op.RESTORE_VALUE) {
-                return true;
-            }
-        }
-        return false;
     }
 }
