@@ -75,7 +75,7 @@ final class Outages {
     List<String> describe() {
         List<String> lines = new ArrayList<>();
         byGatewayAndService.forEach((name, probes) -> addLongSpells(lines, name, probes));
-        staleByQuery.forEach((name, probes) -> addLongSpells(lines, "client's query " + name + " stale", probes));
+        addLongSpells(lines, "client's query of the fleet stale", staleByQuery.getOrDefault("fleet", new Spells()));
         lines.add(String.format(
                 Locale.ROOT,
                 ROW,
@@ -108,16 +108,14 @@ final class Outages {
         List<Spell> stale = staleByQuery.values().stream()
                 .flatMap(spells -> spells.list().stream())
                 .toList();
-        // A gap starts with the last acknowledgement, which comes a little before the fault.
-        long lead = REFUSE_WITHIN_MICROS / 4;
         return String.format(
                 Locale.ROOT,
                 ROW,
                 name,
                 String.format(Locale.ROOT, "%.2f", from / 1e6),
                 Spells.longestMillis(stale, from, to),
-                Spells.longestMillis(ackGaps, from - lead, to - lead),
-                Spells.longestMillis(writeWaits, from - lead, to - lead),
+                Spells.longestMillis(ackGaps, from, to),
+                Spells.longestMillis(writeWaits, from, to),
                 Spells.longestMillis(shortOfCopies.list(), from, to),
                 Spells.longestMillis(stalls, from, to));
     }

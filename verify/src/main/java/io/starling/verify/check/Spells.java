@@ -38,10 +38,10 @@ final class Spells {
         return spells;
     }
 
-    /** The longest of the spells that start in a period, in milliseconds. */
+    /** The longest of the spells that end in a period, in milliseconds. */
     static long longestMillis(List<Spell> spells, long from, long to) {
         return spells.stream()
-                        .filter(spell -> from <= spell.from && spell.from < to)
+                        .filter(spell -> from < spell.to && spell.to <= to)
                         .mapToLong(spell -> spell.to - spell.from)
                         .max()
                         .orElse(0)
