@@ -26,7 +26,7 @@ export class Regions {
   constructor(map) {
     this.#map = map;
     this.pane = map.createPane('regions');
-    this.pane.style.zIndex = 350;
+    this.pane.style.zIndex = 390;
     this.#renderer = L.svg({ pane: 'regions', padding: 0.5 });
   }
 
