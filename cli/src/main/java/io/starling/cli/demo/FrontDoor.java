@@ -12,9 +12,9 @@ import com.sun.net.httpserver.HttpServer;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.starling.server.api.guard.SiteGuard;
+import io.starling.server.net.HostPort;
 import java.io.IOException;
 import java.net.BindException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ final class FrontDoor implements AutoCloseable {
         // delay.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         try {
-            server = HttpServer.create(new InetSocketAddress(HOST, port), 0);
+            server = HttpServer.create(HostPort.parse(HOST + ":" + port).resolve(), 0);
         } catch (BindException e) {
             throw new IOException(
                     "Cannot listen on port " + port + ": " + e.getMessage() + ". Choose another --port.", e);
