@@ -46,12 +46,12 @@ final class Outages {
             case QUERY, GET -> probe(event, "no answers", event.succeeded());
             case READY -> probe(event, "not ready", event.succeeded());
             case SAMPLE, GLANCE -> {
-                boolean stale = event.reply(Answer.parser()).getStale();
+                Answer answer = event.reply(Answer.parser());
                 // The wait for a first result is not a stale spell.
-                if (!stale || staleByQuery.containsKey(event.note())) {
+                if (answer.getSnapshot() != 0) {
                     staleByQuery
                             .computeIfAbsent(event.note(), name -> new Spells())
-                            .probe(event.sent(), !stale);
+                            .probe(event.sent(), !answer.getStale());
                 }
             }
             case COPIES -> {

@@ -258,6 +258,17 @@ class VerdictTest {
     }
 
     @Test
+    void aQueryThatIsNeverFreshIsStaleFromItsFirstResult() {
+        Script script = twoObjects()
+                .glance(0, true)
+                .sleep(99)
+                .glance(20, true)
+                .sleep(799)
+                .glance(30, true);
+        assertThat(script.verdict().report()).anyMatch(line -> line.matches("whole run +0.00 +800 .*"));
+    }
+
+    @Test
     void aRecordIsReadBackWholeOrNotAtAll(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("history");
         List<Event> events = moved(twoObjects()).answeredAfter(5).query(all(), 30, A_MOVED, B).events;
