@@ -33,7 +33,9 @@ public final class Main {
     public static void main(String[] args) {
         Logs.toConsole();
         CommandLine line = new CommandLine(new Main());
-        commands().forEach(line::addSubcommand);
+        // Reading every command's options would be a large part of a node's start.
+        boolean node = args.length > 0 && args[0].equals("node");
+        (node ? List.<Class<?>>of(NodeCommand.class) : commands()).forEach(line::addSubcommand);
         line.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
         System.exit(line.execute(args));
     }

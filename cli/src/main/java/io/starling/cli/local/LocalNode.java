@@ -8,7 +8,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** One node's folder, and the process that runs in it. */
@@ -31,22 +30,26 @@ record LocalNode(Path folder) {
     }
 
     /** Starts a process that outlives this one and its terminal. Each shell replaces itself, so the id is the JVM's. */
-    Process start(List<String> options, Map<String, String> environment) throws IOException {
+    Process start(List<String> options, Launch launch) throws IOException {
         String home = System.getProperty("starling.home");
         if (home == null) {
             throw new IllegalStateException("Nodes can only be started through the starling script.");
         }
         Files.createDirectories(folder);
         var command = new ArrayList<>(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
+        if (launch.yields()) {
+            command.addAll(List.of("nice", "-n", "19"));
+        }
         command.addAll(List.of(Path.of(home, "bin", "starling").toString(), "node", "--dir", data().toString()));
         command.addAll(List.of("--log", folder.resolve("log").toString()));
         command.addAll(options);
+        command.addAll(launch.options());
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(folder.toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(folder.resolve("out").toFile());
-        builder.environment().putAll(environment);
+        builder.environment().putAll(launch.environment());
         Process process = builder.start();
         Files.writeString(folder.resolve("pid"), process.pid() + "\n");
         return process;

@@ -2,6 +2,7 @@ package io.starling.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -12,6 +13,8 @@ record Machine(int cores, long memoryMb) {
 
     private static final int MOST_NODES_PER_CORE = 40;
     private static final int CROWDED_NODES_PER_CORE = 4;
+    private static final int LEAST_CROWD = 32;
+    private static final int CROWD_LEDGER_NODES = 3;
     private static final long LEAST_HEAP_MB = 768;
 
     static Machine current() {
@@ -28,25 +31,31 @@ record Machine(int cores, long memoryMb) {
         }
     }
 
-    /** Gateways carry all the clients' traffic however many nodes there are, so they keep a larger share. */
-    int coresOf(int node, int nodes) {
-        int least = node < Layout.MOST_GATEWAYS ? Math.min(4, cores / Layout.MOST_GATEWAYS) : 1;
-        return Math.max(1, Math.max(least, cores / nodes));
-    }
-
-    /** The variables by which the launcher picks a node's JVM flags. The user's own flags come last, and so win. */
-    Map<String, String> environmentOf(int node, int nodes, String jvmFlag) {
-        int share = coresOf(node, nodes);
-        long heapMb =
-                Math.max(LEAST_HEAP_MB, memoryMb / 2 / (node < Layout.MOST_GATEWAYS ? Math.min(nodes, 16) : nodes));
+    /**
+     * Shares the machine out. In a crowd, the few nodes that all the others wait for go first, and the others only own
+     * regions. Each of those hears from every ledger node at each cut, so there are no more than the copies need.
+     */
+    Launch launchOf(int node, int nodes, String jvmFlag) {
+        boolean crowd = nodes > Math.max(LEAST_CROWD, CROWDED_NODES_PER_CORE * cores);
+        boolean gateway = node < Layout.MOST_GATEWAYS;
+        boolean central = gateway || (crowd && node < Layout.MOST_GATEWAYS + CROWD_LEDGER_NODES);
+        int share = coresOf(central, nodes);
+        long heapMb = Math.max(LEAST_HEAP_MB, memoryMb / 2 / (central ? Math.min(nodes, 16) : nodes));
         // The optimizing compiler's work is the same in every JVM, and in a crowd it costs more than it saves.
-        boolean crowded = node >= Layout.MOST_GATEWAYS && nodes > CROWDED_NODES_PER_CORE * cores;
-        String compiler = crowded ? "-XX:TieredStopAtLevel=1" : "";
+        String compiler = crowd && !central ? "-XX:TieredStopAtLevel=1" : "";
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
-        return Map.of(
+        Map<String, String> environment = Map.of(
                 "STARLING_NODE_SIZE",
                 share > 1 ? "large" : "small",
                 "STARLING_JAVA_OPTS",
                 String.join(" ", "-XX:ActiveProcessorCount=" + share, "-Xmx" + heapMb + "m", compiler, jvmFlag, own));
+        List<String> roles = crowd ? List.of("--roles", central ? "voter,ledger" : "regions") : List.of();
+        return new Launch(roles, environment, crowd && !central);
+    }
+
+    /** Central nodes carry all the clients' traffic however many nodes there are, so they keep a larger share. */
+    private int coresOf(boolean central, int nodes) {
+        int least = central ? Math.min(4, cores / Layout.MOST_GATEWAYS) : 1;
+        return Math.max(1, Math.max(least, cores / nodes));
     }
 }

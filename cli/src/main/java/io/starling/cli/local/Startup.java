@@ -85,7 +85,7 @@ final class Startup {
             options.addAll(List.of("--api", layout.gateways().get(node)));
         }
         started.put(
-                node, LocalNode.of(folder, node).start(options, machine.environmentOf(node, layout.nodes(), jvmFlag)));
+                node, LocalNode.of(folder, node).start(options, machine.launchOf(node, layout.nodes(), jvmFlag)));
         notListening.add(node);
     }
 

@@ -59,6 +59,7 @@ public final class FeedReader {
     private long lastSession;
     private boolean regionsChanged;
     private boolean reviewing;
+    private int periods = 1;
 
     /** Calls {@code onSnapshot}, with rising values, whenever every ready region holds exactly that snapshot. */
     public FeedReader(Env env, LongConsumer onSnapshot) {
@@ -67,6 +68,7 @@ public final class FeedReader {
     }
 
     public void onView(View view) {
+        periods = 1 + view.getExtraPeriods();
         sources.onShards(view.getShardsList(), env.nanos());
         reconcile();
     }
@@ -189,12 +191,12 @@ public final class FeedReader {
         if (!reviewing) {
             return;
         }
-        env.schedule(REVIEW_NANOS, this::review);
+        env.schedule(periods * REVIEW_NANOS, this::review);
         long now = env.nanos();
         long newest = Arrays.stream(through).max().orElse(0);
         long lagging = 0;
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-            lagging |= newest - through[shard] > LAGGING_MICROS ? Masks.of(shard) : 0;
+            lagging |= newest - through[shard] > periods * LAGGING_MICROS ? Masks.of(shard) : 0;
         }
         if (sources.review(lagging, now)) {
             reconcile();
@@ -206,7 +208,7 @@ public final class FeedReader {
     }
 
     private void keepUp(String node, Session session, long nowNanos) {
-        if (nowNanos - session.heardNanos > SILENCE_NANOS) {
+        if (nowNanos - session.heardNanos > periods * SILENCE_NANOS) {
             subscribe(node, session.shards);
         } else if (nowNanos - session.keptNanos > KEEP_NANOS) {
             session.keptNanos = nowNanos;

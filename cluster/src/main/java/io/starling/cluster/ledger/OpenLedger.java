@@ -30,6 +30,9 @@ final class OpenLedger {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** In a large cluster most nodes have no copy, and should sleep. */
+    private static final long EMPTY_TICK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** After this many rows, other messages get their turn. */
     private static final int SLICE_ROWS = 8_000;
 
@@ -61,6 +64,7 @@ final class OpenLedger {
     private long viewVersion;
     private long newestSnapshot;
     private long reportedNanos;
+    private long ticks;
     private boolean mayApply;
     private boolean cutUnflushed;
 
@@ -88,7 +92,7 @@ final class OpenLedger {
             watcher.opened(copy.shard, copy.table, copy.reached);
         }
         report();
-        env.schedule(TICK_NANOS, this::tick);
+        tickIn(TICK_NANOS);
     }
 
     void onMessage(Address from, LedgerMessage message) {
@@ -116,6 +120,9 @@ final class OpenLedger {
             boolean listed = placement.getReplicasList().contains(self.getNode());
             Copy copy = copies.get(shard);
             if (copy == null && listed) {
+                if (copies.count() == 0) {
+                    tickIn(TICK_NANOS);
+                }
                 copy = new Copy(shard, new Table(shard, env.random().nextLong()));
                 copies.set(shard, copy);
                 watcher.opened(shard, copy.table, 0);
@@ -270,9 +277,18 @@ final class OpenLedger {
         return rows;
     }
 
+    /** Replaces the tick that was due. */
+    private void tickIn(long delayNanos) {
+        long own = ++ticks;
+        env.schedule(delayNanos, () -> {
+            if (own == ticks) {
+                tick();
+            }
+        });
+    }
+
     private void tick() {
-        // In a large cluster most nodes have no copy, and only need to report.
-        env.schedule(copies.count() == 0 ? 2 * TICK_NANOS : TICK_NANOS, this::tick);
+        tickIn(copies.count() == 0 ? EMPTY_TICK_NANOS : TICK_NANOS);
         long nowNanos = env.nanos();
         shipper.tick();
         for (Copy copy : copies) {

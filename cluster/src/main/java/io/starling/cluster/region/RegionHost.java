@@ -24,6 +24,9 @@ public final class RegionHost implements Actor {
     private static final Logger LOG = LoggerFactory.getLogger(RegionHost.class);
     private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** After a change of its regions the sequencer waits for a host's reports, so they keep their quickest pace. */
+    private static final long CHANGING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Env env;
     private final FeedReader feeds;
     private final PartServer server;
@@ -32,6 +35,8 @@ public final class RegionHost implements Actor {
     private final DoubleConsumer objectGauge;
     private final DoubleConsumer partGauge;
     private boolean reportDue;
+    private int extraPeriods;
+    private long viewNanos;
 
     public RegionHost(Env env) {
         this.env = env;
@@ -40,10 +45,7 @@ public final class RegionHost implements Actor {
         regionGauge = env.meters().gauge("host_regions", "Regions on this thread.");
         objectGauge = env.meters().gauge("host_objects", "Objects in this thread's regions.");
         partGauge = env.meters().gauge("host_queries", "Queries in this thread's regions, once for each region.");
-        env.repeat(REPORT_NANOS, () -> {
-            server.closeAbandoned();
-            reportDue = true;
-        });
+        env.schedule(REPORT_NANOS, this::tick);
     }
 
     @Override
@@ -65,7 +67,16 @@ public final class RegionHost implements Actor {
         }
     }
 
+    private void tick() {
+        boolean changing = env.nanos() - viewNanos < CHANGING_NANOS;
+        env.schedule(REPORT_NANOS * (changing ? 1 : 1 + extraPeriods), this::tick);
+        server.closeAbandoned();
+        reportDue = true;
+    }
+
     private void onView(View view) {
+        extraPeriods = view.getExtraPeriods();
+        viewNanos = env.nanos();
         feeds.onView(view);
         server.onGateways(view.getGatewaysList());
         LongOpenHashSet listed = new LongOpenHashSet();

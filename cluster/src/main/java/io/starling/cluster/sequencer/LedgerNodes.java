@@ -17,6 +17,10 @@ final class LedgerNodes {
     private static final int ALL_UP_TO = 8;
     private static final int LEAST = 6;
     private static final double GROW_ABOVE_BUSY = 0.35;
+
+    /** What each ledger node spends on feeding a thousand hosts. More ledger nodes would only multiply that. */
+    private static final double FEEDING_BUSY = 0.25;
+
     private static final double SHRINK_BELOW_BUSY = 0.08;
     private static final long RESIZE_NANOS = SECONDS.toNanos(10);
 
@@ -74,7 +78,8 @@ final class LedgerNodes {
             resizedNanos = nowNanos;
         } else if (nowNanos - resizedNanos > RESIZE_NANOS) {
             resizedNanos = nowNanos;
-            if (busy > GROW_ABOVE_BUSY && count <= chosen.size()) {
+            double feeding = FEEDING_BUSY * Math.min(1, state.members().size() / 1000.0);
+            if (busy > GROW_ABOVE_BUSY + feeding && count <= chosen.size()) {
                 count = Math.min(Shards.COUNT / 2, count + (count + 1) / 2);
             } else if (busy < SHRINK_BELOW_BUSY) {
                 count = Math.max(LEAST, count - 1);

@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 /** Sends each member the cuts that it needs, and its view whenever the part of the state that it needs has changed. */
 final class Views {
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(150);
+    private static final int MEMBERS_PER_EXTRA_PERIOD = 400;
 
     private final Env env;
     private final ClusterState state;
@@ -82,7 +83,8 @@ final class Views {
                     member.getApi().isEmpty() ? regionsByOwner.getOrDefault(name, List.of()) : regions,
                     gateways,
                     state.outage(),
-                    member.getDrain() != NodeRecord.Drain.NONE);
+                    member.getDrain() != NodeRecord.Drain.NONE,
+                    state.members().size() / MEMBERS_PER_EXTRA_PERIOD);
             Addressee before = addressees.get(name);
             if (before == null || !before.content.equals(content)) {
                 addressees.put(name, new Addressee(content, state.version(), ledgerNodes.contains(name), env.nanos()));
@@ -146,7 +148,8 @@ final class Views {
             List<Region> regions,
             List<NodeRecord> gateways,
             String outage,
-            boolean draining) {
+            boolean draining,
+ int extraPeriods) {
         View view(long version) {
             return View.newBuilder()
                     .setVersion(version)
@@ -156,7 +159,7 @@ final class Views {
                     .addAllAdmissions(
                             gateways.stream().map(NodeRecord::getAdmission).toList())
                     .setOutage(outage)
-                    .setDraining(draining)
+                    .setDraining(draining).setExtraPeriods(extraPeriods)
                     .build();
         }
     }

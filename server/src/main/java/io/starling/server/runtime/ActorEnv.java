@@ -7,6 +7,7 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.wire.Envelope;
+import io.starling.server.metrics.NoMeters;
 import io.starling.server.transport.Endpoint;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -53,7 +54,9 @@ final class ActorEnv implements Env {
         inBurst = true;
         A made = constructor.apply(this);
         actor = made;
-        startGauges();
+        if (!(meters instanceof NoMeters)) {
+            startGauges();
+        }
         return made;
     }
 

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /** What the operating system says that this process uses. */
 final class ProcessUsage {
     private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s*(\\d+) kB");
-    private static final long REREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long REREAD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private long readNanos = System.nanoTime() - REREAD_NANOS;
@@ -23,7 +23,7 @@ final class ProcessUsage {
         return TimeUnit.NANOSECONDS.toMicros(system.getProcessCpuTime());
     }
 
-    /** Up to a second old, and 0 on a system other than Linux. */
+    /** Up to three seconds old, and 0 on a system other than Linux. */
     synchronized long residentBytes() {
         if (System.nanoTime() - readNanos >= REREAD_NANOS) {
             readNanos = System.nanoTime();
