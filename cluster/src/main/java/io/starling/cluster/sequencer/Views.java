@@ -149,7 +149,7 @@ final class Views {
             List<NodeRecord> gateways,
             String outage,
             boolean draining,
- int extraPeriods) {
+            int extraPeriods) {
         View view(long version) {
             return View.newBuilder()
                     .setVersion(version)
@@ -159,7 +159,8 @@ final class Views {
                     .addAllAdmissions(
                             gateways.stream().map(NodeRecord::getAdmission).toList())
                     .setOutage(outage)
-                    .setDraining(draining).setExtraPeriods(extraPeriods)
+                    .setDraining(draining)
+                    .setExtraPeriods(extraPeriods)
                     .build();
         }
     }
