@@ -15,7 +15,8 @@ let seq = 0;
 
 async function startNode() {
   const name = `127.0.0.1:${PORT + 22}`;
-  node = starling('node', '--dir', `${folder}/data`, '--name', name, '--api', API, '--tokens', `${folder}/tokens`);
+  const tokens = `${folder}/tokens`;
+  node = starling('node', '--found', '--dir', `${folder}/data`, '--name', name, '--api', API, '--tokens', tokens);
   await until('the node is ready', () =>
     fetch(`http://${API}/readyz`).then(
       (reply) => reply.ok,

@@ -42,6 +42,9 @@ final class NodeCommand implements Callable<Integer> {
     @Nullable
     List<String> seeds;
 
+    @Option(names = "--found", description = "Lets a sole seed found a new cluster. Give it for the first start only.")
+    boolean found;
+
     @Option(names = "--api", paramLabel = "HOST:PORT", description = "Makes it a gateway, which clients reach here.")
     @Nullable
     String api;
@@ -134,8 +137,7 @@ final class NodeCommand implements Callable<Integer> {
         }
         var settings = new NodeSettings(
                 callable(name),
-                (seeds == null ? List.of(name) : seeds)
-                        .stream().map(NodeCommand::callable).distinct().toList(),
+                seeds(),
                 api == null ? "" : callable(api),
                 Objects.requireNonNullElse(machine, HostPort.parse(name).host()),
                 zone,
@@ -150,6 +152,16 @@ final class NodeCommand implements Callable<Integer> {
                 listeners,
                 security,
                 Runtime.getRuntime().availableProcessors());
+    }
+
+    /**
+     * Several seeds vouch for each other that no cluster exists. A sole seed with an empty disk cannot tell a first
+     * start from a lost disk, so it counts as a seed only on the operator's word.
+     */
+    private List<String> seeds() {
+        List<String> given = (seeds == null ? List.of(name) : seeds)
+                .stream().map(NodeCommand::callable).distinct().toList();
+        return given.equals(List.of(name)) && !found ? List.of() : given;
     }
 
     private static String callable(String address) {

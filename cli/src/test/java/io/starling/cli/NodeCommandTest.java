@@ -19,7 +19,7 @@ class NodeCommandTest {
         NodeConfig config = config("");
         assertThat(config.listeners().nodes().getAddress().isLoopbackAddress()).isTrue();
         assertThat(config.listeners().api()).isEmpty();
-        assertThat(config.settings().seeds()).containsExactly(config.settings().name());
+
         assertThat(config.settings().roles()).containsExactly(Role.values());
     }
 
@@ -55,6 +55,15 @@ class NodeCommandTest {
         assertThat(config.listeners().api().orElseThrow().getAddress().isAnyLocalAddress())
                 .isTrue();
         assertThat(config.settings().api()).isEqualTo("192.0.2.1:7000");
+    }
+
+    @Test
+    void aSoleSeedFoundsOnlyWhenItIsToldTo() throws UnknownHostException {
+        assertThat(config("").settings().seeds()).isEmpty();
+        assertThat(config("--seeds 127.0.0.1:7100").settings().seeds()).isEmpty();
+        assertThat(config("--found").settings().seeds()).containsExactly("127.0.0.1:7100");
+        assertThat(config("--seeds 127.0.0.1:7100,127.0.0.1:7101").settings().seeds())
+                .hasSize(2);
     }
 
     private static NodeConfig config(String flags) throws UnknownHostException {

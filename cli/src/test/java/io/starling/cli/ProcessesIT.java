@@ -77,7 +77,7 @@ class ProcessesIT {
                 .build();
         http = HttpClient.newBuilder().sslContext(trust.context()).build();
         String shared = " --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --seeds 127.0.0.1:" + (port + 1);
-        Process seed = program.start("node --dir a --name 127.0.0.1:" + (port + 1) + shared);
+        Process seed = program.start("node --found --dir a --name 127.0.0.1:" + (port + 1) + shared);
         Process gateway = program.start(
                 "node --dir b --roles --name 127.0.0.1:" + (port + 2) + " --api 127.0.0.1:" + port + shared);
         String server = "https://127.0.0.1:" + port;

@@ -1,6 +1,7 @@
 package io.starling.cli.local;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,6 +82,9 @@ final class Startup {
         var options =
                 new ArrayList<>(List.of("--name", layout.name(node), "--seeds", String.join(",", layout.seeds())));
         options.addAll(List.of("--cluster", layout.cluster(), "--machine", "node-" + node));
+        if (node == 0 && !Files.exists(folder.resolve("node-1"))) {
+            options.add("--found"); // No other node has ever run, so there is no cluster that it could have forgotten.
+        }
         if (node < Layout.MOST_GATEWAYS) {
             options.addAll(List.of("--api", layout.gateways().get(node)));
         }

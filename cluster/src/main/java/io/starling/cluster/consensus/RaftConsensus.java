@@ -81,6 +81,11 @@ public final class RaftConsensus implements Consensus {
                 file.become(RaftIdentity.newBuilder().setSeat(freshId()));
             }
             keepTicking();
+        } else if (group() == 0 && seeds.isEmpty()) {
+            LoggerFactory.getLogger(RaftConsensus.class)
+                    .warn(
+                            "This node is the only seed and its folder is empty,"
+                                    + " so it waits for its cluster to call. To make a new cluster instead, start it once with --found.");
         }
     }
 

@@ -8,15 +8,21 @@ import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Nodes whose leader proposes a number every 10 ms. Any two that apply different histories fail the run. */
 final class Group {
     final World world;
     final List<String> seeds;
+
+    /** Nodes that start as a sole seed does without leave to found. */
+    final Set<String> seedless = new HashSet<>();
+
     final Map<String, Replica> replicas = new TreeMap<>();
     final List<Long> history = new ArrayList<>();
     List<String> wanted;
@@ -70,7 +76,7 @@ final class Group {
         boolean leading;
 
         Replica(Env env) {
-            consensus = new RaftConsensus(env, seeds, true, this);
+            consensus = new RaftConsensus(env, seedless.contains(env.self().node()) ? List.of() : seeds, true, this);
             env.repeat(World.millis(10), () -> {
                 if (leading) {
                     consensus.steerTo(wanted);

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,23 @@ class RaftConsensusTest {
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("raft.seeds", 20));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aWipedSoleSeedThatMayNotFoundOutwaitsAPartition(long seed) {
+        Group group = running(seed, 1);
+        group.wanted = seed % 2 == 0 ? THREE : List.of("b", "c", "d");
+        assertThat(group.settlesWithin(2_000)).isTrue();
+        group.world.node("a").wipe();
+        group.world.network().isolate(List.of("a"));
+        group.seedless.add("a");
+        group.start("a");
+        group.world.runFor(World.millis(3_000));
+        assertThat(group.leader()).isNotEqualTo(Optional.of("a"));
+        group.world.network().heal();
+        group.wanted = THREE;
+        assertThat(group.settlesWithin(3_000)).isTrue();
     }
 
     private static Group running(long seed, int voters) {
