@@ -187,9 +187,13 @@ final class Writer implements WriteLinks.Listener {
         }
         onRoom();
         List<Batch> overdue = new ArrayList<>();
-        ready.removeIf(batch -> now - batch.oldestNanos() >= patienceNanos(batch) && overdue.add(batch));
-        overdue.forEach(batch -> giveUp(batch, batch.failures > 0 ? batch.reason : links.trouble(), now));
+        ready.removeIf(batch -> isOverdue(batch, now) && overdue.add(batch));
+        overdue.forEach(batch -> giveUp(batch, now));
         seal();
+    }
+
+    private boolean isOverdue(Batch batch, long now) {
+        return now - batch.oldestNanos() >= patienceNanos(batch);
     }
 
     private long patienceNanos(Batch batch) {
@@ -198,8 +202,17 @@ final class Writer implements WriteLinks.Listener {
 
     @Override
     public void onRoom() {
-        while (!closed && !ready.isEmpty() && links.send(ready.element())) {
-            ready.remove();
+        long now = loop.now();
+        while (!closed && !ready.isEmpty()) {
+            if (isOverdue(ready.element(), now)) {
+                // Writes that waited behind an earlier one to their object can be overdue before any tick has seen
+                // them.
+                giveUp(ready.remove(), now);
+            } else if (links.send(ready.element())) {
+                ready.remove();
+            } else {
+                return;
+            }
         }
     }
 
@@ -265,6 +278,10 @@ final class Writer implements WriteLinks.Listener {
         } else {
             settle(submission, batch.index(position), Outcome.REFUSED, 0, cause);
         }
+    }
+
+    private void giveUp(Batch batch, long now) {
+        giveUp(batch, batch.failures > 0 ? batch.reason : links.trouble(), now);
     }
 
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */

@@ -167,6 +167,27 @@ class WritesTest extends TwoGateways {
                 .isTrue();
     }
 
+    @Test
+    void refusesAWriteThatWaitedTooLongBehindAnEarlierOne() {
+        var held = new CompletableFuture<Runnable>();
+        first.onWrite = (request, replies) -> {
+            Runnable answer = () -> replies.onNext(reply(request, Outcome.APPLIED));
+            if (!held.complete(answer)) {
+                answer.run();
+            }
+        };
+        Duration patience = Duration.ofSeconds(1);
+        StarlingClient client = connect(
+                onManualTime(options(first).pinned(true).timeout(patience).retryFor(patience)));
+        var earlier = client.write(CAR);
+        Runnable answer = held.join();
+        var later = client.write(CAR.toBuilder().setSeq(2).build());
+        time.advance(1000);
+        answer.run();
+        assertThat(advanceUntil(earlier).isApplied()).isTrue();
+        assertThat(advanceUntil(later).outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
     private <T> T advanceUntil(CompletableFuture<T> done) {
         await("an outcome", () -> {
             time.advance(10);
