@@ -104,7 +104,7 @@ final class Subscriber implements WatchListener {
             boolean isVeryFirst = lane == null;
             lane = all.lanes.ofThisThread();
             if (isVeryFirst) {
-                onStale(standing, standing.isStale());
+                onStale(standing, false); // From here on the library announces each change, starting from fresh.
             }
             Asked answered = asked;
             if (standing.version() == answered.version) {
