@@ -112,18 +112,19 @@ final class FakeSequencer {
     }
 
     /**
-     * Describes a shard that lacks a primary, two copies of the cut, or three copies of these lengths. Under load a cut
-     * waits for two copies only, so the third is often just behind it.
+     * Describes a shard that lacks a primary, three live copies of these lengths, or so many copies of the newest cut.
      */
-    Optional<String> trouble(long[] lengths) {
+    Optional<String> trouble(long[] lengths, int leastHolders) {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             ShardState state = shards.get(shard);
-            boolean behind = false;
+            boolean behind = state.placement.getReplicasCount() < 3;
             for (String node : state.placement.getReplicasList()) {
                 CopyReport copy = copy(node, shard);
-                behind |= copy.getEpoch() != state.placement.getEpoch() || copy.getStepped() < lengths[shard];
+                behind |= !world.node(node).up()
+                        || copy.getEpoch() != state.placement.getEpoch()
+                        || copy.getStepped() < lengths[shard];
             }
-            if (behind || holders(shard).size() < 2 || !isLive(state.placement.getPrimary())) {
+            if (behind || holders(shard).size() < leastHolders || !isLive(state.placement.getPrimary())) {
                 var text =
                         new StringBuilder("length " + state.length + ", floor " + state.floor + "\n" + state.placement);
                 for (String node : state.placement.getReplicasList()) {

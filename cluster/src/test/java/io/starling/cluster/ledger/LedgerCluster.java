@@ -75,12 +75,14 @@ final class LedgerCluster {
         world.runFor(World.millis(millis));
     }
 
+    /** Under load a cut waits for two copies only, so the third is often just behind it. Without load it must be level. */
     void awaitHealth() {
+        int holders = loaded ? 2 : 3;
         long[] lengths = sequencer.lengths();
-        for (int i = 0; i < 400 && sequencer.trouble(lengths).isPresent(); i++) {
+        for (int i = 0; i < 400 && sequencer.trouble(lengths, holders).isPresent(); i++) {
             run(50);
         }
-        assertThat(sequencer.trouble(lengths)).isEmpty();
+        assertThat(sequencer.trouble(lengths, holders)).isEmpty();
     }
 
     WriteReply write(Write... writes) {
