@@ -37,6 +37,14 @@ public interface QueryPort {
         /** The bytes of frames that have not left yet. While they are many, changes merge instead of queueing. */
         long backlogBytes();
 
+        /**
+         * Counts operations that wait in the gateway against the callers' memory, or gives it back if negative. Any thread
+         * may call it. Returns whether they fit; they are counted either way.
+         */
+        default boolean hold(long bytes) {
+            return true;
+        }
+
         /** The gateway has closed the stream, and the subscriber should go to another. */
         void ended(String reason);
     }

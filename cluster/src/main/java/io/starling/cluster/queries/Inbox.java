@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** Holds subscribers' checked operations, and lets the streams take turns to have them applied. */
 final class Inbox {
     private static final long MOST_BYTES = 384L << 20;
+
+    /** A stream with no more than this waiting is not ended because other callers have filled the memory. */
+    private static final long MODEST_BYTES = 256 << 10;
+
     private static final int OPS_PER_TURN = 1000;
 
     private final Env env;
@@ -31,7 +35,7 @@ final class Inbox {
 
     /** May be called from any thread. */
     QueryPort.Stream open(QueryPort.Subscriber subscriber) {
-        Handle handle = new Handle();
+        Handle handle = new Handle(subscriber);
         long nowNanos = env.nanos();
         door.post(() -> handle.stream = streams.open(subscriber, nowNanos));
         return handle;
@@ -50,7 +54,7 @@ final class Inbox {
                 bytes += op.heapBytes();
                 streams.apply(handle.stream(), op);
             }
-            waitingBytes.addAndGet(-bytes);
+            handle.hold(-bytes);
             if (!handle.ops.isEmpty()) {
                 waiting.add(handle);
             }
@@ -60,7 +64,19 @@ final class Inbox {
 
     private final class Handle implements QueryPort.Stream {
         private final ArrayDeque<WatchOps.Checked> ops = new ArrayDeque<>(1);
+        private final QueryPort.Subscriber subscriber;
+        private final AtomicLong ownBytes = new AtomicLong();
         private @Nullable WatchStream stream;
+
+        Handle(QueryPort.Subscriber subscriber) {
+            this.subscriber = subscriber;
+        }
+
+        boolean hold(long bytes) {
+            boolean nodeHasRoom = waitingBytes.addAndGet(bytes) <= MOST_BYTES;
+            boolean isModest = ownBytes.addAndGet(bytes) <= MODEST_BYTES;
+            return (subscriber.hold(bytes) || isModest) && nodeHasRoom;
+        }
 
         @Override
         public void submit(WatchRequest request) {
@@ -69,11 +85,11 @@ final class Inbox {
                     .map(op -> WatchOps.Checked.of(op, nowNanos))
                     .toList();
             long bytes = checked.stream().mapToLong(WatchOps.Checked::heapBytes).sum();
-            if (waitingBytes.addAndGet(bytes) > MOST_BYTES) {
-                waitingBytes.addAndGet(-bytes);
+            if (!hold(bytes)) {
+                hold(-bytes);
                 door.post(() -> streams.end(
                         stream(),
-                        "The node has over " + (MOST_BYTES >> 20) + " MiB of watches waiting. Send them more slowly."));
+                        "The node has no room for more waiting watches. Send them more slowly, or give it more heap."));
                 return;
             }
             door.post(() -> {

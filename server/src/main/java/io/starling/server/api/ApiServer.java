@@ -75,7 +75,7 @@ public final class ApiServer implements AutoCloseable {
         Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes);
         HttpApi http = new HttpApi(ports, access, memory, workers, metricsText);
         SharedPort port = new SharedPort(tls, mostConnections, http::install);
-        Server server = NettyServerBuilder.forAddress(address)
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
                 .channelType(Sockets.serverChannelType())
                 .bossEventLoopGroup(group)
                 .workerEventLoopGroup(group)
@@ -90,11 +90,9 @@ public final class ApiServer implements AutoCloseable {
                 .maxConcurrentCallsPerConnection(Limits.CALLS_PER_CONNECTION)
                 .keepAliveTime(30, TimeUnit.SECONDS)
                 .permitKeepAliveTime(500, TimeUnit.MILLISECONDS)
-                .permitKeepAliveWithoutCalls(true)
-                .addService(new GrpcService(ports, access, memory, workers).definition())
-                .build()
-                .start();
-        return new ApiServer(server, port, workers);
+                .permitKeepAliveWithoutCalls(true);
+        new GrpcService(ports, access, memory, workers).addTo(builder);
+        return new ApiServer(builder.build().start(), port, workers);
     }
 
     public InetSocketAddress address() {

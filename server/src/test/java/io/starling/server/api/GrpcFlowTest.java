@@ -82,4 +82,25 @@ class GrpcFlowTest {
             cluster.streamClosed.await();
         }
     }
+
+    @Test
+    void aMessageCountsAgainstTheMemoryWhileItArrivesAndNoLonger() throws Exception {
+        try (var served = new Served(cluster.ports(), Access.open(), null, 1 << 20, 100)) {
+            var stub = StarlingGrpc.newBlockingV2Stub(served.grpc());
+            var write = Write.newBuilder().setId("x".repeat(60)).build();
+            var tooLarge = stub.write();
+            tooLarge.write(WriteRequest.newBuilder()
+                    .addAllWrites(Collections.nCopies(50_000, write))
+                    .build());
+            assertThatThrownBy(tooLarge::read).hasMessageContainingAll("RESOURCE_EXHAUSTED", "limit of 1048576 bytes");
+
+            var call = stub.write();
+            for (int i = 0; i < 5; i++) {
+                call.write(WriteRequest.newBuilder()
+                        .addAllWrites(Collections.nCopies(10_000, write))
+                        .build());
+                assertThat(call.read().getOutcomesCount()).isEqualTo(10_000);
+            }
+        }
+    }
 }

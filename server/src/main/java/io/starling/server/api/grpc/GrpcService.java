@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerBuilder;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetRequest;
@@ -42,7 +44,16 @@ public final class GrpcService {
         this.workers = workers;
     }
 
-    public ServerServiceDefinition definition() {
+    public void addTo(ServerBuilder<?> server) {
+        server.addService(definition()).addStreamTracerFactory(new ServerStreamTracer.Factory() {
+            @Override
+            public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+                return new Arrivals(memory);
+            }
+        });
+    }
+
+    private ServerServiceDefinition definition() {
         return ServerServiceDefinition.builder(StarlingGrpc.SERVICE_NAME)
                 .addMethod(method(
                         StarlingGrpc.getWriteMethod(),
@@ -119,6 +130,7 @@ public final class GrpcService {
                 return new ServerCall.Listener<>() {};
             }
             Call<T> started = start.apply(call, roles);
+            Arrivals.OF_CALL.get().whenFull(reason -> started.fail(Status.RESOURCE_EXHAUSTED, reason));
             started.requestNext();
             return started;
         });

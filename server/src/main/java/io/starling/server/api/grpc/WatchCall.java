@@ -60,6 +60,11 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     }
 
     @Override
+    public boolean hold(long bytes) {
+        return memory.add(bytes);
+    }
+
+    @Override
     public void ended(String reason) {
         fail(Status.UNAVAILABLE, reason);
     }

@@ -136,6 +136,11 @@ final class WatchStream implements QueryPort.Subscriber {
     }
 
     @Override
+    public boolean hold(long bytes) {
+        return exchange.memory.add(bytes);
+    }
+
+    @Override
     public void ended(String reason) {
         lastWord = reason;
         schedule();

@@ -1,0 +1,54 @@
+package io.starling.server.api.grpc;
+
+import io.grpc.Context;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.starling.server.api.guard.Budget;
+import java.util.function.Consumer;
+
+/**
+ * Counts the message that one call has half received against the callers' memory. gRPC gathers a message whole, outside
+ * flow control, and only a tracer hears of the pieces. It is called on the connection's event loop.
+ */
+final class Arrivals extends ServerStreamTracer {
+    static final Context.Key<Arrivals> OF_CALL = Context.key("arrivals");
+
+    /** One HTTP/2 frame. Pings and small requests still get in while others have filled the memory. */
+    private static final int FREE_BYTES = 16 << 10;
+
+    private final Budget.Account memory;
+    private Consumer<String> onFull = reason -> {};
+    private long heldBytes;
+
+    Arrivals(Budget budget) {
+        memory = budget.open();
+    }
+
+    void whenFull(Consumer<String> refuse) {
+        onFull = refuse;
+    }
+
+    @Override
+    public Context filterContext(Context context) {
+        return context.withValue(OF_CALL, this);
+    }
+
+    @Override
+    public void inboundWireSize(long bytes) {
+        heldBytes += bytes;
+        if (!memory.add(bytes) && heldBytes > FREE_BYTES) {
+            onFull.accept(memory.refusal());
+        }
+    }
+
+    @Override
+    public void inboundMessageRead(int number, long wireBytes, long uncompressedBytes) {
+        memory.give(heldBytes);
+        heldBytes = 0;
+    }
+
+    @Override
+    public void streamClosed(Status status) {
+        memory.close();
+    }
+}
