@@ -18,7 +18,8 @@ This was decided by reasoning. Only the sweep was built.
 
 ## The choice
 
-After each entry, a copy looks at the next two slots, and one more for every eight rows. It frees those whose object has been gone for 30 days of snapshot time. A new id takes the lowest free slot.
+After each entry, a copy looks at the next two slots, one more for every eight rows, and four for each new id. It frees those whose object has been gone for 30 days of snapshot time. A new id takes the lowest free slot.
+Without the four, ids that report under eight times each outran the sweep, and the table never levelled off.
 The sweep's position is part of the image, so a copy that starts from one goes on exactly as the others do.
 
 An id with marks is never freed. A mark such as `banned` is another service's data, and must still be there when the phone returns after a month.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The design asks for incremental upkeep. Published comparisons of in-memory joins found that recomputing at each tick often
+The plan was incremental upkeep. Published comparisons of in-memory joins found that recomputing at each tick often
 wins, so it had to be measured. The target was a twentieth of the cost of recomputing.
 
 ## Options

@@ -7,7 +7,9 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cli.backup.BackupFile;
 import io.starling.client.ClientOptions;
+import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
+import io.starling.client.WriteResult;
 import io.starling.client.WriteResults;
 import io.starling.client.Writes;
 import java.nio.file.Files;
@@ -74,7 +76,7 @@ class CommandsIT {
         String target = "127.0.0.1:" + (starling.port + 14);
         String peer = "127.0.0.1:" + (starling.port + 15);
         starling.run("certs 127.0.0.1");
-        starling.start("node --dir alone --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --name " + peer
+        starling.start("node --found --dir alone --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --name " + peer
                 + " --seeds " + peer + " --api " + target);
         String secured = " --timeout 60 --ca certs/ca.crt --server " + target + " --token ";
         byte[] whole = Files.readAllBytes(folder.resolve("backup"));
@@ -89,6 +91,7 @@ class CommandsIT {
         assertThat(export(target)).isEqualTo(saved);
         assertThat(starling.run("query --nearest 1,2 --all claimed" + secured + starling.token("read")))
                 .contains("\"van\"");
+        assertThat(retryOfClaim(target).snapshot()).as("its first outcome").isLessThanOrEqualTo(snapshot);
         assertThat(starling.run("get gone" + secured + starling.token("read"), 3))
                 .contains("absent");
     }
@@ -122,13 +125,25 @@ class CommandsIT {
         return rounds.stream().filter(round -> round.snapshot(car) <= snapshot).count();
     }
 
-    private Map<String, StoredObject> export(String server) throws Exception {
-        var options = ClientOptions.servers(server)
+    private WriteResult retryOfClaim(String server) throws Exception {
+        try (var client = StarlingClient.connect(asAdmin(server))) {
+            WriteResult retry = client.write(Writes.claim("van", "claimed", Queries.having("free"), "k"))
+                    .join();
+            assertThat(retry.isApplied()).as("%s", retry).isTrue();
+            return retry;
+        }
+    }
+
+    private ClientOptions asAdmin(String server) throws Exception {
+        return ClientOptions.servers(server)
                 .trustedCertificates(folder.resolve("certs/ca.crt"))
                 .token(starling.token("admin"))
                 .timeout(PATIENCE);
+    }
+
+    private Map<String, StoredObject> export(String server) throws Exception {
         Map<String, StoredObject> objects = new HashMap<>();
-        try (var client = StarlingClient.connect(options);
+        try (var client = StarlingClient.connect(asAdmin(server));
                 var export = client.export()) {
             for (ExportPart part = export.next(); part != null; part = export.next()) {
                 addTo(objects, part);

@@ -1,6 +1,8 @@
 package io.starling.model;
 
 import io.starling.api.v1.Mark;
+import io.starling.api.v1.MarkKey;
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.WriteOrBuilder;
 import java.util.List;
@@ -85,6 +87,9 @@ public final class WriteRules {
         if (!stored.getId().isEmpty() && !stored.getId().equals(id)) {
             throw BadInput.of("stored.id is %s, but id is %s", BadInput.quote(stored.getId()), BadInput.quote(id));
         }
+        if (stored.hasKey()) {
+            checkKey(stored);
+        }
         require(stored.hasSeq() || !stored.getPlaced(), "stored.seq");
         checkCount("stored.seq", stored.getSeq());
         checkCount("stored.epoch", stored.getEpoch());
@@ -96,6 +101,18 @@ public final class WriteRules {
         checkRange("stored.speedMicros", stored.getSpeedMicros(), 0, Limits.SPEED * 1_000_000);
         checkLabels("stored.tags", stored.getTagsList());
         checkLabels("stored.marks", stored.getMarksList());
+    }
+
+    private static void checkKey(StoredObject stored) {
+        if (!stored.toBuilder().clearId().clearKey().build().equals(StoredObject.getDefaultInstance())) {
+            throw new BadInput("stored.key goes with no field but stored.id; restore the object in a write of its own");
+        }
+        MarkKey key = stored.getKey();
+        QueryRules.checkText("stored.key.key", key.getKey(), Limits.KEY_BYTES);
+        checkCount("stored.key.snapshot", key.getSnapshot());
+        if (!List.of(Outcome.APPLIED, Outcome.CONFLICT, Outcome.INVALID).contains(key.getOutcome())) {
+            throw BadInput.of("stored.key.outcome must be APPLIED, CONFLICT or INVALID, but is %s", key.getOutcome());
+        }
     }
 
     private static void checkOrder(WriteOrBuilder write) {

@@ -22,7 +22,7 @@ import java.util.zip.CheckedOutputStream;
 /**
  * The backup format, in big-endian numbers: the magic line, a version, and then records. A record is a length, an
  * {@link ExportPart}, and the CRC32C of the whole file so far, so that a lost or swapped record shows too. The last
- * record, and only it, has no objects.
+ * record, and only it, has neither objects nor keys.
  */
 public final class BackupFile {
     private static final byte[] MAGIC = "starling backup\n".getBytes(StandardCharsets.US_ASCII);
@@ -52,7 +52,7 @@ public final class BackupFile {
         }
         snapshot = part.getSnapshot();
         objects += part.getObjectsCount();
-        if (part.getObjectsCount() > 0) {
+        if (!isEmpty(part)) {
             write(part);
         }
         return objects;
@@ -88,7 +88,7 @@ public final class BackupFile {
                     throw broken(file, "damaged", objects);
                 }
                 ExportPart part = ExportPart.parseFrom(encoded);
-                if (part.getObjectsCount() == 0) {
+                if (isEmpty(part)) {
                     if (in.read() >= 0) {
                         throw broken(file, "longer than its end mark says", objects);
                     }
@@ -102,6 +102,10 @@ public final class BackupFile {
         } catch (InvalidProtocolBufferException e) {
             throw broken(file, "damaged", objects);
         }
+    }
+
+    private static boolean isEmpty(ExportPart part) {
+        return part.getObjectsCount() + part.getKeysCount() == 0;
     }
 
     private void write(ExportPart part) throws IOException {

@@ -74,15 +74,23 @@ public final class Backups {
             StarlingClient client, Path file, BackupFile.Summary checked, Consumer<String> progress)
             throws IOException {
         var tally = new Tally(client);
+        var keys = new Tally(client);
         BackupFile.read(file, part -> {
-            List<Write> writes =
-                    part.getObjectsList().stream().map(Backups::restoring).toList();
-            tally.write(
-                    writes,
-                    index -> "Object " + BadInput.quote(part.getObjects(index).getId()));
+            write(tally, part.getObjectsList());
+            write(keys, part.getKeysList());
             progress.accept("Restored " + tally.settled() + " of " + checked.objects() + " objects");
         });
-        return tally.finish();
+        String outcomes = tally.finish();
+        keys.finish();
+        return outcomes;
+    }
+
+    private static void write(Tally tally, List<StoredObject> stored) {
+        if (!stored.isEmpty()) {
+            tally.write(
+                    stored.stream().map(Backups::restoring).toList(),
+                    index -> "Object " + BadInput.quote(stored.get(index).getId()));
+        }
     }
 
     private static Write restoring(StoredObject stored) {

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import io.starling.api.v1.GetReply;
+import io.starling.api.v1.StoredObject;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.rows.Ids;
@@ -27,7 +28,8 @@ final class Reads {
     private static final int MOST_EXPORTS = 2;
 
     private static final long EXPORT_ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final int SLICE_SLOTS = 2048;
+    private static final int SLICE_OBJECTS = 2048;
+    private static final int EMPTY_SLOT_BYTES = 64;
 
     private final Env env;
     private final Copies copies;
@@ -134,15 +136,23 @@ final class Reads {
             result.setFailure("it no longer holds the export's snapshot");
             return;
         }
-        var slice = ExportSlice.newBuilder().setShard(ask.getShards(0)).setSlot(ask.getSlot());
+        var slice = ExportSlice.newBuilder()
+                .setShard(ask.getShards(0))
+                .setSlot(ask.getSlot())
+                .setKeys(ask.getKeys());
+        int end = ask.getKeys() ? image.keyRuns() : image.slots();
         int slot = ask.getSlot();
-        for (int bytes = 0; slot < image.slots() && slot - ask.getSlot() < SLICE_SLOTS && bytes < Mail.ENOUGH_BYTES; ) {
-            var stored = image.stored(slot++);
-            if (stored.isPresent()) {
-                slice.addObjects(stored.get());
-                bytes += stored.get().getSerializedSize();
-            }
+        for (int bytes = 0;
+                slot < end && slice.getObjectsCount() < SLICE_OBJECTS && bytes < Mail.ENOUGH_BYTES;
+                slot++) {
+            List<StoredObject> found = ask.getKeys()
+                    ? image.keys(slot, ask.getSnapshot())
+                    : image.stored(slot).stream().toList();
+            slice.addAllObjects(found);
+            // An empty slot counts a little too, so that a long run of them does not hold up the ledger.
+            bytes += EMPTY_SLOT_BYTES
+                    + found.stream().mapToInt(StoredObject::getSerializedSize).sum();
         }
-        result.setSlice(slice.setNextSlot(slot < image.slots() ? slot : 0));
+        result.setSlice(slice.setNextSlot(slot < end ? slot : 0));
     }
 }

@@ -1,6 +1,7 @@
 package io.starling.cluster.writes;
 
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.StoredObject;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.Mail;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One export. Tables keep no old versions, so it names a snapshot a little ahead, at which each primary sets a copy of
- * its tables aside. Then it reads those copies slice by slice.
+ * its tables aside. Then it reads those copies slice by slice: first every shard's objects, then the keys of marks.
  */
 final class Exporter {
     private static final long FIRST_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(200);
@@ -39,6 +40,7 @@ final class Exporter {
     /** 0 between attempts. */
     private long snapshot;
 
+    private boolean atKeys;
     private int shard;
     private int slot;
     private long holdNanos;
@@ -126,13 +128,18 @@ final class Exporter {
     }
 
     private void onSlice(ExportSlice slice) {
-        if (reader == null || slice.getShard() != shard || slice.getSlot() != slot) {
+        if (reader == null || slice.getKeys() != atKeys || slice.getShard() != shard || slice.getSlot() != slot) {
             return;
         }
         activeNanos = env.nanos();
         slot = slice.getNextSlot();
         if (slot == 0 && ++shard == Shards.COUNT) {
-            tell(ExportAsk.Action.RELEASE);
+            if (atKeys) {
+                tell(ExportAsk.Action.RELEASE);
+            } else {
+                atKeys = true;
+                shard = 0;
+            }
         }
         if (slice.getObjectsCount() == 0) {
             serve();
@@ -140,7 +147,8 @@ final class Exporter {
         }
         Reply<ExportPart> reply = reader;
         reader = null;
-        reply.done(part().addAllObjects(slice.getObjectsList()).build());
+        List<StoredObject> found = slice.getObjectsList();
+        reply.done((slice.getKeys() ? part().addAllKeys(found) : part().addAllObjects(found)).build());
     }
 
     /** Answers the reader, or asks for what it waits for. */
@@ -159,7 +167,12 @@ final class Exporter {
             fetchNanos = env.nanos();
             shardsByNode.forEach((node, shards) -> {
                 if (shards.contains(shard)) {
-                    send(node, ask(ExportAsk.Action.FETCH).addShards(shard).setSlot(slot));
+                    send(
+                            node,
+                            ask(ExportAsk.Action.FETCH)
+                                    .addShards(shard)
+                                    .setSlot(slot)
+                                    .setKeys(atKeys));
                 }
             });
         }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Mark;
+import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
@@ -30,6 +31,9 @@ public final class Applier {
 
     private static final int KEPT_BUFFER_BYTES = 1 << 14;
     private static final int ROWS_PER_SWEPT_SLOT = 8;
+
+    /** More than one, or a fleet of short-lived ids would outrun the sweep and the table would grow for ever. */
+    private static final int SWEPT_SLOTS_PER_NEW_ID = 4;
 
     private final @Nullable ShardWatcher watcher;
     private final Row[] rows = new Row[GROUP_ROWS];
@@ -64,6 +68,7 @@ public final class Applier {
         rowNumber = 0;
         table.snapshot = snapshot;
         table.applied++;
+        int idsBefore = table.ids;
         int at = 0;
         while (at < size) {
             int count = 0;
@@ -79,7 +84,7 @@ public final class Applier {
             }
             applyGroup(table, count);
         }
-        table.sweep(2 + rowNumber / ROWS_PER_SWEPT_SLOT);
+        table.sweep(2 + rowNumber / ROWS_PER_SWEPT_SLOT + (table.ids - idsBefore) * SWEPT_SLOTS_PER_NEW_ID);
         return rowNumber;
     }
 
@@ -213,6 +218,10 @@ public final class Applier {
 
     private void restore(Table table, int found, Row row) {
         StoredObject stored = payload(row, StoredObject.parser());
+        if (stored.hasKey()) {
+            restoreKey(table, row, stored.getKey());
+            return;
+        }
         // An object that has never reported is older than any report.
         if (!isNewer(table, found, stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq())) {
             return;
@@ -231,6 +240,17 @@ public final class Applier {
             place(table, slot, row, reported, expires, labelsChanged);
         } else if (stored.hasSeq()) {
             unplace(table, slot, row, reported);
+        }
+    }
+
+    private void restoreKey(Table table, Row row, MarkKey key) {
+        Malformed.unless(key.getOutcome() != Outcome.UNRECOGNIZED, "a key's outcome is out of range");
+        byte[] name = Claims.name(row.bytes, row.idOffset, row.idLength, key.getKeyBytes());
+        Claims.Claim known = table.claims.find(name, table.snapshot);
+        if (known == null) {
+            table.claims.add(name, new Claims.Claim(Math.min(key.getSnapshot(), table.snapshot), key.getOutcome()));
+        } else {
+            exceptions.add(result(Outcome.DUPLICATE, known.snapshot()).build());
         }
     }
 

@@ -2,7 +2,9 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ClaimRecord;
 import io.starling.cluster.wire.ImageClaims;
@@ -122,6 +124,26 @@ final class Claims implements IdIndex.Names {
                     .setName(ByteString.copyFrom(records, Byte.toUnsignedInt(records.get()))));
         }
         return claims.build();
+    }
+
+    /** The claims of a run that still hold at this snapshot, as an export gives them. */
+    static List<StoredObject> export(ByteString run, long snapshot) {
+        List<StoredObject> keys = new ArrayList<>();
+        for (ClaimRecord claim : decode(run).getClaimsList()) {
+            if (snapshot - claim.getSnapshot() <= KEPT_MICROS) {
+                ByteString name = claim.getName();
+                int idEnd = 1 + name.byteAt(0);
+                var key = MarkKey.newBuilder()
+                        .setKeyBytes(name.substring(idEnd))
+                        .setSnapshot(claim.getSnapshot())
+                        .setOutcome(claim.getOutcome());
+                keys.add(StoredObject.newBuilder()
+                        .setIdBytes(name.substring(1, idEnd))
+                        .setKey(key)
+                        .build());
+            }
+        }
+        return keys;
     }
 
     void load(ClaimRecord claim) {

@@ -46,6 +46,15 @@ public final class TableImage {
                 : Optional.of(pages.stored(slot, labels.get(pages.getInt(slot, Pages.LABELS))));
     }
 
+    public int keyRuns() {
+        return claims.size();
+    }
+
+    /** One run of the keys of marks, without those that have expired by this snapshot. */
+    public List<StoredObject> keys(int run, long snapshot) {
+        return Claims.export(claims.get(run), snapshot);
+    }
+
     public List<ImagePart> parts() {
         List<ImagePart> parts = new ArrayList<>();
         for (int from = 0; from < labels.size(); from += LABELS_PER_PART) {

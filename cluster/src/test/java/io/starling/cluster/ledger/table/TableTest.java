@@ -211,6 +211,47 @@ class TableTest {
                 .containsExactly(63, 14, 33);
     }
 
+    @Test
+    void aTableOfIdsThatEachReportOnceLevelsOff() {
+        var table = new Table(0, 1);
+        long dayMicros = Table.TOMBSTONE_MICROS / 30;
+        for (int day = 1; day <= 600; day++) {
+            String prefix = day + "-";
+            List<Write> writes = IntStream.range(0, 100)
+                    .mapToObj(i -> update(prefix + i).setTtlSeconds(1).build())
+                    .toList();
+            applier.apply(table, pack(writes), day * dayMicros);
+        }
+        assertThat(table.slots()).isBetween(30 * 100, 2 * 30 * 100);
+    }
+
+    @Test
+    void aRestoredKeyKeepsItsFirstOutcomeForTheRestOfItsTenMinutes() {
+        var source = new Table(0, 1);
+        applier.apply(source, pack(List.of(mark("car", "old", List.of()))), SECOND);
+        applier.apply(source, pack(List.of(mark("car", "ride", List.of("claimed")))), 500 * SECOND);
+        List<StoredObject> keys = source.image().keys(0, 700 * SECOND);
+        assertThat(keys).extracting(stored -> stored.getKey().getKey()).containsExactly("ride");
+
+        var target = new Table(0, 2);
+        Write restore = Write.newBuilder()
+                .setOp(Write.Op.RESTORE)
+                .setId("car")
+                .setStored(keys.get(0))
+                .build();
+        applier.apply(target, pack(List.of(restore, restore)), 800 * SECOND);
+        assertThat(applier.exceptions())
+                .containsExactly(result(Outcome.DUPLICATE, 500 * SECOND).toBuilder()
+                        .setRow(1)
+                        .build());
+        ByteString retry = pack(List.of(mark("car", "ride", List.of("claimed"))));
+        applier.apply(target, retry, 900 * SECOND);
+        assertThat(applier.exceptions()).containsExactly(result(Outcome.APPLIED, 500 * SECOND));
+        assertThat(objects(target)).isEmpty();
+        applier.apply(target, retry, 1200 * SECOND);
+        assertThat(objects(target)).hasSize(1);
+    }
+
     private List<RowResult> apply(Table table, long snapshot, List<Write> writes) {
         assertThat(applier.apply(table, pack(writes), snapshot)).isEqualTo(writes.size());
         List<RowResult> results = new ArrayList<>(

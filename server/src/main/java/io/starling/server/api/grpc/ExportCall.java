@@ -48,7 +48,7 @@ final class ExportCall extends SingleCall<ExportRequest> {
 
     private void sendPart(ExportPart part) {
         send(part);
-        if (part.getObjectsCount() == 0) {
+        if (part.getObjectsCount() + part.getKeysCount() == 0) {
             finish();
         } else {
             wantsPart.set(true);
