@@ -72,10 +72,11 @@ final class Presence {
         return copies[shard];
     }
 
-    /** Whether its copy follows the present primary, and is at most a few cuts behind. */
+    /** Whether its copy follows the log that was last committed to, and is at most a few cuts behind. */
     boolean follows(ShardRecord shard) {
         CopyReport copy = copies[shard.getNumber()];
-        return copy.getEpoch() == shard.getShard().getEpoch()
+        return ledger != null
+                && copy.getEpoch() >= shard.getLengthEpoch()
                 && copy.getSynced() + NEAR_ENTRIES >= shard.getCut().getLength();
     }
 

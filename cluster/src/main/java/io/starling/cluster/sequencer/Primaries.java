@@ -35,7 +35,8 @@ final class Primaries {
     /** Steps pile up in the cuts while the backups commit and the primary's own disk is stuck. */
     private static final int MOST_STEPS = 150;
 
-    private static final int MOVES_PER_ROUND = 4;
+    /** Evening out can wait until a restarted node has compiled its code as a backup, and then goes shard by shard. */
+    private static final long WARM_NANOS = SECONDS.toNanos(8);
 
     private final ClusterState state;
     private final Roster roster;
@@ -81,7 +82,7 @@ final class Primaries {
     void balance(Reconfiguration.Builder change, Map<Integer, List<String>> leaving, long nowNanos) {
         Set<Integer> changed =
                 change.getShardsList().stream().map(ShardRecord::getNumber).collect(Collectors.toSet());
-        int moves = 0;
+        boolean evened = false;
         for (ShardRecord shard : state.shards()) {
             NodeRecord primary =
                     state.members().get(shard.getShard().getPrimary().getNode());
@@ -91,14 +92,17 @@ final class Primaries {
             List<String> unwanted = leaving.getOrDefault(shard.getNumber(), List.of());
             Optional<NodeRecord> next = holders(shard)
                     .filter(node -> !node.equals(primary) && !unwanted.contains(Spread.name(node)))
-                    .filter(node -> !unfit(node, nowNanos) && seasoned(node, shard, nowNanos))
+                    .filter(node -> !unfit(node, nowNanos) && hasFollowed(node, shard, SEASONED_NANOS, nowNanos))
                     .min(preference(shard, nowNanos));
             if (next.isEmpty()) {
                 continue;
             }
             if (state.isResting(primary) || unwanted.contains(Spread.name(primary))) {
                 promote(shard, next.get(), Spread.name(primary) + " hands it over", change);
-            } else if (led(primary) > led(next.get()) + 1 && moves++ < MOVES_PER_ROUND) {
+            } else if (!evened
+                    && led(primary) > led(next.get()) + 1
+                    && hasFollowed(next.get(), shard, WARM_NANOS, nowNanos)) {
+                evened = shard.getCut().getLength() > 0;
                 promote(shard, next.get(), Spread.name(primary) + " had more than its share", change);
             }
         }
@@ -119,7 +123,7 @@ final class Primaries {
 
     private Comparator<NodeRecord> preference(ShardRecord shard, long nowNanos) {
         return Comparator.<NodeRecord, Boolean>comparing(node -> unfit(node, nowNanos))
-                .thenComparing(node -> !seasoned(node, shard, nowNanos))
+                .thenComparing(node -> !hasFollowed(node, shard, SEASONED_NANOS, nowNanos))
                 .thenComparingInt(this::led);
     }
 
@@ -130,9 +134,9 @@ final class Primaries {
                 || (stalled != null && nowNanos - stalled < SUSPECT_NANOS);
     }
 
-    private boolean seasoned(NodeRecord node, ShardRecord shard, long nowNanos) {
+    private boolean hasFollowed(NodeRecord node, ShardRecord shard, long forNanos, long nowNanos) {
         Long since = watches.get(shard.getNumber()).followingNanos.get(node.getPeer());
-        return shard.getCut().getLength() == 0 || (since != null && nowNanos - since > SEASONED_NANOS);
+        return shard.getCut().getLength() == 0 || (since != null && nowNanos - since > forNanos);
     }
 
     private int led(NodeRecord node) {
