@@ -23,7 +23,7 @@ public final class PlanOptions {
             names = "--warmup",
             paramLabel = "T",
             description =
-                    "Seconds in which first the fleet and then the queries join. Default: 20, or 8 below scale 0.05.")
+                    "Seconds in which first the fleet and then the queries join. Default: 8, 20 from scale 0.05, 40 from 0.5.")
     private @Nullable Integer warmupSeconds;
 
     @Option(names = "--seed", paramLabel = "N", description = "Decides the city and its traffic. Default: 1.")
@@ -50,8 +50,14 @@ public final class PlanOptions {
     @Option(names = "--roads", paramLabel = "FILE.osm.pbf", description = "Drive on these roads, not generated ones.")
     private @Nullable String roads;
 
+    /** Fresh JVMs cannot carry a large load until they have compiled their code. */
+    private int usualWarmupSeconds() {
+        double size = scale * density;
+        return size < 0.05 ? 8 : size < 0.5 ? 20 : 40;
+    }
+
     public Plan toPlan(long epoch) {
-        int warmup = warmupSeconds != null ? warmupSeconds : (scale * density < 0.05 ? 8 : 20);
+        int warmup = warmupSeconds != null ? warmupSeconds : usualWarmupSeconds();
         double travelSeconds = crowdSeconds != null ? crowdSeconds : seconds * (crowdLeaves ? 0.4 : 0.9);
         require(scale > 0 && scale <= 25, "--scale must be above 0 and at most 25, not " + scale);
         require(

@@ -17,6 +17,9 @@ record Machine(int cores, long memoryMb) {
     private static final int CROWD_LEDGER_NODES = 3;
     private static final long LEAST_HEAP_MB = 768;
 
+    /** Room for a fifth of the full load. A heap that must grow to it collects all the while. Idle, it is not touched. */
+    private static final long FIRST_HEAP_MB = 1200;
+
     static Machine current() {
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         return new Machine(Runtime.getRuntime().availableProcessors(), system.getTotalMemorySize() >> 20);
@@ -44,11 +47,13 @@ record Machine(int cores, long memoryMb) {
         // The optimizing compiler's work is the same in every JVM, and in a crowd it costs more than it saves.
         String compiler = crowd && !central ? "-XX:TieredStopAtLevel=1" : "";
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
+        String firstHeap = share > 1 && !own.contains("-Xmx") ? " -Xms" + Math.min(FIRST_HEAP_MB, heapMb) + "m" : "";
+        String heap = "-Xmx" + heapMb + "m" + firstHeap;
         Map<String, String> environment = Map.of(
                 "STARLING_NODE_SIZE",
                 share > 1 ? "large" : "small",
                 "STARLING_JAVA_OPTS",
-                String.join(" ", "-XX:ActiveProcessorCount=" + share, "-Xmx" + heapMb + "m", compiler, jvmFlag, own));
+                String.join(" ", "-XX:ActiveProcessorCount=" + share, heap, compiler, jvmFlag, own));
         List<String> roles = crowd ? List.of("--roles", central ? "voter,ledger" : "regions") : List.of();
         return new Launch(roles, environment, crowd && !central);
     }

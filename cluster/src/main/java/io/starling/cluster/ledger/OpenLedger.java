@@ -36,6 +36,12 @@ final class OpenLedger {
     /** After this many rows, other messages get their turn. */
     private static final int SLICE_ROWS = 8_000;
 
+    /** A write passes this thread several times before its ack, and each time it waits for a slice of backups. */
+    private static final int BACKUP_SLICE_ROWS = 1_000;
+
+    /** How often new cuts may put the primaries ahead of the backups that are left in a round. */
+    private static final int MOST_JUMPS = 2;
+
     /** An old primary gets this long to answer for its last entries before its copy is deleted. */
     private static final long UNLISTED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -67,6 +73,9 @@ final class OpenLedger {
     private long ticks;
     private boolean mayApply;
     private boolean cutUnflushed;
+    private boolean primariesDue;
+    private int jumps;
+    private int unflushedRows;
 
     OpenLedger(Env env, Env.Lane lane, Recovery recovery, ShardWatcher watcher) {
         this.env = env;
@@ -148,6 +157,7 @@ final class OpenLedger {
         }
         mayApply = true;
         cutUnflushed = true;
+        primariesDue = true;
     }
 
     /** Sends and syncs first, since the next cut waits for that, and applies while the disk works. */
@@ -220,19 +230,10 @@ final class OpenLedger {
      * and regions wait for them.
      */
     private void apply() {
-        if (round.isEmpty()) {
-            for (Copy copy : copies) {
-                if (copy.primary) {
-                    round.addFirst(copy);
-                } else {
-                    round.addLast(copy);
-                }
-            }
-            mayApply = false;
-        }
+        planRound();
         int rows = 0;
         boolean primaries = !round.isEmpty() && round.getFirst().primary;
-        while (!round.isEmpty() && rows < SLICE_ROWS && (rows == 0 || round.getFirst().primary == primaries)) {
+        while (!round.isEmpty() && rows < (primaries ? SLICE_ROWS : BACKUP_SLICE_ROWS) && (rows == 0 || round.getFirst().primary == primaries)) {
             Copy copy = round.removeFirst();
             if (copies.get(copy.shard) == copy) {
                 primaries = copy.primary;
@@ -240,15 +241,43 @@ final class OpenLedger {
                 mayApply |= copy.nextStep() != null;
             }
         }
-        if (rows > 0 || cutUnflushed) {
+        unflushedRows += rows;
+        boolean awaited = primaries || round.isEmpty() || unflushedRows >= SLICE_ROWS;
+        if (awaited && (unflushedRows > 0 || cutUnflushed)) {
             intake.flush();
             watcher.flush();
             reads.flush();
-            appliedRows.accept(rows);
+            appliedRows.accept(unflushedRows);
+            unflushedRows = 0;
         }
         cutUnflushed &= mayApply || !round.isEmpty();
         if (mayApply || !round.isEmpty()) {
             env.execute(() -> {});
+        }
+    }
+
+    private void planRound() {
+        if (round.isEmpty()) {
+            for (Copy copy : copies) {
+                if (!copy.primary) {
+                    round.addLast(copy);
+                }
+            }
+            jumps = 0;
+            mayApply = false;
+            putPrimariesFirst();
+        } else if (primariesDue && !round.getFirst().primary && jumps < MOST_JUMPS) {
+            jumps++;
+            putPrimariesFirst();
+        }
+    }
+
+    private void putPrimariesFirst() {
+        primariesDue = false;
+        for (Copy copy : copies) {
+            if (copy.primary) {
+                round.addFirst(copy);
+            }
         }
     }
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 
-/** How often to cut: slower in a cluster with many hosts, and slower again while they do not keep up. */
+/** How often to cut: slower in a cluster with many or busy hosts, and slower again while they do not keep up. */
 final class Pace {
     static final long IDLE_NANOS = MILLISECONDS.toNanos(50);
 
@@ -19,6 +19,9 @@ final class Pace {
     private static final long BEHIND_NANOS = MILLISECONDS.toNanos(250);
     private static final double SATURATED_BUSY = 0.7;
     private static final double MOST_SLOWDOWN = 4;
+
+    /** Each cut has a fixed cost, so busy hosts are done sooner with fewer and larger ones. */
+    private static final double MOST_STRETCH = 0.5;
 
     private double slowdown = 1;
     private long nanos = QUICKEST_NANOS;
@@ -44,6 +47,11 @@ final class Pace {
                 .count();
         behind = swamped > 0 && 16 * swamped >= hosts.size();
         slowdown = 2 * late > hosts.size() ? Math.min(MOST_SLOWDOWN, slowdown * 1.2) : Math.max(1, slowdown * 0.9);
-        nanos = (long) (slowdown * QUICKEST_NANOS * Math.sqrt(Math.max(1, hosts.size() / HOSTS_AT_QUICKEST)));
+        double busy = hosts.stream()
+                .mapToDouble(host -> host.report().getBusy())
+                .average()
+                .orElse(0);
+        double stretch = Math.max(1 + Math.min(MOST_STRETCH, busy), Math.sqrt(hosts.size() / HOSTS_AT_QUICKEST));
+        nanos = (long) (slowdown * QUICKEST_NANOS * stretch);
     }
 }
