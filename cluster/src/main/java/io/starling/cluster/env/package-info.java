@@ -1,4 +1,4 @@
-/** What a protocol may ask of the world: time, randomness, messages and a disk. */
+/** What a protocol may ask of the world: time, randomness, messages and a disk. Also the few small types that all protocols share. */
 @NullMarked
 package io.starling.cluster.env;
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.BoxTree;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.Subscription.Target;

@@ -1,6 +1,7 @@
 package io.starling.cluster.feed;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.env.BoxTree;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.ShardWatcher.Contents;
 import io.starling.cluster.feed.Subscription.Target;

@@ -1,34 +1,24 @@
 package io.starling.cluster.queries;
 
-import io.starling.cluster.env.Boxes;
+import io.starling.cluster.env.BoxTree;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** The serving regions of one view, in a tree that cuts the globe along their edges. A place with none is a hole. */
 final class RegionMap {
-    /** A leaf has no halves. It lies within each of its mirrors, and is a hole if it has none. */
-    private record Node(
-            Box box, @Nullable Node low, @Nullable Node high, List<Route> mirrors) {}
-
-    /** The first longitude or latitude of the high half. */
-    private record Line(boolean byLongitude, int firstE7, int imbalance) {}
-
     private final Map<Box, List<Route>> mirrors = new LinkedHashMap<>();
-    private final Node root;
+    private final BoxTree<List<Route>> tree;
 
     RegionMap(Collection<Route> serving) {
         serving.forEach(route ->
                 mirrors.computeIfAbsent(route.box, box -> new ArrayList<>()).add(route));
-        root = build(Box.GLOBE, new ArrayList<>(mirrors.keySet()));
+        tree = new BoxTree<>(List.copyOf(mirrors.values()), equals -> equals.get(0).box);
     }
 
     /**
@@ -38,7 +28,7 @@ final class RegionMap {
      */
     List<Route> tile(Footprint footprint, double reachMeters, int salt) {
         List<Route> routes = new ArrayList<>(2);
-        if (!collect(root, footprint, reachMeters, salt, routes)) {
+        if (!tree.allMatch(cell -> footprint.touches(cell, reachMeters), leaf -> collect(leaf, salt, routes))) {
             return List.of();
         }
         if (routes.isEmpty()) {
@@ -54,20 +44,15 @@ final class RegionMap {
         return equals != null && choose(equals, salt).region == route.region;
     }
 
-    private static boolean collect(Node node, Footprint footprint, double reachMeters, int salt, List<Route> routes) {
-        if (!footprint.touches(node.box, reachMeters)) {
-            return true;
-        }
-        if (node.low != null && node.high != null) {
-            return collect(node.low, footprint, reachMeters, salt, routes)
-                    && collect(node.high, footprint, reachMeters, salt, routes);
-        }
-        if (node.mirrors.isEmpty()) {
+    /** Adds the region that holds a leaf. Returns false for a hole. */
+    private static boolean collect(BoxTree.Leaf<List<Route>> leaf, int salt, List<Route> routes) {
+        // Different boxes that both hold this cell would count its objects twice.
+        if (leaf.items().size() != 1) {
             return false;
         }
-        Route route = choose(node.mirrors, salt);
+        Route route = choose(leaf.items().get(0), salt);
         // Only a region that a line has cut can be reached twice.
-        if (route.box.equals(node.box) || !routes.contains(route)) {
+        if (route.box.equals(leaf.cell()) || !routes.contains(route)) {
             routes.add(route);
         }
         return true;
@@ -86,59 +71,5 @@ final class RegionMap {
 
     private static long score(Route route, int salt) {
         return HashCommon.murmurHash3(route.region << 32 ^ salt);
-    }
-
-    private Node build(Box box, List<Box> inside) {
-        Line line = cleanLine(inside, true, Box::west, Box::east);
-        Line other = cleanLine(inside, false, Box::south, Box::north);
-        if (line == null || (other != null && other.imbalance < line.imbalance)) {
-            line = other;
-        }
-        if (line == null) {
-            line = anyEdge(box, inside);
-        }
-        if (line == null) {
-            // Different boxes that both hold this one would count its objects twice.
-            return new Node(
-                    box, null, null, inside.size() == 1 ? mirrors.getOrDefault(inside.get(0), List.of()) : List.of());
-        }
-        Box low = Boxes.below(box, line.byLongitude, line.firstE7);
-        Box high = Boxes.from(box, line.byLongitude, line.firstE7);
-        return new Node(box, build(low, overlapping(low, inside)), build(high, overlapping(high, inside)), List.of());
-    }
-
-    private static List<Box> overlapping(Box box, List<Box> boxes) {
-        List<Box> found = new ArrayList<>(boxes);
-        found.removeIf(other -> !other.overlaps(box));
-        return found;
-    }
-
-    /** The line that divides the boxes most evenly and cuts none. */
-    private static @Nullable Line cleanLine(
-            List<Box> boxes, boolean byLongitude, ToIntFunction<Box> first, ToIntFunction<Box> last) {
-        boxes.sort(Comparator.comparingInt(first));
-        Line best = null;
-        int reached = Integer.MIN_VALUE;
-        for (int i = 0; i < boxes.size(); i++) {
-            int start = first.applyAsInt(boxes.get(i));
-            int imbalance = Math.abs(2 * i - boxes.size());
-            if (i > 0 && start > reached && (best == null || imbalance < best.imbalance)) {
-                best = new Line(byLongitude, start, imbalance);
-            }
-            reached = Math.max(reached, last.applyAsInt(boxes.get(i)));
-        }
-        return best;
-    }
-
-    private static @Nullable Line anyEdge(Box box, List<Box> inside) {
-        for (Box other : inside) {
-            if (other.west() > box.west() || other.east() < box.east()) {
-                return new Line(true, other.west() > box.west() ? other.west() : other.east() + 1, 0);
-            }
-            if (other.south() > box.south() || other.north() < box.north()) {
-                return new Line(false, other.south() > box.south() ? other.south() : other.north() + 1, 0);
-            }
-        }
-        return null;
     }
 }

@@ -1,38 +1,53 @@
-package io.starling.cluster.feed;
+package io.starling.cluster.env;
 
-import io.starling.cluster.env.Boxes;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** Finds the items whose boxes hold a place. The boxes may overlap and leave holes. */
-final class BoxTree<T> {
+public final class BoxTree<T> {
     private static final int FORK_INTS = 4;
 
     /** For each fork: 1 if it cuts by longitude, its line, and its low and high child. Leaf n is the child ~n. */
     private final IntArrayList building = new IntArrayList();
 
     private final List<Leaf<T>> leaves = new ArrayList<>();
+    private final List<Box> forkCells = new ArrayList<>();
     private final int[] forks;
     private final int root;
 
-    BoxTree(List<T> items, Function<T, Box> boxOf) {
+    public BoxTree(List<T> items, Function<T, Box> boxOf) {
         root = build(Box.GLOBE, items, boxOf);
         forks = building.toIntArray();
     }
 
     /** Objects come in no order of place, so the way down is computed: a branch would be guessed wrong half the time. */
-    Leaf<T> at(int lonE7, int latE7) {
+    public Leaf<T> at(int lonE7, int latE7) {
         int node = root;
         while (node >= 0) {
             long coordinate = latE7 + forks[node] * ((long) lonE7 - latE7);
             node = forks[node + 3 + (int) ((coordinate - forks[node + 1]) >> 63)];
         }
         return leaves.get(~node);
+    }
+
+    /** Whether the test holds for each leaf whose cell is touched. It stops at the first for which it does not. */
+    public boolean allMatch(Predicate<Box> touches, Predicate<Leaf<T>> test) {
+        return allMatch(root, touches, test);
+    }
+
+    private boolean allMatch(int node, Predicate<Box> touches, Predicate<Leaf<T>> test) {
+        if (node < 0) {
+            Leaf<T> leaf = leaves.get(~node);
+            return !touches.test(leaf.cell) || test.test(leaf);
+        }
+        return !touches.test(forkCells.get(node / FORK_INTS))
+                || (allMatch(forks[node + 2], touches, test) && allMatch(forks[node + 3], touches, test));
     }
 
     private int build(Box cell, List<T> candidates, Function<T, Box> boxOf) {
@@ -51,6 +66,7 @@ final class BoxTree<T> {
         int low = build(Boxes.below(cell, byLongitude, line), items, boxOf);
         int high = build(Boxes.from(cell, byLongitude, line), items, boxOf);
         building.addElements(building.size(), new int[] {byLongitude ? 1 : 0, line, low, high});
+        forkCells.add(cell);
         return building.size() - FORK_INTS;
     }
 
@@ -89,5 +105,5 @@ final class BoxTree<T> {
     }
 
     /** A cell that no box edge crosses, and the items that cover it. */
-    record Leaf<T>(Box cell, List<T> items) {}
+    public record Leaf<T>(Box cell, List<T> items) {}
 }
