@@ -1,6 +1,7 @@
 package io.starling.index;
 
 import com.google.protobuf.WireFormat;
+import io.starling.api.Varints;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.model.Limits;
@@ -136,12 +137,6 @@ final class ChangeWriter {
     }
 
     private int varint(int start, long value) {
-        int at = start;
-        long rest = value;
-        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            bytes[at++] = (byte) (rest | 0x80);
-        }
-        bytes[at] = (byte) rest;
-        return at + 1;
+        return Varints.put(bytes, start, value);
     }
 }

@@ -3,6 +3,7 @@ package io.starling.cluster.queries;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import io.starling.api.Varints;
 import java.util.Arrays;
 
 /** A growing protobuf message, made of pieces that are already encoded. Field numbers are below 16. */
@@ -58,10 +59,7 @@ final class ProtoBuffer {
     private void header(int tag, int value) {
         reserve(MOST_HEADER_BYTES);
         bytes[size++] = (byte) tag;
-        for (; (value & ~0x7f) != 0; value >>>= 7) {
-            bytes[size++] = (byte) (value | 0x80);
-        }
-        bytes[size++] = (byte) value;
+        size = Varints.put(bytes, size, Integer.toUnsignedLong(value));
     }
 
     private void reserve(int length) {

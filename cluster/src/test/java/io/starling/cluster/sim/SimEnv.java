@@ -5,16 +5,16 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.DoubleConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One actor's mailbox. It is emptied in bursts, each a little late, so that a node's actors interleave in many ways. */
-final class SimEnv implements Env, Meters {
+final class SimEnv implements Env {
     private static final long MAX_WAKE_NANOS = 60_000;
 
     private final SimNode node;
@@ -156,21 +156,6 @@ final class SimEnv implements Env, Meters {
 
     @Override
     public Meters meters() {
-        return this;
-    }
-
-    @Override
-    public DoubleConsumer counter(String name, String help) {
-        return value -> {};
-    }
-
-    @Override
-    public DoubleConsumer gauge(String name, String help) {
-        return value -> {};
-    }
-
-    @Override
-    public DoubleConsumer histogram(String name, String help) {
-        return value -> {};
+        return new NoMeters();
     }
 }

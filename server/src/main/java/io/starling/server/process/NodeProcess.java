@@ -1,10 +1,10 @@
 package io.starling.server.process;
 
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.server.disk.DataFolder;
-import io.starling.server.metrics.NoMeters;
 import io.starling.server.net.Tls;
 import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;

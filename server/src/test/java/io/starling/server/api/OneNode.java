@@ -1,10 +1,10 @@
 package io.starling.server.api;
 
+import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.port.Ports;
 import io.starling.server.disk.DataFolder;
-import io.starling.server.metrics.NoMeters;
 import io.starling.server.runtime.TestNode;
 import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;

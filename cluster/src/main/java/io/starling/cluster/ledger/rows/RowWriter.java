@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.rows;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.Varints;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteOrBuilder;
 import io.starling.model.Limits;
@@ -115,12 +116,7 @@ public final class RowWriter {
     }
 
     private void putCount(long value) {
-        long rest = value;
-        while (rest >= 0x80) {
-            bytes[size++] = (byte) (rest | 0x80);
-            rest >>>= 7;
-        }
-        bytes[size++] = (byte) rest;
+        size = Varints.put(bytes, size, value);
     }
 
     private void reserve(int count) {

@@ -1,9 +1,8 @@
-package io.starling.server.metrics;
+package io.starling.cluster.env;
 
-import io.starling.cluster.env.Meters;
 import java.util.function.DoubleConsumer;
 
-/** For a node with no port at which metrics could be read. It then loads none of the Prometheus library. */
+/** For a node whose metrics nobody can read. It then loads none of the Prometheus library. */
 public final class NoMeters implements Meters {
     @Override
     public DoubleConsumer counter(String name, String help) {
