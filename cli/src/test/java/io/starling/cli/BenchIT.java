@@ -4,31 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The bench and its oracle against a real node. */
-@Timeout(value = 5, unit = TimeUnit.MINUTES)
-class BenchIT {
-    @TempDir
-    Path folder;
-
-    private Program starling;
-
-    @BeforeEach
-    void prepare() {
-        starling = new Program(folder);
-    }
-
-    @AfterEach
-    void stop() throws Exception {
-        starling.stop();
-    }
+class BenchIT extends EndToEnd {
 
     @Test
     void aSmallAwkwardCityGetsNoWrongAnswer() throws Exception {

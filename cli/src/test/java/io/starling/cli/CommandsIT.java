@@ -13,7 +13,6 @@ import io.starling.client.WriteResult;
 import io.starling.client.WriteResults;
 import io.starling.client.Writes;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,32 +22,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The commands that talk to a cluster, against real ones. */
-@Timeout(value = 5, unit = TimeUnit.MINUTES)
-class CommandsIT {
+class CommandsIT extends EndToEnd {
     private static final int CARS = 2000;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-    @TempDir
-    Path folder;
-
-    private Program starling;
-
-    @BeforeEach
-    void prepare() {
-        starling = new Program(folder);
-    }
-
-    @AfterEach
-    void stop() throws Exception {
-        starling.stop();
-    }
 
     @Test
     void aBackupUnderLoadIsOneSnapshotAndRestoresIntoASecuredClusterOfAnotherSize() throws Exception {

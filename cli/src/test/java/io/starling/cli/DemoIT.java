@@ -8,22 +8,18 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The packaged demo, without a browser. */
-@Timeout(value = 5, unit = TimeUnit.MINUTES)
-class DemoIT {
+class DemoIT extends EndToEnd {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @Test
-    void survivesAKilledNodeAndLeavesNothingBehind(@TempDir Path folder) throws Exception {
-        var starling = new Program(folder);
+    void survivesAKilledNodeAndLeavesNothingBehind() throws Exception {
+
         Process demo = starling.start("demo --no-browser --port " + starling.port);
         String map = "http://127.0.0.1:" + starling.port;
         List<ProcessHandle> nodes;

@@ -14,88 +14,73 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the packaged program as a user does. */
-@Timeout(value = 5, unit = TimeUnit.MINUTES)
-class ProcessesIT {
+class ProcessesIT extends EndToEnd {
     private static final int OBJECTS = 200;
     private static final String ALL = "{\"circle\":{\"lon\":13.4,\"lat\":52.5,\"meters\":5000}}";
 
-    private Program program;
     private int port;
     private HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    @TempDir
-    Path folder;
-
     @BeforeEach
     void setUp() {
-        program = new Program(folder);
-        port = program.port;
-    }
-
-    @AfterEach
-    void stop() throws Exception {
-        program.stop();
+        port = starling.port;
     }
 
     @Test
     void acknowledgedWritesSurviveAKillOfAllNodes() throws Exception {
-        program.run("up --nodes 3 --dir cluster --port " + port);
+        starling.run("up --nodes 3 --dir cluster --port " + port);
         write("http://127.0.0.1:" + port, "");
         LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"), null, null);
         for (int node = 0; node < 3; node++) {
             assertThat(cluster.process(node).orElseThrow().destroyForcibly()).isTrue();
         }
 
-        program.run("up --nodes 3 --dir cluster --port " + port);
+        starling.run("up --nodes 3 --dir cluster --port " + port);
         assertHoldsAll("http://127.0.0.1:" + (port + 2), "");
 
         assertDeployFilesUseRealMetrics();
 
-        assertThat(program.run("down --dir cluster")).contains("Stopped 3 nodes");
+        assertThat(starling.run("down --dir cluster")).contains("Stopped 3 nodes");
         assertThat(cluster.process(0)).isEmpty();
     }
 
     @Test
     void securedNodesServeOnlyTheRightTokensAndStopCleanly() throws Exception {
-        program.run("certs 127.0.0.1");
+        starling.run("certs 127.0.0.1");
         var trust = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(folder.resolve("certs/ca.crt").toFile())
                 .build();
         http = HttpClient.newBuilder().sslContext(trust.context()).build();
         String shared = " --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --seeds 127.0.0.1:" + (port + 1);
-        Process seed = program.start("node --found --dir a --name 127.0.0.1:" + (port + 1) + shared);
-        Process gateway = program.start(
+        Process seed = starling.start("node --found --dir a --name 127.0.0.1:" + (port + 1) + shared);
+        Process gateway = starling.start(
                 "node --dir b --roles --name 127.0.0.1:" + (port + 2) + " --api 127.0.0.1:" + port + shared);
         String server = "https://127.0.0.1:" + port;
         while (!isReady(server)) {
-            assertThat(List.of(seed, gateway)).as(program.output()).allMatch(Process::isAlive);
+            assertThat(List.of(seed, gateway)).as(starling.output()).allMatch(Process::isAlive);
             Thread.sleep(100);
         }
 
-        write(server, program.token("write"));
-        assertHoldsAll(server, program.token("read"));
-        assertThat(post(server + "/v1/write", program.token("read"), "").statusCode())
+        write(server, starling.token("write"));
+        assertHoldsAll(server, starling.token("read"));
+        assertThat(post(server + "/v1/write", starling.token("read"), "").statusCode())
                 .isEqualTo(403);
         assertThat(post(server + "/v1/query", "not-one-of-the-tokens", ALL).statusCode())
                 .isEqualTo(401);
 
         for (Process node : List.of(gateway, seed)) {
             node.destroy();
-            assertThat(node.waitFor()).as(program.output()).isZero();
+            assertThat(node.waitFor()).as(starling.output()).isZero();
         }
     }
 
