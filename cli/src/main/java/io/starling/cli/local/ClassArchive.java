@@ -28,7 +28,14 @@ final class ClassArchive {
         String archive = "../classes.jsa";
         Process process = node.start(
                 List.of("--name", freeName, "--cluster", "rehearsal", "--hosts", "1"),
-                new Launch(List.of(), Map.of("STARLING_NODE_SIZE", "small", "STARLING_JAVA_OPTS", "-XX:ArchiveClassesAtExit=" + archive), false));
+                new Launch(
+                        List.of(),
+                        Map.of(
+                                "STARLING_NODE_SIZE",
+                                "small",
+                                "STARLING_JAVA_OPTS",
+                                "-XX:ArchiveClassesAtExit=" + archive),
+                        false));
         try {
             Thread.sleep(REHEARSAL_MS);
             process.destroy();

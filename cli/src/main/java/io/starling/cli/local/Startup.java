@@ -88,8 +88,7 @@ final class Startup {
         if (node < Layout.MOST_GATEWAYS) {
             options.addAll(List.of("--api", layout.gateways().get(node)));
         }
-        started.put(
-                node, LocalNode.of(folder, node).start(options, machine.launchOf(node, layout.nodes(), jvmFlag)));
+        started.put(node, LocalNode.of(folder, node).start(options, machine.launchOf(node, layout.nodes(), jvmFlag)));
         notListening.add(node);
     }
 
