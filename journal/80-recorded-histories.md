@@ -1,0 +1,60 @@
+# Checking real processes from the outside
+
+The simulation has no sockets, threads, client library or cold JVM. `starling verify` covers those. It was written from
+the API and the promises, before reading the server or the bench, so that it would not share their mistakes.
+
+## How to know the truth without a search
+
+A general linearizability check searches over orders, and unknown writes multiply them. It was not built, since every
+acknowledgement here names its snapshot. Two rules in the traffic remove the rest of the search:
+
+- An object's writes come in rounds. Only an update is left unknown, and an update with tags follows it. A doubt then ends
+  at the next known write, and most doubts are settled by a member's `reported` field.
+- A full nearest answer reaches as far as its last member. Given that reach, each object is judged alone, so one in doubt
+  does not make the others uncertain.
+
+Freshness counts from when a write reached a gateway, which a client cannot see. Each request is therefore followed by a
+nameless write on the same stream. The gateway rejects that at once, which bounds the arrival of the one before.
+
+`VerdictTest` plants 40 violations. As a live control, the only disk of a one-node cluster was rolled back by 2 s during
+a run. The check reported 3,464 lost writes, 858 missing objects and 9 wrong claims, among others.
+
+## Where the check was wrong
+
+- The first run failed on a member of an area without `moves`, whose report was one older than the frame's snapshot.
+  Only membership is promised there. The check now asks that the report was the newest at some time since the watch began.
+- A stale spell was counted under the fault in which it began, so one that began just before a pause showed as 199 ms
+  instead of 1,991. A query that was never fresh showed as 0. Both are fixed, and the table is from the same records.
+
+## The campaigns
+
+One run each, with the bench at scale 0.02. The cluster, bench and recorder had 8 cores, which other work also used.
+The five nodes were stale for 41 s before their first fault. So the times are upper bounds, and settle no target.
+Three nodes ran 7b442fb, and five ran afa9cfd. Several figures in a cell are several roles.
+
+| Fault | 3 nodes: longest stale, s | Three copies again, s | 5 nodes: longest stale, s | Three copies again, s |
+|---|---|---|---|---|
+| Kill | 1.9, 0.8 | 13.9, 10.4 | 1.9, 1.2 | 11.9, 8.8 |
+| Pause | 2.0, 0.8 | 3.9, 3.1 | 2.3, 1.4 | 3.8, 3.8 |
+| SIGTERM | 2.1, 0.03 | 11.4, 8.6 | 3.2 | 13.0 |
+| Wipe | 1.1, 3.1 | 5.3, 4.9 | 9.0 | 11.9 |
+| Roll back | 1.6, 0.5 | 8.1, 8.7 | 4.0 | 7.9 |
+| Truncate or corrupt the ledger | 3.3, 1.9 | 9.7, 6.3 | 2.4 | 8.6 |
+| Truncate or corrupt the sequencer's log | 1.0, 1.4, 0.7 | 6.3, 7.9, 6.8 | 1.8 | 6.3 |
+| Pause the majority for 4 s | 4.5 | | 5.3 | |
+| Kill all | 18.7 | | 10.0 | |
+
+No promise was broken in 92,469 standing results, 245,337 claims of no change, 16,157 one-shot answers and 4,929 races.
+All 651 exchanges with cut-off gateways were refusals or stale marks. The records were 6.4 MB each, for over three minutes.
+
+## What they found
+
+- **A node's return cost more than its loss.** With three nodes, a kill made results stale for 0.4 to 1.3 s. A second or more
+  after the cold JVM was admitted, every gateway marked everything stale for up to 3.3 s. It was getting primaries then.
+- **Growing from 3 nodes to 12 failed twice**, at scale 0.005, with no wrong answer. The first time, results stayed stale
+  for 113 s. Twelve cold nodes on those cores spent 2.7 of their 5.0 cores in the JIT compilers, with or without the recorder.
+  With only the quick compiler, results were stale for 7.7 s, but the cluster never became healthy: a node was rested for
+  five minutes as a straggler, 3 s after it joined. One shard's copies were also placed anew three times in 40 s.
+  Neither run got as far as the drains.
+- Draining three of seven nodes broke no promise. Its cores were saturated and it was stale nearly throughout.
+- `status` showed shards with no copies for 100 to 300 ms while primaries were being moved.
