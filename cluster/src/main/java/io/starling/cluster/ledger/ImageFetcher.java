@@ -111,6 +111,7 @@ final class ImageFetcher {
                 LedgerMessage.newBuilder()
                         .setImageAsk(ImageAsk.newBuilder()
                                 .setShard(fetch.copy.shard)
+                                .setEpoch(fetch.copy.epoch)
                                 .setToken(fetch.token)
                                 .setAfter(fetch.parts.size())
                                 .setImage(fetch.image)));

@@ -46,7 +46,7 @@ final class ImageServer {
         boolean possible = ask.getAfter() == 0
                 ? known != null || transfers.size() < MOST_TRANSFERS
                 : known != null && known.image() == ask.getImage();
-        if (copy == null || !possible) {
+        if (copy == null || copy.epoch > ask.getEpoch() || !possible) {
             return;
         }
         long image = known != null ? known.image() : env.random().nextLong();

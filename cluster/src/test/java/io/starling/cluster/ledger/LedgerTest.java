@@ -18,6 +18,7 @@ import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.storage.Records;
+import io.starling.cluster.wire.Envelope;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -95,6 +96,43 @@ class LedgerTest {
         }
         cluster.finish();
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
+    }
+
+    @Test
+    void aBackupWithALateViewTakesNoImageFromALaterEpoch() {
+        var cluster = new LedgerCluster(1);
+        cluster.run(2500);
+        cluster.world.node("d").wipe();
+        cluster.run(50);
+        List<Envelope> lateNews = new ArrayList<>();
+        cluster.boot("d");
+        var ledger = new Address("d", Address.LEDGER);
+        // From its first ask on, which is lost, the backup hears nothing from the sequencer.
+        cluster.world.network().tap((from, to, message) -> {
+            if (message.getLedger().hasImageAsk()) {
+                cluster.world.network().tap((source, target, later) -> {
+                    boolean news = target.equals(ledger) && source.slot() == Address.AGENT;
+                    if (news) {
+                        lateNews.add(later);
+                    }
+                    return news ? null : later;
+                });
+                return null;
+            }
+            return message;
+        });
+        assertThat(cluster.world.runUntil(() -> !lateNews.isEmpty(), World.millis(1000)))
+                .isTrue();
+        for (String node : List.of("a", "b", "c")) {
+            cluster.sequencer.handOver(node);
+            cluster.run(20);
+        }
+        cluster.run(1500);
+
+        cluster.world.network().tap((from, to, message) -> message);
+        lateNews.forEach(news -> cluster.world.node("d").env(Address.AGENT).send(ledger, news));
+
+        cluster.finish();
     }
 
     @Test
