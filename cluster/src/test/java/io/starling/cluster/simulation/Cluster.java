@@ -99,6 +99,21 @@ final class Cluster {
         return name;
     }
 
+    /** As the operator does who gives {@code --found} for the first start only. */
+    void onFounded() {
+        if (settings.get("n0").seeds().size() == 1) {
+            giveSeeds("n0", List.of());
+        }
+    }
+
+    /** They hold from the node's next start. */
+    void giveSeeds(String name, List<String> given) {
+        NodeSettings old = settings.get(name);
+        settings.put(
+                name,
+                new NodeSettings(name, given, old.api(), old.machine(), old.zone(), old.regionHosts(), old.roles()));
+    }
+
     List<String> names() {
         return List.copyOf(settings.keySet());
     }

@@ -62,9 +62,21 @@ final class Faults {
         diskMayGoBad = cluster.names().size() >= 3;
         for (SimNode node : world.nodes()) {
             if (!rollBacks.containsKey(node.name()) || random.nextBoolean()) {
-                rollBacks.put(node.name(), node.backUp());
+                rollBacks.put(node.name(), backUp(node));
             }
         }
+    }
+
+    /** The disk of a cluster of one says that no other node exists. Only its seeds can tell it better. */
+    private Runnable backUp(SimNode node) {
+        Runnable rollBack = node.backUp();
+        if (cluster.names().size() > 1) {
+            return rollBack;
+        }
+        return () -> {
+            rollBack.run();
+            cluster.giveSeeds(node.name(), cluster.names().subList(0, 3));
+        };
     }
 
     boolean spoiledADisk() {
