@@ -33,7 +33,8 @@ public interface Consensus {
 
     /** The replicated state. */
     interface Machine {
-        void apply(ByteString entry);
+        /** An entry of this term comes from the present leader. Any other may be arbitrarily old. */
+        void apply(ByteString entry, boolean ofThisTerm);
 
         ByteString image();
 

@@ -1,5 +1,7 @@
 package io.starling.cluster.consensus;
 
+import static io.starling.model.Invariant.check;
+
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -147,6 +149,14 @@ public final class RaftConsensus implements Consensus {
 
     private void onStanding(String from, Standing heard) {
         if (heard.getGroup() != 0 && group() != 0 && heard.getGroup() != group()) {
+            check(
+                    !(Rosters.voterNames(claim().getRoster()).equals(List.of(self))
+                            && Rosters.voterNames(heard.getFounders()).equals(List.of(self))
+                            && !Rosters.voterNames(heard.getClaim().getRoster()).equals(List.of(self))),
+                    "This node has founded a second cluster: %s belongs to one that this node founded with another disk."
+                            + " To rejoin that one, empty this node's data folder and list %s among its seeds.",
+                    from,
+                    from);
             if (claim().getIndex() > 0 || !heard.hasSettled()) {
                 warnOnce("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
                 return;
@@ -272,7 +282,7 @@ public final class RaftConsensus implements Consensus {
         if (alone && Rosters.behind(file.last(), newest)) {
             // The library would lead at once, from a log that the group has outgrown.
             standBy(standing().build());
-        } else if ((!alone || hasListened()) && comparison.conclude()) {
+        } else if ((!alone || (hasListened() && comparison.heardFromAll(seeds))) && comparison.conclude()) {
             int term = Math.max(comparison.term(), file.vote().getTerm());
             if (term > file.vote().getTerm() || !file.vote().hasVotedFor()) {
                 file.saveVote(

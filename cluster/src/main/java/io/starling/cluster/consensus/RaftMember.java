@@ -356,9 +356,10 @@ final class RaftMember implements RaftThread.Owner {
         public Object runOperation(long index, Object operation) {
             thread.guard(() -> {
                 noticeLeadership();
+                boolean ofThisTerm = state.log().getLogEntry(index).getTerm() == state.term();
                 if (operation instanceof ByteString command) {
-                    machine.apply(command);
-                } else if (leads() && state.log().getLogEntry(index).getTerm() == state.term()) {
+                    machine.apply(command, ofThisTerm && state.leader() != null);
+                } else if (leads() && ofThisTerm) {
                     ledTerm = state.term();
                 }
             });

@@ -54,6 +54,10 @@ final class Recovery {
         return fence;
     }
 
+    boolean heardFromAll(List<String> nodes) {
+        return answered(nodes, 0) == nodes.size();
+    }
+
     /** Returns whether the comparison is complete. It may raise a fence. */
     boolean conclude() {
         List<String> voters = Rosters.voterNames(newest().getRoster());

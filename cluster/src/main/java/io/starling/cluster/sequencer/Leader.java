@@ -69,7 +69,7 @@ final class Leader {
         roster = new Roster(state, cutTimes, past.leader(), past.cold(), now);
         commits = new Commits(state, roster);
         settlement = new Settlement(state, roster);
-        clock = new SnapshotClock(state, roster, past.cold(), past.appliedNanos());
+        clock = new SnapshotClock(state, roster, past.lastCut());
         planner = new Planner(state, roster, commits, consensus, settings, now);
         views = new Views(env, state, roster, consensus);
         views.onReconfigured();
@@ -156,6 +156,8 @@ final class Leader {
             announcedNanos = now;
             views.announce(state.members().keySet());
             views.announce(consensus.voters());
+            // A restarted node knows only the seeds, so a sole seed has nobody to ask.
+            views.announce(settings.seeds());
             meters.update(state, roster, planner.pace);
         }
         if (!roster.hearsMajority(now) || !clock.canTell(consensus.voters())) {

@@ -33,7 +33,7 @@ public final class Sequencer implements Actor {
         this.env = env;
         this.settings = settings;
         meters = new ClusterMeters(env.meters());
-        past = new Past("", true, env.nanos());
+        past = new Past("", true, null);
         boolean mayVote = settings.roles().contains(NodeSettings.Role.VOTER);
         consensus = new RaftConsensus(env, settings.seeds(), mayVote, new Machine());
     }
@@ -51,7 +51,7 @@ public final class Sequencer implements Actor {
             consensus.onMessage(from.node(), message.getConsensus());
             // Replaying its own log after a restart tells a node nothing about how lately the cluster ran.
             if (leader == null && from.node().equals(consensus.leader())) {
-                past = new Past(from.node(), false, env.nanos());
+                past = new Past(from.node(), false, past.lastCut());
             }
         } else if (leader != null && body.hasHeartbeat()) {
             leader.onHeartbeat(from.node(), body.getHeartbeat());
@@ -71,17 +71,24 @@ public final class Sequencer implements Actor {
      * What this node saw of the leader before it.
      *
      * @param cold whether it has seen none since it started
-     * @param appliedNanos about when the last entry was made
+     * @param lastCut the last entry that it saw being made
      */
-    record Past(String leader, boolean cold, long appliedNanos) {}
+    record Past(String leader, boolean cold, SnapshotClock.@Nullable Reading lastCut) {}
 
     private final class Machine implements Consensus.Machine {
         @Override
-        public void apply(ByteString bytes) {
+        public void apply(ByteString bytes, boolean ofThisTerm) {
             StateEntry entry = parse(StateEntry.parser(), bytes);
-            if (state.apply(entry) && leader != null) {
+            if (!state.apply(entry)) {
+                return;
+            }
+            var now = new SnapshotClock.Reading(state.snapshot(), env.nanos());
+            if (leader != null) {
                 leader.onApplied(entry);
-                past = new Past("", false, env.nanos());
+                past = new Past("", false, now);
+            } else if (ofThisTerm) {
+                // Hearing from a leader is not enough: it may die before its first cut has set the time.
+                past = new Past(past.leader(), past.cold(), now);
             }
         }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.starling.cluster.env.Snapshots;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that no
@@ -13,40 +14,40 @@ import java.util.Optional;
 final class SnapshotClock {
     private static final double MOST_SLEW = 0.05;
 
+    /** A snapshot, and about when it was made on this process's monotonic clock. */
+    record Reading(long snapshot, long nanos) {}
+
     private final ClusterState state;
     private final Roster roster;
-    private long appliedNanos;
 
-    /** The cluster has been down for an unknown time. */
-    private boolean resuming;
+    /** Null if this process has seen no cut being made, so that the cluster may have been down for any time. */
+    private @Nullable Reading last;
 
-    SnapshotClock(ClusterState state, Roster roster, boolean resuming, long appliedNanos) {
+    SnapshotClock(ClusterState state, Roster roster, @Nullable Reading last) {
         this.state = state;
         this.roster = roster;
-        this.resuming = resuming;
-        this.appliedNanos = appliedNanos;
+        this.last = last;
     }
 
     /** The state's snapshot stands for this moment. */
     void onApplied(long proposedNanos) {
-        appliedNanos = proposedNanos;
-        resuming = false;
+        last = new Reading(state.snapshot(), proposedNanos);
     }
 
     /** After a restart, the first snapshot needs the clocks of most voters. */
     boolean canTell(List<String> voters) {
-        return !resuming || 2 * offsets(voters).length > voters.size();
+        return last != null || 2 * offsets(voters).length > voters.size();
     }
 
     long next(List<String> voters, long nowNanos) {
-        long elapsedMicros = NANOSECONDS.toMicros(nowNanos - appliedNanos);
-        long time = state.snapshot() + elapsedMicros;
+        long elapsedMicros = last == null ? 0 : NANOSECONDS.toMicros(nowNanos - last.nanos());
+        long time = (last == null ? state.snapshot() : last.snapshot()) + elapsedMicros;
         long[] offsets = offsets(voters);
         if (2 * offsets.length > voters.size()) {
             // Of two middle clocks the earlier is taken, since only a clock that is ahead can expire anything.
             long error = offsets[(offsets.length - 1) / 2] + NANOSECONDS.toMicros(nowNanos) - time;
             long slew = (long) (elapsedMicros * MOST_SLEW);
-            time += resuming && error > 0 ? error : Math.max(-slew, Math.min(slew, error));
+            time += last == null && error > 0 ? error : Math.max(-slew, Math.min(slew, error));
         }
         return Snapshots.next(state.snapshot(), time);
     }

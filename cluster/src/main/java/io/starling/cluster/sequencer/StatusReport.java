@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Describes the cluster as its leader sees it. */
 final class StatusReport {
@@ -66,7 +67,11 @@ final class StatusReport {
         voters.stream()
                 .filter(voter -> !state.members().containsKey(voter))
                 .forEach(voter -> problems.add("Voter " + voter + " is down."));
-        laggingVoters.stream()
+        // The group hears of a newly wanted voter only at the next round of balancing.
+        Stream<String> unseated =
+                planner.voters.wanted(voters, nowNanos).stream().filter(node -> !voters.contains(node));
+        Stream.concat(laggingVoters.stream(), unseated)
+                .distinct()
                 .filter(state.members()::containsKey)
                 .forEach(voter -> problems.add("Voter " + voter + " is not up to date yet."));
         state.regions().values().forEach(region -> status.addRegions(describe(region)));

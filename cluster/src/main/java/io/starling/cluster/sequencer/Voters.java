@@ -54,10 +54,15 @@ final class Voters {
                 .thenComparing(node -> !node.getApi().isEmpty());
         int count = candidates.size() >= MEMBERS_FOR_FIVE ? 5 : 3;
         Set<String> wanted = new TreeSet<>(Spread.names(Spread.pick(candidates, count, preference)));
-        // A voter that nobody can replace keeps its seat, for when it returns.
-        for (String voter : voters) {
+        // A voter that nobody can replace keeps its seat, for when it returns. An empty seat goes to a resting node
+        // rather than to none, since two voters do not survive the loss of one.
+        List<String> reserves = new ArrayList<>(voters);
+        state.members().values().stream()
+                .filter(member -> member.getMayVote() && member.getDrain() != NodeRecord.Drain.FULL)
+                .forEach(member -> reserves.add(Spread.name(member)));
+        for (String reserve : reserves) {
             if (wanted.size() < 3) {
-                wanted.add(voter);
+                wanted.add(reserve);
             }
         }
         return List.copyOf(wanted);

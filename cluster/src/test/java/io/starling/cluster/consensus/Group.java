@@ -18,13 +18,13 @@ import java.util.TreeMap;
 /** Nodes whose leader proposes a number every 10 ms. Any two that apply different histories fail the run. */
 final class Group {
     final World world;
-    final List<String> seeds;
 
     /** Nodes that start as a sole seed does without leave to found. */
     final Set<String> seedless = new HashSet<>();
 
     final Map<String, Replica> replicas = new TreeMap<>();
     final List<Long> history = new ArrayList<>();
+    List<String> seeds;
     List<String> wanted;
     int elections;
     private final long seed;
@@ -96,7 +96,7 @@ final class Group {
         }
 
         @Override
-        public void apply(ByteString entry) {
+        public void apply(ByteString entry, boolean ofThisTerm) {
             long number = entry.asReadOnlyByteBuffer().getLong();
             if (applied == history.size()) {
                 history.add(number);

@@ -2,16 +2,20 @@ package io.starling.cluster.sequencer;
 
 import static io.starling.cluster.sequencer.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
@@ -83,6 +87,66 @@ class SequencerTest {
         cluster.await(
                 s -> voters(s).size() == 3 && s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 3));
         assertThat(cluster.place(500, 11)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void aSoleSeedThatLostItsVoteFindsTheLeaderAfterARestart() {
+        var cluster = new TestCluster(1);
+        IntStream.of(1, 2, 3).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
+        cluster.world.node(name(0)).crash();
+        cluster.world.runFor(World.millis(10_000));
+
+        cluster.start(0);
+
+        cluster.await(s -> s.getNodesCount() == 4);
+    }
+
+    @Test
+    void aRestingNodeTakesASeatThatWouldStayEmpty() {
+        var cluster = new TestCluster(1);
+        cluster.start(1);
+        cluster.await(s -> voters(s).size() == 2);
+        cluster.start(2);
+        cluster.world
+                .network()
+                .tap((from, to, message) -> message.hasConsensus() && to.node().equals(name(2)) ? null : message);
+        ClusterStatus joined = cluster.await(s -> s.getNodesCount() == 3);
+        assertThat(joined.getProblemsList()).contains("Voter n2 is not up to date yet.");
+        cluster.world.node(name(2)).pause();
+        cluster.await(s -> s.getNodesCount() == 2);
+
+        cluster.world.node(name(2)).resume();
+        cluster.world.network().tap((from, to, message) -> message);
+
+        assertThat(cluster.await(s -> voters(s).size() == 3).getProblemsList())
+                .anyMatch(problem -> problem.contains("gets no work"));
+    }
+
+    @Test
+    void snapshotTimeCatchesUpThoughTheFirstLeaderAfterAnOutageDiesAtOnce() {
+        var cluster = new TestCluster(3);
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+        cluster.world.runFor(World.millis(3_600_000));
+        List<String> leaders = new ArrayList<>();
+        cluster.world.network().tap((from, to, message) -> {
+            if (leaders.isEmpty() && message.getSequencer().hasLead()) {
+                leaders.add(from.node());
+            }
+            boolean toFirstLeader = message.getSequencer().hasHeartbeat() && leaders.contains(to.node());
+            return toFirstLeader ? null : message;
+        });
+        IntStream.range(0, 3).forEach(cluster::start);
+        assertThat(cluster.world.runUntil(() -> !leaders.isEmpty(), World.millis(2_000)))
+                .isTrue();
+        cluster.world.runFor(World.millis(100));
+
+        cluster.world.node(leaders.get(0)).pause();
+        cluster.world.runFor(World.millis(1_000));
+        cluster.world.node(leaders.get(0)).resume();
+
+        assertThat(cluster.await(s -> true).getSnapshot())
+                .isCloseTo(SimNode.EPOCH_MICROS + cluster.world.nanos() / 1_000, within(1_000_000L));
     }
 
     @Test
