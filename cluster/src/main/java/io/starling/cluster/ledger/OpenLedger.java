@@ -233,7 +233,9 @@ final class OpenLedger {
         planRound();
         int rows = 0;
         boolean primaries = !round.isEmpty() && round.getFirst().primary;
-        while (!round.isEmpty() && rows < (primaries ? SLICE_ROWS : BACKUP_SLICE_ROWS) && (rows == 0 || round.getFirst().primary == primaries)) {
+        while (!round.isEmpty()
+                && rows < (primaries ? SLICE_ROWS : BACKUP_SLICE_ROWS)
+                && (rows == 0 || round.getFirst().primary == primaries)) {
             Copy copy = round.removeFirst();
             if (copies.get(copy.shard) == copy) {
                 primaries = copy.primary;
