@@ -111,6 +111,6 @@ final class EncodedWrites implements Writes {
     }
 
     private static BadInput malformed(int index, IOException cause) {
-        return BadInput.of("entry %d is no valid Write: %s", index, cause.getMessage());
+        return BadInput.of("entry %d is no valid Write: %s", index, String.valueOf(cause.getMessage()));
     }
 }
