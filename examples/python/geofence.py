@@ -10,7 +10,8 @@ import time
 import urllib.request
 
 API = f"http://{sys.argv[1] if len(sys.argv) > 1 else '127.0.0.1:7000'}/v1"
-ZONE = {"type": "Polygon", "coordinates": [[[-0.13, 51.50], [-0.12, 51.50], [-0.12, 51.51], [-0.13, 51.51], [-0.13, 51.50]]]}
+CORNERS = [[-0.13, 51.50], [-0.12, 51.50], [-0.12, 51.51], [-0.13, 51.51], [-0.13, 51.50]]
+ZONE = {"type": "Polygon", "coordinates": [CORNERS]}
 PING_SECONDS = 0.1
 FRESH_SECONDS = 0.5
 
@@ -23,7 +24,8 @@ def post(path, operation):
 
 def report(lon):
     """Moves the courier. A retry with the same sequence number is safe."""
-    fix = {"op": "update", "id": "courier-1", "seq": time.time_ns() // 1000, "lon": lon, "lat": 51.505, "ttlSeconds": 60}
+    seq = time.time_ns() // 1000
+    fix = {"op": "update", "id": "courier-1", "seq": seq, "lon": lon, "lat": 51.505, "ttlSeconds": 60}
     for _ in range(10):
         [result] = post("write", fix)
         if result["outcome"] not in ("refused", "unknown"):
