@@ -58,3 +58,16 @@ All 651 exchanges with cut-off gateways were refusals or stale marks. The record
   Neither run got as far as the drains.
 - Draining three of seven nodes broke no promise. Its cores were saturated and it was stale nearly throughout.
 - `status` showed shards with no copies for 100 to 300 ms while primaries were being moved.
+
+## With cores to spare
+
+Five nodes at scale 0.1 on 22 cores of their own, at 77c61d3, which gives a restarted node its primaries back slowly.
+One run, with no promise broken. Each row includes the node's return.
+
+| Fault | Longest stale | Longest gap in acks | Three copies again |
+|---|---|---|---|
+| Pause the leader | 299 ms | 415 ms | 3.0 s |
+| Kill the largest region owner | 193 ms | 315 ms | 5.3 s |
+| SIGTERM a voter | 25 ms, which is one sample | 160 ms | 6.3 s |
+
+Both the code and the cores differ from the runs above, so this does not show which of them shortened the return.
