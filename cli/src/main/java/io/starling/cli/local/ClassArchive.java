@@ -3,6 +3,7 @@ package io.starling.cli.local;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,41 +15,75 @@ final class ClassArchive {
     /** With fewer nodes to start, making the archive takes longer than it saves. */
     static final int WORTHWHILE_NODES = 32;
 
-    /** Long enough for a node on its own to elect itself and serve, and so to load what a node uses. */
-    private static final long REHEARSAL_MS = 2500;
+    static final int ADDRESSES = 3;
 
+    /** The path is relative because flags are split at spaces. Each node runs in a folder of the cluster's. */
+    private static final String ARCHIVE = "../classes.jsa";
+
+    private static final long FOUNDING_MS = 2500;
     private static final long LIMIT_SECONDS = 60;
 
     private ClassArchive() {}
 
-    /** Runs a throwaway node under a name that is free for now, and returns the JVM flag that uses its classes. */
-    static String make(Path cluster, String freeName) throws IOException, InterruptedException {
-        var node = new LocalNode(Files.createTempDirectory(cluster, "rehearsal"));
-        // The path is relative because flags are split at spaces. Each node runs in a folder of the cluster's.
-        String archive = "../classes.jsa";
-        Process process = node.start(
-                List.of("--name", freeName, "--cluster", "rehearsal", "--hosts", "1"),
-                new Launch(
-                        List.of(),
-                        Map.of(
-                                "STARLING_NODE_SIZE",
-                                "small",
-                                "STARLING_JAVA_OPTS",
-                                "-XX:ArchiveClassesAtExit=" + archive),
-                        false));
-        try {
-            Thread.sleep(REHEARSAL_MS);
-            process.destroy();
-            process.waitFor(LIMIT_SECONDS, TimeUnit.SECONDS);
-        } finally {
-            process.destroyForcibly().waitFor();
+    /**
+     * Has a throwaway region node answer some queries, and returns the JVM flag that uses its classes. A JVM that
+     * finds no valid archive runs without one.
+     *
+     * @param free addresses that nobody uses for now
+     */
+    static String make(Path cluster, List<String> free) throws IOException, InterruptedException {
+        for (String address : free) {
+            if (Readiness.listens(address)) {
+                throw new IOException("Another program listens on " + address + ". Stop it, or choose another --port.");
+            }
         }
-        try (Stream<Path> files = Files.walk(node.folder())) {
+        var gateway = new LocalNode(Files.createTempDirectory(cluster, "rehearsal"));
+        var owner = new LocalNode(Files.createTempDirectory(cluster, "rehearsal"));
+        String seed = free.get(0);
+        String api = free.get(1);
+        List<Process> processes = new ArrayList<>();
+        try {
+            processes.add(gateway.start(List.of("--name", seed, "--found", "--api", api), rehearsing("voter,ledger", "")));
+            Process recorded = owner.start(
+                    List.of("--name", free.get(2), "--seeds", seed),
+                    rehearsing("regions", "-XX:ArchiveClassesAtExit=" + ARCHIVE));
+            processes.add(recorded);
+            Thread.sleep(FOUNDING_MS);
+            Process load = startLoad(api);
+            processes.add(load);
+            load.waitFor(LIMIT_SECONDS, TimeUnit.SECONDS);
+            recorded.destroy();
+            recorded.waitFor(LIMIT_SECONDS, TimeUnit.SECONDS);
+        } finally {
+            for (Process process : processes) {
+                process.destroyForcibly().waitFor();
+            }
+        }
+        delete(gateway.folder());
+        delete(owner.folder());
+        return "-XX:SharedArchiveFile=" + ARCHIVE;
+    }
+
+    private static Launch rehearsing(String roles, String jvmFlag) {
+        return new Launch(
+                List.of("--cluster", "rehearsal", "--roles", roles),
+                Map.of("STARLING_NODE_SIZE", "small", "STARLING_JAVA_OPTS", "-XX:ActiveProcessorCount=1 " + jvmFlag),
+                false);
+    }
+
+    private static Process startLoad(String api) throws IOException {
+        var load = new ProcessBuilder(LocalNode.launcher(), "bench", "--server=" + api, "--scale=0.002", "--warmup=2", "--seconds=1")
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        load.environment().put("STARLING_JAVA_OPTS", "-Xms256m -Xmx1g");
+        return load.start();
+    }
+
+    private static void delete(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
             for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
                 Files.delete(file);
             }
         }
-        // A JVM that finds no valid archive runs without one.
-        return "-XX:SharedArchiveFile=" + archive;
     }
 }

@@ -31,16 +31,12 @@ record LocalNode(Path folder) {
 
     /** Starts a process that outlives this one and its terminal. Each shell replaces itself, so the id is the JVM's. */
     Process start(List<String> options, Launch launch) throws IOException {
-        String home = System.getProperty("starling.home");
-        if (home == null) {
-            throw new IllegalStateException("Nodes can only be started through the starling script.");
-        }
         Files.createDirectories(folder);
         var command = new ArrayList<>(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
         if (launch.yields()) {
             command.addAll(List.of("nice", "-n", "19"));
         }
-        command.addAll(List.of(Path.of(home, "bin", "starling").toString(), "node", "--dir", data().toString()));
+        command.addAll(List.of(launcher(), "node", "--dir", data().toString()));
         command.addAll(List.of("--log", folder.resolve("log").toString()));
         command.addAll(options);
         command.addAll(launch.options());
@@ -53,6 +49,14 @@ record LocalNode(Path folder) {
         Process process = builder.start();
         Files.writeString(folder.resolve("pid"), process.pid() + "\n");
         return process;
+    }
+
+    static String launcher() {
+        String home = System.getProperty("starling.home");
+        if (home == null) {
+            throw new IllegalStateException("Nodes can only be started through the starling script.");
+        }
+        return Path.of(home, "bin", "starling").toString();
     }
 
     void forgetProcess() throws IOException {

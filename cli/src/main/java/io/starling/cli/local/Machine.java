@@ -13,6 +13,7 @@ record Machine(int cores, long memoryMb) {
 
     private static final int MOST_NODES_PER_CORE = 40;
     private static final int CROWDED_NODES_PER_CORE = 4;
+    private static final int PACKED_NODES_PER_CORE = 12;
     private static final int LEAST_CROWD = 32;
     private static final int CROWD_LEDGER_NODES = 3;
     private static final long LEAST_HEAP_MB = 768;
@@ -54,8 +55,9 @@ record Machine(int cores, long memoryMb) {
                 share > 1 ? "large" : "small",
                 "STARLING_JAVA_OPTS",
                 String.join(" ", "-XX:ActiveProcessorCount=" + share, heap, compiler, jvmFlag, own));
-        List<String> roles = crowd ? List.of("--roles", central ? "voter,ledger" : "regions") : List.of();
-        return new Launch(roles, environment, crowd && !central);
+        String feedMillis = nodes > PACKED_NODES_PER_CORE * cores ? "200" : "100";
+        List<String> options = crowd ? List.of("--roles", central ? "voter,ledger" : "regions", "--feed-every", feedMillis) : List.of();
+        return new Launch(options, environment, crowd && !central);
     }
 
     /** Central nodes carry all the clients' traffic however many nodes there are, so they keep a larger share. */

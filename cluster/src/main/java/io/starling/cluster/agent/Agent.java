@@ -30,6 +30,7 @@ public final class Agent implements Actor {
     private static final long LEAST_GAP_NANOS = MICROSECONDS.toNanos(1_500);
 
     private static final long LOST_NANOS = MILLISECONDS.toNanos(1_200);
+    private static final int LOST_PERIODS = 5;
     private static final long DEPOSED_NANOS = MILLISECONDS.toNanos(300);
     private static final long USAGE_NANOS = MILLISECONDS.toNanos(200);
 
@@ -210,7 +211,7 @@ public final class Agent implements Actor {
     }
 
     private boolean isLost() {
-        return env.nanos() - leaderNanos >= LOST_NANOS;
+        return env.nanos() - leaderNanos >= Math.max(LOST_NANOS, LOST_PERIODS * periodNanos);
     }
 
     private void sendHeartbeat(boolean all) {

@@ -31,6 +31,9 @@ public interface Consensus {
     /** On the leader, passes the lead to this voter. Nothing happens unless that voter is up to date. */
     void handOver(String toNode);
 
+    /** Makes heartbeats and elections take this many times their usual time. Safety does not rest on either. */
+    void stretchTimers(int times);
+
     /** The replicated state. */
     interface Machine {
         /** An entry of this term comes from the present leader. Any other may be arbitrarily old. */

@@ -136,6 +136,13 @@ public final class RaftConsensus implements Consensus {
         }
     }
 
+    @Override
+    public void stretchTimers(int times) {
+        if (member != null) {
+            member.stretchTimers(times);
+        }
+    }
+
     private void onPacket(String from, RaftPacket packet) {
         if (member != null && packet.getGroup() == group() && packet.getToSeat() == seat().getId()) {
             member.onPacket(from, packet);

@@ -91,6 +91,10 @@ final class RaftMember implements RaftThread.Owner {
         this.state = node.state();
     }
 
+    void stretchTimers(int times) {
+        thread.stretch(times);
+    }
+
     /** Members that start together would split the vote if all campaigned at once, so the others wait a round. */
     void start(boolean campaign) {
         muted = !campaign;

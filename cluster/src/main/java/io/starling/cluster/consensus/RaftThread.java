@@ -33,9 +33,11 @@ final class RaftThread extends Clock implements RaftNodeExecutor {
 
     private final Env env;
     private final Owner owner;
-    private final long originNanos;
     private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
     private @Nullable RuntimeException failure;
+    private long originNanos;
+    private long originMillis;
+    private int stretch = 1;
     private boolean running;
     private boolean closed;
 
@@ -75,7 +77,7 @@ final class RaftThread extends Clock implements RaftNodeExecutor {
 
     @Override
     public void schedule(Runnable step, long delay, TimeUnit unit) {
-        long delayNanos = unit.toNanos(delay) / SPEED;
+        long delayNanos = unit.toNanos(delay) * stretch / SPEED;
         // The library's own jitter shrinks to 4 ms, too little to break a tie.
         if (step instanceof PreVoteTimeoutTask) {
             delayNanos += env.random().nextLong(PRE_VOTE_JITTER_NANOS);
@@ -100,13 +102,22 @@ final class RaftThread extends Clock implements RaftNodeExecutor {
         }
     }
 
+    /** From now on the library's time runs this many times slower than usual. */
+    void stretch(int times) {
+        if (times != stretch) {
+            originMillis = millis();
+            originNanos = env.nanos();
+            stretch = times;
+        }
+    }
+
     void close() {
         closed = true;
     }
 
     @Override
     public long millis() {
-        return TimeUnit.NANOSECONDS.toMillis(env.nanos() - originNanos) * SPEED;
+        return originMillis + TimeUnit.NANOSECONDS.toMillis(env.nanos() - originNanos) * SPEED / stretch;
     }
 
     @Override

@@ -7,9 +7,11 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.BoxTree;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Shards;
+import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.feed.Subscription.Target;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
+import io.starling.cluster.wire.View;
 import io.starling.model.ObjectState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -38,9 +40,14 @@ public final class FeedPublisher implements ShardWatcher {
     private final List<Target> loading = new ArrayList<>();
     private @Nullable BoxTree<Target> tree;
     private boolean stepScheduled;
+    private long feedMicros;
 
     public FeedPublisher(Env env) {
         this.env = env;
+    }
+
+    public void onView(View view) {
+        feedMicros = view.getFeedMicros();
     }
 
     public void onMessage(Address from, FeedMessage message) {
@@ -88,8 +95,11 @@ public final class FeedPublisher implements ShardWatcher {
 
     @Override
     public void reached(int shard, long snapshot) {
-        historyOf(shard).reach(snapshot);
-        newSnapshots.add(snapshot);
+        History history = historyOf(shard);
+        if (Snapshots.isFed(history.reached(), snapshot, feedMicros)) {
+            newSnapshots.add(snapshot);
+        }
+        history.reach(snapshot);
     }
 
     @Override
@@ -104,8 +114,10 @@ public final class FeedPublisher implements ShardWatcher {
                 feed.routeChanges(subscriptions.values(), targets);
             }
         }
-        subscriptions.values().forEach(this::send);
-        newSnapshots.clear();
+        if (feedMicros == 0 || !newSnapshots.isEmpty()) {
+            subscriptions.values().forEach(this::send);
+            newSnapshots.clear();
+        }
         loading.removeIf(target -> (target.subscription().shards & ~target.loaded) == 0);
         if (!loading.isEmpty()) {
             scheduleStep();

@@ -46,6 +46,9 @@ public final class Ledger implements Actor {
 
     @Override
     public void onMessage(Address from, Envelope message) {
+        if (message.hasView()) {
+            feeds.onView(message.getView());
+        }
         if (message.hasFeed()) {
             feeds.onMessage(from, message.getFeed());
         } else if (open == null) {

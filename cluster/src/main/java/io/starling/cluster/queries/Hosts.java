@@ -3,6 +3,7 @@ package io.starling.cluster.queries;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
@@ -32,6 +33,8 @@ final class Hosts {
     private Map<Address, HostLink> links = new LinkedHashMap<>();
     private @Nullable RegionMap map;
     private long linksMade;
+    private long feedMicros;
+    private long flushedCut;
 
     Hosts(Env env) {
         this.env = env;
@@ -58,6 +61,7 @@ final class Hosts {
     }
 
     MapChange onView(View view) {
+        feedMicros = view.getFeedMicros();
         Long2ObjectLinkedOpenHashMap<Route> before = routes;
         Map<Address, HostLink> linksBefore = links;
         routes = new Long2ObjectLinkedOpenHashMap<>();
@@ -115,14 +119,31 @@ final class Hosts {
      * @param beat whether a cut or a tick has just come
      */
     void flush(boolean beat, long newestCut) {
-        if (links.size() <= MANY_HOSTS) {
+        if (feedMicros != 0) {
+            flushWithFeed(newestCut);
+        } else if (links.size() <= MANY_HOSTS) {
             unsent.removeIf(link -> link.flush(0));
         } else if (beat) {
             unsent.removeIf(link -> link.flush(newestCut));
         }
     }
 
+    /** Hosts that are fed seldom should wake only then, so all that they must hear goes out at that cut. */
+    private void flushWithFeed(long newestCut) {
+        if (Snapshots.isFed(flushedCut, newestCut, feedMicros)) {
+            flushedCut = newestCut;
+            unsent.removeIf(link -> link.flush(newestCut));
+            tickLinks();
+        }
+    }
+
     void tick() {
+        if (feedMicros == 0) {
+            tickLinks();
+        }
+    }
+
+    private void tickLinks() {
         long now = env.nanos();
         links.values().forEach(link -> link.tick(now, links.size() > MANY_HOSTS ? LINGER_NANOS : 0));
     }

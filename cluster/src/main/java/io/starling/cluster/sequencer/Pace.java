@@ -23,12 +23,21 @@ final class Pace {
     /** Each cut has a fixed cost, so busy hosts are done sooner with fewer and larger ones. */
     private static final double MOST_STRETCH = 0.5;
 
+    /** Cuts that reach no host are cheap, and it takes three of them to prove a result fresh. */
+    private static final long BETWEEN_FEEDS_NANOS = MILLISECONDS.toNanos(20);
+
+    private final long feedNanos;
     private double slowdown = 1;
     private long nanos = QUICKEST_NANOS;
     private boolean behind;
 
+    /** Takes the time between the hosts' feeds, or 0 if they are fed at every cut. */
+    Pace(long feedNanos) {
+        this.feedNanos = feedNanos;
+    }
+
     long nanos() {
-        return nanos;
+        return feedNanos == 0 ? nanos : BETWEEN_FEEDS_NANOS;
     }
 
     /** Whether so many hosts are saturated and late that only fewer writes can help. */
@@ -43,7 +52,8 @@ final class Pace {
                 .toList();
         long late = hosts.stream().filter(host -> host.lagNanos() > 2 * nanos).count();
         long swamped = hosts.stream()
-                .filter(host -> host.lagNanos() > BEHIND_NANOS && host.report().getBusy() > SATURATED_BUSY)
+                .filter(host -> host.lagNanos() > BEHIND_NANOS + 4 * feedNanos
+                        && host.report().getBusy() > SATURATED_BUSY)
                 .count();
         behind = swamped > 0 && 16 * swamped >= hosts.size();
         slowdown = 2 * late > hosts.size() ? Math.min(MOST_SLOWDOWN, slowdown * 1.2) : Math.max(1, slowdown * 0.9);

@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.consensus.Consensus;
@@ -17,7 +18,7 @@ final class Planner {
     private static final long REPAIR_NANOS = MILLISECONDS.toNanos(25);
     private static final long BALANCE_NANOS = MILLISECONDS.toNanos(250);
 
-    final Pace pace = new Pace();
+    final Pace pace;
     final RegionLoads loads;
     final Replicas replicas;
     final Voters voters;
@@ -44,11 +45,12 @@ final class Planner {
         this.roster = roster;
         this.consensus = consensus;
         this.settings = settings;
+        pace = new Pace(MICROSECONDS.toNanos(settings.feedMicros()));
         loads = new RegionLoads(state, roster);
         replicas = new Replicas(state, roster, commits, nowNanos);
         primaries = new Primaries(state, roster, commits, nowNanos);
         regions = new RegionLifecycle(state, loads);
-        stragglers = new Stragglers(state);
+        stragglers = new Stragglers(MICROSECONDS.toNanos(settings.feedMicros()), state);
         voters = new Voters(state, roster, consensus);
         repairedNanos = nowNanos;
         balancedNanos = nowNanos - BALANCE_NANOS;

@@ -1,6 +1,5 @@
 package io.starling.cluster.sequencer;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,8 +21,6 @@ import org.slf4j.LoggerFactory;
 /** Who the leader hears from, and so who should be a member and whether the leader may act at all. */
 final class Roster {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
-    private static final long LEAST_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
-    private static final long TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(600);
 
     /** After a restart of the whole cluster, the time for the slower nodes to come back before work is given out. */
     private static final long COLD_START_NANOS = SECONDS.toNanos(3);
@@ -44,6 +41,7 @@ final class Roster {
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
     private final long startNanos;
     private final String formerLeader;
+    private final long feedMicros;
 
     /** Silence counts from here at the earliest. */
     private long listeningNanos;
@@ -54,7 +52,8 @@ final class Roster {
      * Starts to listen.
      *
      * @param formerLeader the leader whose silence caused this one's election, or empty */
-    Roster(ClusterState state, CutTimes cuts, String formerLeader, boolean cold, long nowNanos) {
+    Roster(ClusterState state, CutTimes cuts, String formerLeader, boolean cold, long feedMicros, long nowNanos) {
+        this.feedMicros = feedMicros;
         this.state = state;
         this.cuts = cuts;
         this.formerLeader = formerLeader;
@@ -138,7 +137,11 @@ final class Roster {
     }
 
     long timeoutNanos() {
-        return LEAST_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_MEMBER * state.members().size();
+        return patience().timeoutNanos();
+    }
+
+    Patience patience() {
+        return new Patience(state.members().size(), feedMicros);
     }
 
     /** A member that gets no cuts hears this often that the leader is there: at each heartbeat in a small cluster. */

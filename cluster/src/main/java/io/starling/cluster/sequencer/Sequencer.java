@@ -62,6 +62,8 @@ public final class Sequencer implements Actor {
 
     @Override
     public void onIdle() {
+        // A new leader connects to every member at once, and must not be deposed for the time that takes.
+        consensus.stretchTimers(1 + new Patience(state.members().size(), settings.feedMicros()).extraPeriods());
         if (leader != null) {
             leader.advance();
         }

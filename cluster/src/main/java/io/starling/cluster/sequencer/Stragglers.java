@@ -25,10 +25,13 @@ final class Stragglers {
     private static final int STRIKES = 6;
     private static final long REST_MICROS = MINUTES.toMicros(5);
 
+    private final long marginNanos;
     private final ClusterState state;
     private final Map<String, Integer> strikes = new HashMap<>();
 
-    Stragglers(ClusterState state) {
+    /** Hosts that are fed seldom queue for their cores, and the last in line is no straggler. */
+    Stragglers(long feedNanos, ClusterState state) {
+        marginNanos = MARGIN_NANOS + 2 * feedNanos;
         this.state = state;
     }
 
@@ -68,8 +71,8 @@ final class Stragglers {
                 .orElse(0);
     }
 
-    private static long limit(Stream<Long> values) {
+    private long limit(Stream<Long> values) {
         List<Long> sorted = values.sorted().toList();
-        return 2 * sorted.get(sorted.size() * 3 / 4) + MARGIN_NANOS;
+        return 2 * sorted.get(sorted.size() * 3 / 4) + marginNanos;
     }
 }

@@ -25,7 +25,6 @@ import java.util.stream.Collectors;
 /** Sends each member the cuts that it needs, and its view whenever the part of the state that it needs has changed. */
 final class Views {
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(150);
-    private static final int MEMBERS_PER_EXTRA_PERIOD = 400;
 
     private final Env env;
     private final ClusterState state;
@@ -76,6 +75,7 @@ final class Views {
         List<NodeRecord> gateways = gateways(state).stream()
                 .map(gateway -> state.members().get(gateway.getNode()))
                 .toList();
+        Patience patience = roster.patience();
         state.members().forEach((name, member) -> {
             Content content = new Content(
                     member.getPeer(),
@@ -84,7 +84,8 @@ final class Views {
                     gateways,
                     state.outage(),
                     member.getDrain() != NodeRecord.Drain.NONE,
-                    state.members().size() / MEMBERS_PER_EXTRA_PERIOD);
+                    patience.extraPeriods(),
+                    patience.feedMicros());
             Addressee before = addressees.get(name);
             if (before == null || !before.content.equals(content)) {
                 addressees.put(name, new Addressee(content, state.version(), ledgerNodes.contains(name), env.nanos()));
@@ -149,7 +150,8 @@ final class Views {
             List<NodeRecord> gateways,
             String outage,
             boolean draining,
-            int extraPeriods) {
+            int extraPeriods,
+            long feedMicros) {
         View view(long version) {
             return View.newBuilder()
                     .setVersion(version)
@@ -161,6 +163,7 @@ final class Views {
                     .setOutage(outage)
                     .setDraining(draining)
                     .setExtraPeriods(extraPeriods)
+                    .setFeedMicros(feedMicros)
                     .build();
         }
     }

@@ -52,6 +52,21 @@ class SequencerTest {
     }
 
     @Test
+    void hostsThatAreFedSeldomShareTheFleetAndOutliveTheLeader() {
+        var cluster = new TestCluster(6, TestCluster::name, node -> "", 200_000);
+        cluster.place(1200, 10);
+        String leader = cluster.await(s -> isEven(s, 1200)).getLeader();
+
+        cluster.world.node(leader).crash();
+        cluster.world.runFor(World.millis(8_000));
+        cluster.start(Integer.parseInt(leader.substring(1)));
+
+        cluster.await(s -> s.getNodesCount() == 6 && s.getProblemsCount() == 0);
+        assertThat(cluster.place(1200, 11)).containsOnly(Outcome.APPLIED);
+        cluster.await(s -> isEven(s, 1200));
+    }
+
+    @Test
     void aLostNodesCopiesAndVoteAreReplaced() {
         var cluster = new TestCluster(5);
         cluster.place(500, 10);

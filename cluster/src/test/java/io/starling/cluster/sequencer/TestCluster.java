@@ -28,9 +28,15 @@ final class TestCluster {
     private final IntFunction<String> machineOf;
     private final IntFunction<String> zoneOf;
     private final List<String> seeds;
+    private final long feedMicros;
     private long seq;
 
     TestCluster(int size, IntFunction<String> machineOf, IntFunction<String> zoneOf) {
+        this(size, machineOf, zoneOf, 0);
+    }
+
+    TestCluster(int size, IntFunction<String> machineOf, IntFunction<String> zoneOf, long feedMicros) {
+        this.feedMicros = feedMicros;
         this.machineOf = machineOf;
         this.zoneOf = zoneOf;
         seeds = IntStream.range(0, Math.min(3, size))
@@ -56,7 +62,8 @@ final class TestCluster {
                 machineOf.apply(node),
                 zoneOf.apply(node),
                 1,
-                EnumSet.allOf(NodeSettings.Role.class));
+                EnumSet.allOf(NodeSettings.Role.class),
+                feedMicros);
         nodes.put(name(node), Node.start(settings, world.node(name(node)).boot()));
     }
 

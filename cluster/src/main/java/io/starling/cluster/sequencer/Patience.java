@@ -1,0 +1,29 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * How timers stretch in a cluster that is large, or whose hosts are fed seldom because they share few cores.
+ *
+ * @param feedMicros the time between feeds, or 0 for every cut
+ */
+record Patience(int members, long feedMicros) {
+    private static final long LEAST_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+    private static final long TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(600);
+    private static final int TIMEOUT_FEEDS = 10;
+    private static final int MEMBERS_PER_EXTRA_PERIOD = 400;
+    private static final long FEED_MICROS_PER_EXTRA_PERIOD = 50_000;
+
+    /** The silence after which a member is removed. */
+    long timeoutNanos() {
+        return LEAST_TIMEOUT_NANOS
+                + TIMEOUT_NANOS_PER_MEMBER * members
+                + TIMEOUT_FEEDS * MICROSECONDS.toNanos(feedMicros);
+    }
+
+    /** How many periods longer than usual the hosts' routine timers and Raft's run. */
+    int extraPeriods() {
+        return (int) Math.max(members / MEMBERS_PER_EXTRA_PERIOD, feedMicros / FEED_MICROS_PER_EXTRA_PERIOD);
+    }
+}
