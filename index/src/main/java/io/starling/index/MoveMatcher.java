@@ -32,8 +32,9 @@ final class MoveMatcher {
         int fromX = QueryCells.coordinate(Packed.lon(from));
         int fromY = QueryCells.coordinate(Packed.lat(from));
         int sharedBits = Quadtree.bitsToSpan((x ^ fromX) | (y ^ fromY));
-        int cell = root;
-        int bits = QueryCells.ROOT_BITS;
+        long entrance = cells.entrance(root, x, y, sharedBits);
+        int cell = Packed.high(entrance);
+        int bits = Packed.low(entrance);
         probes.add(cell, waiting);
         int first = cells.link(cell);
         for (; first > 0 && bits > sharedBits; first = cells.link(cell)) {

@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
 /**
@@ -20,11 +21,24 @@ final class QueryCells {
     /** A query is not handed down from a cell that is at most this many times its half width. */
     private static final double WIDEST_CELL = 2;
 
+    /** Walks within one tile, a cell of this size (about 3 km), share their way through the empty cells above it. */
+    private static final int TILE_BITS = 18;
+
+    private static final int SHORTCUTS = 1024;
+
+    /** With fewer cells than this, shortcuts are not worth their memory. */
+    private static final int SHORTCUTS_FROM_CELLS = 256;
+
     private final Quadtree cells = new Quadtree(1);
     private int[][] lists = {};
 
     /** By cell, the ints in use in its list. */
     private int[] lengths = {};
+
+    /** Pairs of a root with a tile, and what {@link #entrance} returns for them. */
+    private long[] shortcuts = {};
+
+    private boolean shortcutsOutdated;
 
     /** Returns a longitude or latitude as an unsigned distance from the root's corner. */
     static int coordinate(int e7) {
@@ -34,6 +48,37 @@ final class QueryCells {
     /** Returns a cell's first quarter, or 0 for a leaf. */
     int link(int cell) {
         return cells.link(cell);
+    }
+
+    /**
+     * Returns where a walk may start that stays in the cell of 2^bits around the coordinates: a cell that holds that one
+     * and has no queries above it, packed with its own size in bits.
+     */
+    long entrance(int root, int x, int y, int bits) {
+        if (bits > TILE_BITS || lists.length < SHORTCUTS_FROM_CELLS) {
+            return skipEmpty(root, x, y, Math.max(bits, TILE_BITS));
+        }
+        if (shortcutsOutdated) {
+            shortcutsOutdated = false;
+            shortcuts = shortcuts.length == 0 ? new long[2 * SHORTCUTS] : shortcuts;
+            Arrays.fill(shortcuts, 0);
+        }
+        long key = Packed.of(root, (x >>> TILE_BITS) << 16 | y >>> TILE_BITS);
+        int at = 2 * ((int) HashCommon.mix(key) & (SHORTCUTS - 1));
+        if (shortcuts[at] != key) {
+            shortcuts[at] = key;
+            shortcuts[at + 1] = skipEmpty(root, x, y, TILE_BITS);
+        }
+        return shortcuts[at + 1];
+    }
+
+    private long skipEmpty(int root, int x, int y, int leastBits) {
+        int cell = root;
+        int bits = ROOT_BITS;
+        while (bits > leastBits && lengths[cell] == 0 && cells.link(cell) > 0) {
+            cell = cells.link(cell) + Quadtree.quarter(x, y, bits--);
+        }
+        return Packed.of(cell, bits);
     }
 
     /** Holds covers, up to {@link #length}. */
@@ -55,18 +100,21 @@ final class QueryCells {
 
     /** Returns the tree's root, or {@link #NO_TREE} if that was its last query. */
     int remove(int root, int[] cover) {
-        for (int cell = update(root, cover, false); cell != root && joinIfSparse(cells.parent(cell)); ) {
+        long top = update(root, cover, false);
+        int bits = Packed.low(top);
+        for (int cell = Packed.high(top); cell != root && joinIfSparse(cells.parent(cell), ++bits); ) {
             cell = cells.parent(cell);
         }
         if (cells.link(root) > 0 || lengths[root] > 0) {
             return root;
         }
         cells.freeQuarters(root);
+        shortcutsOutdated = true;
         return NO_TREE;
     }
 
-    /** Goes straight down to the smallest cell that holds the whole cover, works from there, and returns that cell. */
-    private int update(int root, int[] cover, boolean adding) {
+    /** Goes straight down to the smallest cell that holds the whole cover, works from there, and returns it and its size. */
+    private long update(int root, int[] cover, boolean adding) {
         int x = coordinate(Cover.lonE7(cover));
         int y = coordinate(Cover.latE7(cover));
         int coverBits = Cover.sharedBits(cover);
@@ -82,12 +130,13 @@ final class QueryCells {
         } else {
             remove(cover, cell, west, south, bits);
         }
-        return cell;
+        return Packed.of(cell, bits);
     }
 
     private void add(int[] source, int at, int cell, double west, double south, int bits) {
         int first = cells.link(cell);
         if (first == 0 || staysAt(source, at, bits)) {
+            shortcutsOutdated |= bits > TILE_BITS && lengths[cell] == 0;
             append(cell, source, at);
             if (first == 0 && size(cell) % DIVIDE_AT == 0 && isWorthDividing(cell, bits)) {
                 divide(cell, west, south, bits);
@@ -106,6 +155,7 @@ final class QueryCells {
         if (first == 0 || staysAt(cover, 0, bits)) {
             int at = find(cell, Cover.handle(cover, 0));
             lengths[cell] -= Cover.INTS;
+            shortcutsOutdated |= bits > TILE_BITS && lengths[cell] == 0;
             System.arraycopy(lists[cell], lengths[cell], lists[cell], at, Cover.INTS);
             return;
         }
@@ -114,7 +164,7 @@ final class QueryCells {
             int quarter = Integer.numberOfTrailingZeros(left);
             remove(cover, first + quarter, west + half * (quarter & 1), south + half * (quarter >> 1), bits - 1);
         }
-        joinIfSparse(cell);
+        joinIfSparse(cell, bits);
     }
 
     private boolean isWorthDividing(int cell, int bits) {
@@ -132,13 +182,14 @@ final class QueryCells {
         lists[cell] = NO_LIST;
         lengths[cell] = 0;
         cells.divide(cell);
+        shortcutsOutdated |= bits > TILE_BITS;
         fitLists();
         for (int at = 0; at < length; at += Cover.INTS) {
             add(list, at, cell, west, south, bits);
         }
     }
 
-    private boolean joinIfSparse(int cell) {
+    private boolean joinIfSparse(int cell, int bits) {
         int first = cells.link(cell);
         if (!cells.hasOnlyLeaves(cell) || size(first) + size(first + 1) + size(first + 2) + size(first + 3) > JOIN_AT) {
             return false;
@@ -153,6 +204,7 @@ final class QueryCells {
             lengths[quarter] = 0;
         }
         cells.join(cell);
+        shortcutsOutdated |= bits > TILE_BITS;
         return true;
     }
 

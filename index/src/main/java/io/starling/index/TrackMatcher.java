@@ -56,7 +56,7 @@ final class TrackMatcher {
             east = (long) (midLon + halfWidth);
             south = (long) (midLat - halfHeight);
             north = (long) (midLat + halfHeight);
-            visit(layer.root(slice), 1L << 31, 1L << 31, 1L << 31);
+            walk(layer.root(slice));
         }
         if (++waiting == BATCH) {
             flush();
@@ -89,6 +89,16 @@ final class TrackMatcher {
             tracks[at + LON_SLACK] = 2.0 * Box.GLOBE.east();
             tracks[at + LAT_SLACK] = Sphere.latReachE7(meters);
         }
+    }
+
+    private void walk(int root) {
+        long differences = (west ^ east) | (south ^ north);
+        int sharedBits = Math.min(QueryCells.ROOT_BITS, Long.SIZE - Long.numberOfLeadingZeros(differences));
+        long entrance = cells.entrance(root, (int) west, (int) south, sharedBits);
+        int bits = Packed.low(entrance);
+        long half = 1L << (bits - 1);
+        long cornerMask = (1L << QueryCells.ROOT_BITS) - 2 * half;
+        visit(Packed.high(entrance), (west & cornerMask) + half, (south & cornerMask) + half, half);
     }
 
     /** The middle is where the cell's north-east quarter starts. */
