@@ -67,7 +67,7 @@ public final class RegionIndex {
         return queries.size();
     }
 
-    /** Returns the line that best halves the cost, or null when none helps. It takes well under a millisecond. */
+    /** Returns a line that divides the cost fairly and crosses few queries, or null when none helps. It takes well under a millisecond. */
     public @Nullable Split suggestSplit() {
         return SplitFinder.find(fleet, queries);
     }

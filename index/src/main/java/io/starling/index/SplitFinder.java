@@ -6,12 +6,20 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses where to cut a region, from a weighted sample of its objects and queries. */
+/**
+ * Chooses where to cut a region, from a weighted sample of its objects and queries. The median runs through the middle
+ * of a hotspot, where most queries would span it, so of the fair lines the one through the thinnest crowd is taken.
+ */
 final class SplitFinder {
     private static final int SAMPLES = 384;
 
     /** A cut that takes away less than this share of the cost does not help. */
     private static final double LEAST_SHARE = 0.1;
+
+    private static final double FAIR_SHARE = 0.3;
+
+    /** The crowd at a line is judged from one part in this many of the sample, on either side. */
+    private static final int WINDOWS = 20;
 
     /** Each is a coordinate and a weight. */
     private final LongArrayList byLon = new LongArrayList();
@@ -19,8 +27,17 @@ final class SplitFinder {
     private final LongArrayList byLat = new LongArrayList();
     private long total;
 
-    /** The best line on one axis: the share on its lighter side, and the spread of the middle of the sample. */
-    private record Line(int firstE7, double share, double spreadE7) {}
+    /**
+     * @param share the part of the cost on its lighter side
+     * @param widthE7 the width of the band around it that holds a fixed part of the sample
+     */
+    private record Line(int firstE7, double share, double widthE7) {
+        boolean beats(Line other) {
+            return Math.min(share, other.share) < FAIR_SHARE
+                    ? share > other.share
+                    : share * widthE7 > other.share * other.widthE7;
+        }
+    }
 
     private SplitFinder() {}
 
@@ -54,36 +71,39 @@ final class SplitFinder {
     }
 
     private @Nullable Split choose() {
-        Line meridian = bestLine(byLon);
-        Line parallel = bestLine(byLat);
-        // Of two fair cuts, the one across the longer side makes the shorter border.
-        boolean byLongitude = Math.abs(meridian.share - parallel.share) > LEAST_SHARE
-                ? meridian.share > parallel.share
-                : meridian.spreadE7 * Trig.cos(parallel.firstE7) >= parallel.spreadE7;
+        long[] lons = byLon.toLongArray();
+        long[] lats = byLat.toLongArray();
+        if (lats.length == 0) {
+            return null;
+        }
+        Arrays.sort(lons);
+        Arrays.sort(lats);
+        Line meridian = bestLine(lons, Trig.cos(Packed.high(lats[lats.length / 2])));
+        Line parallel = bestLine(lats, 1);
+        boolean byLongitude = meridian.beats(parallel);
         Line line = byLongitude ? meridian : parallel;
         return line.share < LEAST_SHARE ? null : new Split(byLongitude, line.firstE7);
     }
 
-    private Line bestLine(LongArrayList samples) {
-        long[] sorted = samples.toLongArray();
-        Arrays.sort(sorted);
-        int firstE7 = 0;
-        long lightest = 0;
+    /** @param unitLength the length of one unit on this axis, beside one of latitude */
+    private Line bestLine(long[] sorted, double unitLength) {
+        Line best = new Line(0, 0, 0);
+        int window = sorted.length / WINDOWS;
         long before = 0;
         for (int i = 1; i < sorted.length; i++) {
             before += Packed.low(sorted[i - 1]);
             long last = Packed.high(sorted[i - 1]);
             long next = Packed.high(sorted[i]);
-            if (next > last && Math.min(before, total - before) > lightest) {
-                lightest = Math.min(before, total - before);
-                firstE7 = (int) (last + (next - last + 1) / 2);
+            if (next > last) {
+                double width = (double) Packed.high(sorted[Math.min(sorted.length - 1, i + window)])
+                        - Packed.high(sorted[Math.max(0, i - 1 - window)]);
+                Line line = new Line(
+                        (int) (last + (next - last + 1) / 2),
+                        (double) Math.min(before, total - before) / (double) total,
+                        width * unitLength);
+                best = line.beats(best) ? line : best;
             }
         }
-        if (lightest == 0) {
-            return new Line(0, 0, 0);
-        }
-        int tail = sorted.length / 10;
-        double spreadE7 = (double) Packed.high(sorted[sorted.length - 1 - tail]) - Packed.high(sorted[tail]);
-        return new Line(firstE7, (double) lightest / (double) total, spreadE7);
+        return best;
     }
 }
