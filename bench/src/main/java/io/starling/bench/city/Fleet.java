@@ -31,7 +31,7 @@ public final class Fleet {
     private final Projection projection;
     private final Traffic traffic;
     private final Stadium stadium;
-    private final int residents;
+    private final int visitors;
     private final int size;
     private final int sliceSize;
     private final int slices;
@@ -42,8 +42,8 @@ public final class Fleet {
         this.projection = projection;
         this.traffic = traffic;
         this.stadium = stadium;
-        residents = plan.scaled(FULL_SIZE);
-        size = residents + Stadium.crowd(plan, 40_000);
+        visitors = Stadium.crowd(plan, 40_000);
+        size = plan.scaled(FULL_SIZE) + visitors;
         sliceSize = Math.max(1, Math.min(1000, size / 400));
         slices = (size + sliceSize - 1) / sliceSize;
     }
@@ -77,10 +77,10 @@ public final class Fleet {
     /** Fills in the report that an object makes at one of its slice's due times. */
     public void report(int object, double time, Fix fix) {
         boolean piled = false;
-        if (object < residents) {
-            piled = traffic.place(object, time, fix);
+        if (isVisitor(object)) {
+            stadium.place(visitorsBefore(object), time, fix);
         } else {
-            stadium.place(object - residents, time, fix);
+            piled = traffic.place(object - visitorsBefore(object), time, fix);
         }
         if (!piled) {
             blur(Dice.roll(Dice.roll(seed, object), Double.doubleToLongBits(time)), fix);
@@ -96,6 +96,15 @@ public final class Fleet {
         boolean free = cycles - (long) cycles < 0.3;
         boolean rare = plan.scenario() == Scenario.AWKWARD && Dice.oneIn(roll, 10_000);
         return (free ? 1 : 0) + (rare ? 2 : 0);
+    }
+
+    boolean isVisitor(int object) {
+        return visitorsBefore(object + 1) > visitorsBefore(object);
+    }
+
+    /** The stadium's visitors are spread evenly among the numbers, or all their reports would fall due in one burst. */
+    private int visitorsBefore(int object) {
+        return (int) ((long) object * visitors / size);
     }
 
     private static void blur(long roll, Fix fix) {

@@ -144,7 +144,8 @@ class CityTest {
     }
 
     private static List<Fix> crowd(Fleet fleet, double time) {
-        return IntStream.range(FLEET.size(), fleet.size())
+        return IntStream.range(0, fleet.size())
+                .filter(fleet::isVisitor)
                 .mapToObj(object -> report(fleet, object, time))
                 .toList();
     }
