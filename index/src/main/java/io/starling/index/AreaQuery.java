@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class AreaQuery extends StandingQuery {
     private static final int ALL_SLOTS = Integer.MAX_VALUE;
 
+    /** A smaller disc has few hits to save. */
+    private static final double BEADS_FROM_METERS = 200;
+
     // A circle has neither. The usual small polygon has only its corners, which saves four cache misses in each turn.
     private final int @Nullable [] corners;
     private final @Nullable Polygons polygons;
@@ -46,6 +49,9 @@ final class AreaQuery extends StandingQuery {
             start(query, labelFilter, area.centreLonE7(), area.centreLatE7());
             outerMeters = area.outerMeters();
             innerMeters = area.innerMeters();
+            if (outerMeters > BEADS_FROM_METERS && innerMeters < outerMeters / 4) {
+                beads = area.beads();
+            }
         }
         coreMeters = moves ? -1 : innerMeters;
     }

@@ -26,7 +26,8 @@ final class AreaSearch extends DiscSearch {
         found.clear();
         Tag[] anchors = area.filter.anchors();
         if (anchors.length > 0 && LabelFilter.objectsWith(anchors) <= MOST_LISTED) {
-            searchTags(area, anchors);
+            countMatches(area.filter, anchors);
+            offerMatches();
         } else {
             searchGrids(area, area.coverMeters());
         }

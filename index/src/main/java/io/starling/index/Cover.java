@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 
 /**
@@ -30,18 +31,45 @@ final class Cover {
         return Plane.isFlat(query.lonE7, query.cosLat, query.listedMeters);
     }
 
-    static void write(StandingQuery query, int[] into) {
+    /** A query has one cover, or one for each of its beads. */
+    static int count(StandingQuery query) {
+        return Math.max(1, query.beads.size());
+    }
+
+    static void write(StandingQuery query, int index, int[] into) {
+        if (!query.beads.isEmpty()) {
+            Box bead = query.beads.get(index);
+            // The two units cover the rounding of the centre, and that of a projected place.
+            double halfWidth = ((double) bead.east() - bead.west()) / 2 + 2;
+            double halfHeight = ((double) bead.north() - bead.south()) / 2 + 2;
+            double radius = StrictMath.hypot(halfWidth * query.cosLat, halfHeight) * 1.0001;
+            write(
+                    query,
+                    (int) (((long) bead.west() + bead.east()) / 2),
+                    (bead.south() + bead.north()) / 2,
+                    radius,
+                    0,
+                    into);
+            return;
+        }
         double flatMeters = (query.listedMeters + Plane.slackMeters(query.cosLat, query.listedMeters)) * 1.0001 + 0.01;
-        double halfHeight = flatMeters / Sphere.METERS_PER_E7;
-        double halfWidth = halfHeight / query.cosLat;
         double coreShare = Math.max(0, query.coreMeters()) / flatMeters * 0.9999;
-        double core = coreShare * coreShare;
-        into[LON] = query.lonE7;
-        into[LAT] = query.latE7;
-        into[LON_SCALE] = Float.floatToRawIntBits((float) (1 / halfWidth));
+        write(query, query.lonE7, query.latE7, flatMeters / Sphere.METERS_PER_E7, coreShare * coreShare, into);
+    }
+
+    private static void write(StandingQuery query, int lonE7, int latE7, double halfHeight, double core, int[] into) {
+        into[LON] = lonE7;
+        into[LAT] = latE7;
+        into[LON_SCALE] = Float.floatToRawIntBits((float) (query.cosLat / halfHeight));
         into[LAT_SCALE] = Float.floatToRawIntBits((float) (1 / halfHeight));
         into[EXTRA] = Float.floatToRawIntBits((float) (query.aheadSeconds > 0 ? query.aheadSeconds : core));
         into[HANDLE] = query.handle;
+    }
+
+    static boolean areSame(int[] list, int at, int[] other, int otherAt) {
+        return list[at + HANDLE] == other[otherAt + HANDLE]
+                && list[at + LON] == other[otherAt + LON]
+                && list[at + LAT] == other[otherAt + LAT];
     }
 
     static int handle(int[] list, int at) {

@@ -20,6 +20,10 @@ abstract class DiscSearch {
     private final Blocks blocks;
     private final IntArrayList waitingBlocks = new IntArrayList();
     private final IntArrayList nearEntries = new IntArrayList();
+    private final IntArrayList matchingSets = new IntArrayList();
+
+    /** Only ever rises. */
+    long blocksRead;
 
     private LabelFilter filter;
     private int lonE7;
@@ -64,16 +68,17 @@ abstract class DiscSearch {
         flatMeters = meters + Plane.slackMeters(cosLat, meters + travelMeters) + CellEntry.SPEED_ERROR * aheadSeconds;
     }
 
-    /** Offers the objects that have one of the tags, wherever they are. */
-    final void searchTags(StandingQuery query, Tag[] anchors) {
-        for (int i = 0; i < anchors.length; i++) {
-            for (int j = 0; j < anchors[i].sets.size(); j++) {
-                LabelSet set = anchors[i].sets.get(j);
-                if (set.firstOf(anchors) == i && set.matches(query.filter)) {
-                    for (int slot = set.firstSlot; slot != SlotsByKey.NONE; slot = fleet.labels.next(slot)) {
-                        offer(slot, fleet.table.place(slot));
-                    }
-                }
+    /** Returns how many objects match the filter, wherever they are. */
+    final int countMatches(LabelFilter wanted, Tag[] anchors) {
+        return fleet.labels.findMatching(wanted, anchors, matchingSets);
+    }
+
+    /** Offers the objects that were counted last. */
+    final void offerMatches() {
+        for (int i = 0; i < matchingSets.size(); i++) {
+            LabelSet set = fleet.labels.set(matchingSets.getInt(i));
+            for (int slot = set.firstSlot; slot != SlotsByKey.NONE; slot = fleet.labels.next(slot)) {
+                offer(slot, fleet.table.place(slot));
             }
         }
     }
@@ -98,9 +103,7 @@ abstract class DiscSearch {
     }
 
     private void aim() {
-
         if (!flat) {
-
             return;
         }
         double latsPerMeter = 1 / Sphere.METERS_PER_E7;
@@ -194,6 +197,7 @@ abstract class DiscSearch {
             sum += fleet.table.touch(slot) + fleet.ids.touch(slot);
         }
         touched = sum;
+        blocksRead += waitingBlocks.size();
         for (int i = 0; i < nearEntries.size(); i++) {
             long place = blocks.place(nearEntries.getInt(i));
             long details = blocks.details(nearEntries.getInt(i));

@@ -11,6 +11,10 @@ final class LabelFilter {
     final Tag[] all;
     final Tag[] any;
     final Tag[] none;
+
+    /** Stands for the whole filter, so that queries can be listed under it when their tags are too common to help. */
+    final Tag whole = new Tag("");
+
     int users;
 
     LabelFilter(long serial, Filter source, Tag[] all, Tag[] any, Tag[] none) {

@@ -15,6 +15,13 @@ final class LabelSet {
     /** The head of the list of its objects. */
     int firstSlot = SlotsByKey.NONE;
 
+    int objects;
+
+    /** The tags whose queries its objects visit, as of that version of {@link Matcher}'s picky filters. */
+    Tag[] visitedTags;
+
+    long visitedVersion;
+
     /** Whether it is on the list of sets to free if they are still empty after the settle. */
     boolean doomed;
 
@@ -25,6 +32,7 @@ final class LabelSet {
         this.number = number;
         this.encoded = encoded;
         this.tags = tags;
+        visitedTags = tags;
         positions = new int[tags.length];
     }
 

@@ -50,6 +50,7 @@ final class Labels {
             neighbours.set(set.firstSlot, Packed.of(slot, next(set.firstSlot)));
         }
         set.firstSlot = slot;
+        set.objects++;
         for (Tag tag : set.tags) {
             tag.objects++;
         }
@@ -67,6 +68,7 @@ final class Labels {
         if (after != SlotsByKey.NONE) {
             neighbours.set(after, Packed.of(before, next(after)));
         }
+        set.objects--;
         for (Tag tag : set.tags) {
             tag.objects--;
         }
@@ -79,6 +81,44 @@ final class Labels {
     /** Returns the next object with the same set, or {@link SlotsByKey#NONE}. */
     int next(int slot) {
         return Packed.low(neighbours.get(slot));
+    }
+
+    /** Returns how many sets {@link #findMatching} would read. */
+    int setsUnder(Tag[] anchors) {
+        int count = anchors.length == 0 ? numbers() : 0;
+        for (Tag tag : anchors) {
+            count += tag.sets.size();
+        }
+        return count;
+    }
+
+    /** Replaces the list's contents with the numbers of the sets that match, and returns how many objects they have. */
+    int findMatching(LabelFilter filter, Tag[] anchors, IntArrayList found) {
+        found.clear();
+        int objects = 0;
+        for (int number = 0; anchors.length == 0 && number < numbers(); number++) {
+            objects += addIfMatching(sets[number], filter, found);
+        }
+        for (int i = 0; i < anchors.length; i++) {
+            for (int j = 0; j < anchors[i].sets.size(); j++) {
+                LabelSet set = anchors[i].sets.get(j);
+                objects += set.firstOf(anchors) == i ? addIfMatching(set, filter, found) : 0;
+            }
+        }
+        return objects;
+    }
+
+    private static int addIfMatching(LabelSet set, LabelFilter filter, IntArrayList found) {
+        if (set.objects == 0 || !set.matches(filter)) {
+            return 0;
+        }
+        found.add(set.number);
+        return set.objects;
+    }
+
+    /** Every set's number is below this. */
+    private int numbers() {
+        return setsByBytes.size() + freeNumbers.size();
     }
 
     /** Frees the sets that have lost their last object. */

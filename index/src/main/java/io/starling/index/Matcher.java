@@ -1,10 +1,16 @@
 package io.starling.index;
 
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 
 /** Finds the queries that each changed object may have entered, left or moved in. */
 final class Matcher {
     private static final int BATCH = 64;
+
+    /** A new label set is judged by each of them, so further filters are listed under their tags after all. */
+    private static final int MOST_PICKY_FILTERS = 64;
 
     /** The queries whose filters need no tag. The others hang from their tags. */
     private final QueryLayer untagged = new QueryLayer();
@@ -15,6 +21,11 @@ final class Matcher {
     private final MoveMatcher moves;
     private final TrackMatcher tracks;
     private final int[] cover = new int[Cover.INTS];
+
+    /** The filters that have queries listed under them as a whole. */
+    private final Set<LabelFilter> pickyFilters = new LinkedHashSet<>();
+
+    private long pickyVersion;
     private int listed;
     private int listedLookAhead;
 
@@ -32,7 +43,11 @@ final class Matcher {
     /** Lists a query in the cells under its present cover. */
     void list(StandingQuery query) {
         query.listedMeters = query.coverMeters();
-        query.anchors = query.filter.anchors();
+        if (query.picky && pickyFilters.size() < MOST_PICKY_FILTERS && pickyFilters.add(query.filter)) {
+            pickyVersion++;
+        }
+        boolean whole = query.picky && pickyFilters.contains(query.filter);
+        query.anchors = whole ? query.filter.whole.alone : query.filter.anchors();
         if (query.anchors.length == 0) {
             untagged.add(query, cells, cover);
         }
@@ -58,6 +73,9 @@ final class Matcher {
             if (layer.isEmpty()) {
                 tag.queries = null;
             }
+        }
+        if (!pickyFilters.isEmpty() && query.filter.whole.queries == null && pickyFilters.remove(query.filter)) {
+            pickyVersion++;
         }
         query.listedMeters = StandingQuery.UNLISTED;
         count(query, -1);
@@ -108,7 +126,7 @@ final class Matcher {
         if (labels == Labels.ABSENT) {
             return;
         }
-        Tag[] tags = fleet.labels.set(labels).tags;
+        Tag[] tags = tagsToVisit(fleet.labels.set(labels));
         for (int i = -1; i < tags.length; i++) {
             QueryLayer layer = i < 0 ? untagged : tags[i].queries;
             if (layer == null) {
@@ -128,6 +146,24 @@ final class Matcher {
                 }
             }
         }
+    }
+
+    /** Returns the set's own tags, and one for each picky filter that it matches. */
+    private Tag[] tagsToVisit(LabelSet set) {
+        if (pickyFilters.isEmpty()) {
+            return set.tags;
+        }
+        if (set.visitedVersion != pickyVersion) {
+            set.visitedVersion = pickyVersion;
+            set.visitedTags = set.tags;
+            for (LabelFilter filter : pickyFilters) {
+                if (filter.accepts(set)) {
+                    set.visitedTags = Arrays.copyOf(set.visitedTags, set.visitedTags.length + 1);
+                    set.visitedTags[set.visitedTags.length - 1] = filter.whole;
+                }
+            }
+        }
+        return set.visitedTags;
     }
 
     /** The thread has worked on other regions since these were written. */

@@ -10,6 +10,11 @@ final class NearestSearch extends DiscSearch {
     /** Past this, one search that shrinks as it finds objects is cheaper than more guesses. */
     private static final double MOST_GUESS_METERS = 30_000;
 
+    /** Judging this many label sets takes about as long as reading one block of a grid. */
+    private static final int SETS_PER_BLOCK = 16;
+
+    private static final int PICKY_ONE_IN = 8;
+
     final Ranking found = new Ranking(1);
 
     private final Projection projection = new Projection();
@@ -33,15 +38,38 @@ final class NearestSearch extends DiscSearch {
         wanted = wantedObjects;
         Tag[] anchors = nearest.filter.anchors();
         double objects = fleet.size();
-        double matches = anchors.length == 0 ? objects : Math.min(objects, (double) LabelFilter.objectsWith(anchors));
-        // A listed object costs about 16 times as much as one that is skipped in a cell.
-        if (anchors.length > 0 && 16 * matches * matches <= objects * wanted) {
-            start(nearest.limitMeters);
-            searchTags(nearest, anchors);
-        } else {
-            widenUntilEnough(matches <= wanted ? MOST_GUESS_METERS : guessMeters(objects / matches));
+        double tagged = anchors.length == 0 ? objects : Math.min(objects, (double) LabelFilter.objectsWith(anchors));
+        long firstBlock = blocksRead;
+        boolean counted = false;
+        double meters = tagged <= wanted ? MOST_GUESS_METERS : guessMeters(objects / tagged);
+        while (true) {
+            // Common tags may seldom meet. Counting tells, and is done once it costs less than the search has so far.
+            long affordableSets = SETS_PER_BLOCK * (1 + blocksRead - firstBlock);
+            if (!counted && (areFew(tagged) || fleet.labels.setsUnder(anchors) <= affordableSets)) {
+                counted = true;
+                int matches = countMatches(nearest.filter, anchors);
+                nearest.picky = PICKY_ONE_IN * (double) matches < tagged;
+                if (areFew(matches)) {
+                    start(nearest.limitMeters);
+                    offerMatches();
+                    break;
+                }
+                meters = matches < tagged ? Math.max(meters, guessMeters(objects / matches)) : meters;
+            }
+            boolean last = meters >= Math.min(query.limitMeters, MOST_GUESS_METERS);
+            start(last ? query.limitMeters : meters);
+            searchGrids(query, reachMeters);
+            if (last || 2 * found.size() >= query.k + wanted) {
+                break;
+            }
+            meters *= found.size() == 0 ? 4 : 2;
         }
         return found.size() == wanted ? reachMeters : Math.nextUp(reachMeters);
+    }
+
+    /** A listed object costs about 16 times as much as one that is skipped in a cell. */
+    private boolean areFew(double matches) {
+        return 16 * matches * matches <= (double) fleet.size() * wanted;
     }
 
     private double guessMeters(double objectsPerMatch) {
@@ -52,19 +80,6 @@ final class NearestSearch extends DiscSearch {
         double gapMeters =
                 box.contains(query.lonE7, query.latE7) ? 0 : Sphere.leastMeters(query.lonE7, query.latE7, box);
         return gapMeters + Math.sqrt(objects * room / Math.PI) * Sphere.METERS_PER_E7 + LEAST_GUESS_METERS;
-    }
-
-    private void widenUntilEnough(double guessMeters) {
-        double meters = guessMeters;
-        while (true) {
-            boolean last = meters >= Math.min(query.limitMeters, MOST_GUESS_METERS);
-            start(last ? query.limitMeters : meters);
-            searchGrids(query, reachMeters);
-            if (last || 2 * found.size() >= query.k + wanted) {
-                return;
-            }
-            meters *= found.size() == 0 ? 4 : 2;
-        }
     }
 
     private void start(double meters) {

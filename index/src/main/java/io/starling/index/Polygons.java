@@ -6,6 +6,7 @@ import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The union of polygons with holes, boundaries included. */
@@ -63,6 +64,11 @@ final class Polygons {
         Box globe = Box.GLOBE;
         Box inland = new Box(globe.west() + 1, globe.south() + 1, globe.east() - 1, globe.north() - 1);
         return rings.length == 1 && inland.contains(bounds) ? rings[0].cornersIfShort() : null;
+    }
+
+    /** Returns boxes that hold every place inside, if they are much smaller together than the circle around it. */
+    List<Box> beads() {
+        return Beads.around(rings, bounds);
     }
 
     int centreLonE7() {

@@ -153,7 +153,7 @@ final class QueryCells {
     private void remove(int[] cover, int cell, double west, double south, int bits) {
         int first = cells.link(cell);
         if (first == 0 || staysAt(cover, 0, bits)) {
-            int at = find(cell, Cover.handle(cover, 0));
+            int at = find(cell, cover, 0);
             lengths[cell] -= Cover.INTS;
             shortcutsOutdated |= bits > TILE_BITS && lengths[cell] == 0;
             System.arraycopy(lists[cell], lengths[cell], lists[cell], at, Cover.INTS);
@@ -196,7 +196,7 @@ final class QueryCells {
         }
         for (int quarter = first; quarter < first + 4; quarter++) {
             for (int at = 0; at < lengths[quarter]; at += Cover.INTS) {
-                if (find(cell, Cover.handle(lists[quarter], at)) < 0) {
+                if (find(cell, lists[quarter], at) < 0) {
                     append(cell, lists[quarter], at);
                 }
             }
@@ -229,10 +229,10 @@ final class QueryCells {
         return lengths[cell] / Cover.INTS;
     }
 
-    private int find(int cell, int handle) {
+    private int find(int cell, int[] source, int sourceAt) {
         int[] list = lists[cell];
         for (int at = 0; at < lengths[cell]; at += Cover.INTS) {
-            if (Cover.handle(list, at) == handle) {
+            if (Cover.areSame(list, at, source, sourceAt)) {
                 return at;
             }
         }

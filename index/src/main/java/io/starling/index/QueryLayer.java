@@ -39,9 +39,11 @@ final class QueryLayer {
             wide.add(query);
             return;
         }
-        Cover.write(query, cover);
         int slice = slice(query.aheadSeconds);
-        roots[slice] = cells.add(roots[slice], cover);
+        for (int i = 0; i < Cover.count(query); i++) {
+            Cover.write(query, i, cover);
+            roots[slice] = cells.add(roots[slice], cover);
+        }
         slices |= 1 << slice;
     }
 
@@ -50,9 +52,11 @@ final class QueryLayer {
             wide.remove(query);
             return;
         }
-        Cover.write(query, cover);
         int slice = slice(query.aheadSeconds);
-        roots[slice] = cells.remove(roots[slice], cover);
+        for (int i = 0; i < Cover.count(query); i++) {
+            Cover.write(query, i, cover);
+            roots[slice] = cells.remove(roots[slice], cover);
+        }
         if (roots[slice] == QueryCells.NO_TREE) {
             slices &= ~(1 << slice);
         }

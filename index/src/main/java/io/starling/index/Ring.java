@@ -4,7 +4,10 @@ import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
 import org.jspecify.annotations.Nullable;
 
-/** One closed ring of rounded corners. A long one lists its edges by band of latitude, so a test reads only a few. */
+/**
+ * One closed ring of rounded corners. A long one lists its edges by band of latitude, so a test reads only a few. If its
+ * edges run north and south, like a comb's teeth, the bands are of longitude instead.
+ */
 final class Ring {
     static final int OUTSIDE = 0;
     static final int INSIDE = 1;
@@ -12,6 +15,9 @@ final class Ring {
 
     /** More than the edges of any ring. A place can touch many of them, so sums are longs. */
     private static final long TOUCH = 1L << 32;
+
+    private static final int LON = 0;
+    private static final int LAT = 1;
 
     private static final int BANDED_FROM_EDGES = 32;
 
@@ -22,6 +28,9 @@ final class Ring {
 
     /** Longitude and latitude in turn. */
     private final int[] corners;
+
+    /** Which of a corner's two coordinates the bands divide. */
+    private int axis = LAT;
 
     private int bandBits;
 
@@ -55,11 +64,7 @@ final class Ring {
 
     /** The latitude that all edges span together. */
     long climbE7() {
-        long climb = 0;
-        for (int edge = 0; edge < edges(); edge++) {
-            climb += Math.abs(lat(edge + 1) - lat(edge));
-        }
-        return climb;
+        return travelE7(LAT);
     }
 
     /** Judges a place exactly, by the even-odd rule. */
@@ -71,8 +76,10 @@ final class Ring {
             return locate(corners, lonE7, latE7);
         }
         long crossings = 0;
-        for (int i = bandStarts[band(latE7)]; i < bandStarts[band(latE7) + 1]; i++) {
-            crossings += crossing(corners, 2 * bandEdges[i], lonE7, latE7);
+        int across = axis == LAT ? latE7 : lonE7;
+        int along = axis == LAT ? lonE7 : latE7;
+        for (int i = bandStarts[band(across)]; i < bandStarts[band(across) + 1]; i++) {
+            crossings += crossing(corners, 2 * bandEdges[i], axis, along, across);
         }
         return verdict(crossings);
     }
@@ -85,7 +92,7 @@ final class Ring {
     static int locate(int[] corners, int lonE7, int latE7) {
         long crossings = 0;
         for (int at = 0; at + 3 < corners.length; at += 2) {
-            crossings += crossing(corners, at, lonE7, latE7);
+            crossings += crossing(corners, at, LAT, lonE7, latE7);
         }
         return verdict(crossings);
     }
@@ -94,26 +101,33 @@ final class Ring {
         return crossings >= TOUCH ? ON_EDGE : (int) crossings & INSIDE;
     }
 
-    /** Returns TOUCH if the edge from the given index holds the place, 1 if it crosses the ray east from it, or 0. */
-    private static long crossing(int[] corners, int at, int lonE7, int latE7) {
-        long fromX = (long) corners[at] - lonE7;
-        long fromY = (long) corners[at + 1] - latE7;
-        long toX = (long) corners[at + 2] - lonE7;
-        long toY = (long) corners[at + 3] - latE7;
+    /**
+     * Returns TOUCH if the edge from the given index holds the place, 1 if it crosses the ray from it towards higher x, or
+     * else 0.
+     */
+    private static long crossing(int[] corners, int at, int yAxis, int x, int y) {
+        long fromX = (long) corners[at + 1 - yAxis] - x;
+        long fromY = (long) corners[at + yAxis] - y;
+        long toX = (long) corners[at + 3 - yAxis] - x;
+        long toY = (long) corners[at + 2 + yAxis] - y;
         // Twice the area of a triangle on the map, so it is at most 360 by 180 degrees, which fits.
         long turn = fromX * toY - toX * fromY;
         if (turn == 0) {
-            return Long.signum(fromX) * Long.signum(toX) <= 0 && fromY * toY <= 0 ? TOUCH : 0;
+            return Long.signum(fromX) * Long.signum(toX) <= 0 && Long.signum(fromY) * Long.signum(toY) <= 0 ? TOUCH : 0;
         }
         return ((fromY ^ toY) & ~(turn ^ toY)) >>> 63;
     }
 
     private void listEdgesByBand() {
-        long climb = climbE7();
-        while (climb >> bandBits > (long) BANDS_PER_EDGE * edges() || band(bounds.north()) > edges()) {
+        double edgesPerParallel = (double) travelE7(LAT) / (1.0 + bounds.north() - bounds.south());
+        double edgesPerMeridian = (double) travelE7(LON) / (1.0 + bounds.east() - bounds.west());
+        axis = edgesPerMeridian < edgesPerParallel ? LON : LAT;
+        long travel = travelE7(axis);
+        int last = axis == LAT ? bounds.north() : bounds.east();
+        while (travel >> bandBits > (long) BANDS_PER_EDGE * edges() || offsetE7(last) >> bandBits > edges()) {
             bandBits++;
         }
-        bandStarts = new int[band(bounds.north()) + 2];
+        bandStarts = new int[band(last) + 2];
         for (int edge = 0; edge < edges(); edge++) {
             for (int band = firstBand(edge); band <= lastBand(edge); band++) {
                 bandStarts[band]++;
@@ -130,15 +144,27 @@ final class Ring {
         }
     }
 
+    private long travelE7(int onAxis) {
+        long travel = 0;
+        for (int at = onAxis; at + 2 < corners.length; at += 2) {
+            travel += Math.abs((long) corners[at + 2] - corners[at]);
+        }
+        return travel;
+    }
+
     private int firstBand(int edge) {
-        return band(Math.min(lat(edge), lat(edge + 1)));
+        return band(Math.min(corners[2 * edge + axis], corners[2 * edge + 2 + axis]));
     }
 
     private int lastBand(int edge) {
-        return band(Math.max(lat(edge), lat(edge + 1)));
+        return band(Math.max(corners[2 * edge + axis], corners[2 * edge + 2 + axis]));
     }
 
-    private int band(int latE7) {
-        return (latE7 - bounds.south()) >> bandBits;
+    private int band(int e7) {
+        return (int) (offsetE7(e7) >> bandBits);
+    }
+
+    private long offsetE7(int e7) {
+        return (long) e7 - (axis == LAT ? bounds.south() : bounds.west());
     }
 }

@@ -29,7 +29,7 @@ final class SplitFinder {
 
     /**
      * @param share the part of the cost on its lighter side
-     * @param widthE7 the width of the band around it that holds a fixed part of the sample
+     * @param widthE7 the width that a fixed part of the sample takes up, on its more crowded side
      */
     private record Line(int firstE7, double share, double widthE7) {
         boolean beats(Line other) {
@@ -95,12 +95,12 @@ final class SplitFinder {
             long last = Packed.high(sorted[i - 1]);
             long next = Packed.high(sorted[i]);
             if (next > last) {
-                double width = (double) Packed.high(sorted[Math.min(sorted.length - 1, i + window)])
-                        - Packed.high(sorted[Math.max(0, i - 1 - window)]);
+                long above = Packed.high(sorted[Math.min(sorted.length - 1, i + window)]) - last;
+                long below = next - Packed.high(sorted[Math.max(0, i - 1 - window)]);
                 Line line = new Line(
                         (int) (last + (next - last + 1) / 2),
                         (double) Math.min(before, total - before) / (double) total,
-                        width * unitLength);
+                        (double) Math.min(above, below) * unitLength);
                 best = line.beats(best) ? line : best;
             }
         }

@@ -2,10 +2,12 @@ package io.starling.index;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
+import io.starling.model.geo.Box;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import java.util.Arrays;
+import java.util.List;
 
 /** What all shapes of query have in common: a centre, a filter, a look-ahead time and a place in the cells' lists. */
 abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
@@ -27,10 +29,16 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** Whether the first change, which is a reset, has been sent. */
     boolean announced;
 
+    /** Few of the objects that have its filter's rarest tag match, so it is better listed under the whole filter. */
+    boolean picky;
+
     /** The radius and the tags under which it is listed. */
     double listedMeters = UNLISTED;
 
     Tag[] anchors = NO_TAGS;
+
+    /** For a long thin area, boxes under which it is listed in place of its disc. */
+    List<Box> beads = List.of();
 
     private byte[][] excludedIds = NO_IDS;
 
@@ -41,6 +49,7 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         aheadSeconds = query.getAheadSeconds();
         filter = labelFilter;
         announced = false;
+        picky = false;
         excludedIds = query.getExcludeCount() == 0
                 ? NO_IDS
                 : query.getExcludeList().stream()

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 
 /**
  * Traffic for {@link IndexBenchmark}, at the density of the full load. Half the fleet lives in hotspots with Zipf weights.
@@ -33,7 +34,8 @@ final class BenchCity {
     private final double[][] hotspots;
     private final double[][] piles = new double[10][];
     private final float[] homes;
-    private final ByteString[] labels = {labels("busy"), labels("free"), labels("busy", "rare"), labels("free", "rare")
+    private final ByteString[] labels = {
+        labels("busy"), labels("free"), labels("busy", "rare"), labels("free", "rare"), labels("free", "busy")
     };
 
     BenchCity(String scenario, double scale, long seed) {
@@ -106,6 +108,9 @@ final class BenchCity {
     /** One report in a hundred changes between free and busy. */
     ByteString labels(int object, long snapshot) {
         int era = (int) (snapshot / 84e6 + unit(object, 5));
+        if (is("picky") && object % 10_000 == 1) {
+            return labels[4];
+        }
         return labels[(unit(object, 6 + 8 * era) < 0.3 ? 1 : 0) + (object % 10_000 == 1 ? 2 : 0)];
     }
 
@@ -119,12 +124,16 @@ final class BenchCity {
             place = new double[] {random.nextDouble(-1e7, 1e7), random.nextDouble(-1e7, -3e6)};
         }
         String tag = draw < 0.011 ? "rare" : "free";
+        Filter.Builder filter = Filter.newBuilder().addAll(draw < 0.001 ? "absent" : tag);
+        if (is("picky") && random.nextInt(100) == 0) {
+            filter.addAll("busy");
+        }
         return Query.newBuilder()
                 .setNearest(Nearest.newBuilder()
                         .setLon(lonE7(place[0]) / 1e7)
                         .setLat(latE7(place[1]) / 1e7)
                         .setK(draw > 0.011 && draw < 0.061 ? random.nextInt(20, 101) : k))
-                .setFilter(Filter.newBuilder().addAll(draw < 0.001 ? "absent" : tag))
+                .setFilter(filter)
                 .setAheadSeconds(is("ahead") ? random.nextDouble(10, 60) : 0)
                 .build();
     }
@@ -138,12 +147,40 @@ final class BenchCity {
         return area(new double[] {0.6 * anywhere(), 0.6 * anywhere()}, sideMeters * Math.sqrt(0.1 / Math.PI), 5_000);
     }
 
+    /** 5 km of road, 40 m wide. */
+    Query corridor() {
+        double[] from = place();
+        double heading = random.nextDouble(2 * Math.PI);
+        return polygon(4, corner -> {
+            double along = corner / 2 == 0 ? 0 : 5_000;
+            double across = corner % 3 == 0 ? -20 : 20;
+            return new double[] {
+                from[0] + along * Math.sin(heading) + across * Math.cos(heading),
+                from[1] + along * Math.cos(heading) - across * Math.sin(heading)
+            };
+        });
+    }
+
+    /** 5 km square, with 2,500 teeth that point north. */
+    Query comb() {
+        double[] from = {0.6 * anywhere(), 0.6 * anywhere()};
+        return polygon(5_001, corner ->
+                new double[] {from[0] + corner, from[1] + corner % 2 * 5_000 - (corner % 5_000 == 0 ? 10 : 0)});
+    }
+
     private Query area(double[] centre, double radiusMeters, int corners) {
+        return polygon(corners, corner -> {
+            double meters = radiusMeters * random.nextDouble(0.85, 1.15);
+            double angle = 2 * Math.PI * corner / corners;
+            return new double[] {centre[0] + meters * Math.cos(angle), centre[1] + meters * Math.sin(angle)};
+        });
+    }
+
+    private static Query polygon(int corners, IntFunction<double[]> cornerAt) {
         var ring = io.starling.api.v1.Ring.newBuilder();
         for (int i = 0; i < corners; i++) {
-            double meters = radiusMeters * random.nextDouble(0.85, 1.15);
-            ring.addLonLat(lonE7(centre[0] + meters * Math.cos(2 * Math.PI * i / corners)) / 1e7);
-            ring.addLonLat(latE7(centre[1] + meters * Math.sin(2 * Math.PI * i / corners)) / 1e7);
+            double[] corner = cornerAt.apply(i);
+            ring.addLonLat(lonE7(corner[0]) / 1e7).addLonLat(latE7(corner[1]) / 1e7);
         }
         ring.addLonLat(ring.getLonLat(0)).addLonLat(ring.getLonLat(1));
         return Query.newBuilder()

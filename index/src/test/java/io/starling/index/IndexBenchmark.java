@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Times the index alone: one thread drives all the regions of a city, with a snapshot every 10 ms of simulated time.
- * Arguments: scenario (rush, stadium, awkward, ahead or abroad), scale, measured seconds, seed. See {@code docs/index.md}.
+ * Arguments: scenario (rush, stadium, awkward, ahead, abroad, picky, roads or combs), scale, measured seconds, seed. See {@code docs/index.md}.
  */
 public final class IndexBenchmark {
     private static final int TICKS_PER_SECOND = 100;
@@ -118,6 +118,12 @@ public final class IndexBenchmark {
         for (int i = 0; city.is("awkward") && i < 10; i++) {
             watch(city.largeArea(), 0);
         }
+        for (int i = 0; city.is("roads") && i < 1_000 * scale; i++) {
+            watch(city.corridor(), 0);
+        }
+        for (int i = 0; city.is("combs") && i < 10; i++) {
+            watch(city.comb(), 0);
+        }
         for (BenchRegion region : regions) {
             do {
                 region.settle(snapshot);
@@ -171,9 +177,9 @@ public final class IndexBenchmark {
 
     /** Reaches far enough for the sparsest part of the city, where a gateway would go by the last result. */
     private List<Part> watchNearest(Query query) {
-        double reachMeters = switch (query.getFilter().getAll(0)) {
+        double reachMeters = switch (String.join(" ", query.getFilter().getAllList())) {
             case "free" -> 100 * Math.sqrt(query.getNearest().getK());
-            case "rare" -> 10_000;
+            case "rare", "free busy" -> 10_000;
             default -> Double.POSITIVE_INFINITY;
         };
         return watch(query, query.getNearest().getLat() < 30 ? Double.POSITIVE_INFINITY : reachMeters);

@@ -137,10 +137,16 @@ final class RandomWorld {
         var ring = io.starling.api.v1.Ring.newBuilder();
         int corners = random.nextInt(3, random.nextInt(4) == 0 ? 120 : 9);
         double step = (random.nextBoolean() ? 2 : -2) * Math.PI / corners;
+        double thinness = random.nextInt(3) == 0 ? 0.04 : 1;
+        double turn = random.nextBoolean() ? random.nextInt(4) * Math.PI / 2 : random.nextDouble(Math.PI);
         for (int i = 0; i < corners; i++) {
             double steps = radiusE7 * random.nextDouble(0.6, 1) / latticeE7;
-            ring.addLonLat(lonWithin(centre[0] + latticeE7 * Math.round(steps * Math.cos(i * step))) / 1e7);
-            ring.addLonLat(latWithin(centre[1] + latticeE7 * Math.round(steps * Math.sin(i * step))) / 1e7);
+            double x = steps * Math.cos(i * step);
+            double y = steps * Math.sin(i * step) * thinness;
+            ring.addLonLat(lonWithin(centre[0] + latticeE7 * Math.round(x * Math.cos(turn) - y * Math.sin(turn)))
+                    / 1e7);
+            ring.addLonLat(latWithin(centre[1] + latticeE7 * Math.round(x * Math.sin(turn) + y * Math.cos(turn)))
+                    / 1e7);
         }
         return ring.addLonLat(ring.getLonLat(0)).addLonLat(ring.getLonLat(1)).build();
     }

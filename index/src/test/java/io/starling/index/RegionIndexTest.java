@@ -149,6 +149,35 @@ class RegionIndexTest {
     }
 
     @Test
+    void filtersWhoseCommonTagsSeldomMeetFollowTheirFewMatches() {
+        List<Filter> filters = List.of(
+                Filter.newBuilder().addAll("van").addAll("cold").build(),
+                Filter.newBuilder().addNone("van").addNone("cold").build(),
+                Filter.newBuilder().addAll("van").addAny("cold").addAny("own-3").build());
+        for (int snapshot = 0; snapshot < 30; snapshot++) {
+            for (int i = 0; i < 1_000; i++) {
+                int draw = random.nextInt(300);
+                String own = "own-" + random.nextInt(snapshot < 15 ? 2 : 200);
+                String[] tags = draw > 1 ? new String[] {draw % 2 == 0 ? "cold" : "van", own} : new String[] {own};
+                put(
+                        random.nextInt(3_000),
+                        LON + random.nextInt(100_000),
+                        LAT + random.nextInt(100_000),
+                        draw == 0 ? new String[] {"cold", "van"} : tags);
+            }
+            Query query = nearest(random.nextInt(1, 12)).toBuilder()
+                    .setFilter(filters.get(snapshot % 3))
+                    .build();
+            region.watch(query, ANYWHERE, false);
+            if (snapshot >= 2 && snapshot < 20) {
+                region.unwatch(snapshot - 2);
+            }
+            region.settle(snapshot);
+        }
+        assertThat(members(29)).isNotEmpty();
+    }
+
+    @Test
     void labelsThatComeAndGoAreForgotten() {
         for (int snapshot = 0; snapshot < 1_000; snapshot++) {
             put(snapshot % 3, LON, LAT, "ride-" + snapshot);
@@ -172,7 +201,17 @@ class RegionIndexTest {
         }
         Split split = region.index.suggestSplit();
         assertThat(split.byLongitude()).isFalse();
-        assertThat(split.firstE7()).isBetween(LAT + 42_000, LAT + 58_000);
+        assertThat(split.firstE7()).isBetween(LAT + 35_000, LAT + 65_000);
+    }
+
+    @Test
+    void aSplitPassesBesideAHotspotThatHoldsTheMedian() {
+        for (int key = 0; key < 5_000; key++) {
+            putWithin(key, key < 1_250 ? 1_000 : 100_000);
+        }
+        Split split = region.index.suggestSplit();
+        assertThat(Math.abs(split.firstE7() - (split.byLongitude() ? LON : LAT)))
+                .isBetween(1_000, 60_000);
     }
 
     @Test
