@@ -22,6 +22,10 @@ final class Frontier {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(220);
 
     private static final long CAUGHT_UP_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+
+    /** A backlog is published in strides. A client takes one long step's silence for a death, and moves its queries. */
+    private static final long STRIDE_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+
     private static final long LOG_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Env env;
@@ -36,6 +40,7 @@ final class Frontier {
     private long snapshot;
     private long loggedNanos;
     private boolean mayMove;
+    private boolean unfinished;
 
     /** The host that held the frontier at the last look. Until it speaks, the others need not be looked at. */
     private @Nullable HostLink slowest;
@@ -48,6 +53,11 @@ final class Frontier {
 
     long snapshot() {
         return snapshot;
+    }
+
+    /** Whether the last advance stopped short of a snapshot that all hosts hold. */
+    boolean unfinished() {
+        return unfinished;
     }
 
     void onFrame(HostLink link) {
@@ -93,7 +103,7 @@ final class Frontier {
     }
 
     /**
-     * Moves on as far as it can.
+     * Moves on by one stride, or as far as it can.
      *
      * @param newestCut where to go when no host is awaited
      * @param due gets the hosts whose frames up to the frontier are to be applied now
@@ -102,9 +112,10 @@ final class Frontier {
      */
     boolean advance(long newestCut, List<HostLink> due, List<HostLink> leftBehind) {
         long before = snapshot;
-        if (slowest == null || !slowest.awaited || (mayMove && slowest.newest() > snapshot)) {
+        if (unfinished || slowest == null || !slowest.awaited || (mayMove && slowest.newest() > snapshot)) {
             mayMove = false;
-            snapshot = Math.max(snapshot, newestInCommon(newestCut));
+            unfinished = false;
+            snapshot = Math.max(snapshot, nextInCommon(newestCut));
         }
         for (HostLink link : snapshot > before ? links : arrived) {
             if (link.standingParts > 0 && link.reported(snapshot) && !link.beginsAfter(snapshot)) {
@@ -125,7 +136,7 @@ final class Frontier {
         }
     }
 
-    private long newestInCommon(long newestCut) {
+    private long nextInCommon(long newestCut) {
         links.removeIf(link -> link.standingParts == 0);
         slowest = null;
         for (HostLink link : links) {
@@ -136,11 +147,17 @@ final class Frontier {
         if (slowest == null) {
             return newestCut;
         }
-        long candidate = slowest.newest();
-        while (candidate > snapshot && !allHold(candidate)) {
-            candidate = slowest.reportedBefore(candidate);
+        long chosen = 0;
+        for (long candidate = slowest.newest(); candidate > snapshot; candidate = slowest.reportedBefore(candidate)) {
+            if (allHold(candidate)) {
+                unfinished = chosen != 0;
+                chosen = candidate;
+                if (snapshot == 0 || chosen - snapshot <= STRIDE_MICROS) {
+                    break;
+                }
+            }
         }
-        return candidate;
+        return chosen;
     }
 
     private boolean allHold(long candidate) {

@@ -108,7 +108,7 @@ public final class QueryGateway implements Actor, QueryPort {
         boolean beat = cutArrived || ticked;
         publish();
         door.admit(barrierAsked && ticking);
-        if (inbox.turn()) {
+        if (inbox.turn() || frontier.unfinished()) {
             env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.
         }
         if (cutArrived) {
