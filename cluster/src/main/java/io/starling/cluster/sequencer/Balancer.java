@@ -16,14 +16,15 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One round of splitting, mirroring, merging and moving regions.
+ * One round of splitting, mirroring, merging, moving and swapping regions.
  *
  * <p>Every threshold is a share of the cluster's whole cost, so the number of regions follows the number of hosts,
- * whatever the load. A region splits above the limit and merges below half of it, which leaves room for drift.
+ * whatever the load. A region splits above the limit and merges well below it, which leaves room for drift.
  */
 final class Balancer {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -31,8 +32,12 @@ final class Balancer {
     /** Small regions even out the hosts and move quickly, but more queries cross their borders. */
     private static final double REGIONS_PER_HOST = 2.5;
 
+    /** When most queries span several regions, as they do with look-ahead, each border repeats much of their work. */
+    private static final double REGIONS_PER_HOST_WHEN_OVERLAPPING = 1.4;
+
     private static final double REGIONS_PER_HOST_WHEN_MANY = 1.1;
     private static final int MANY_HOSTS = 64;
+    private static final double MERGE_BELOW = 0.7;
 
     /** Below this weight a region splits only so that every host has one. */
     private static final double SMALL_WEIGHT = 3_000;
@@ -43,6 +48,12 @@ final class Balancer {
     private static final int SAMPLES_TO_MOVE = 10;
     private static final int SAMPLES_TO_MERGE = 20;
     private static final int CHANGES_PER_HOST = 3;
+
+    /** In a host's shares. */
+    private static final double LEAST_GAIN = 0.08;
+
+    /** A region that a heavy host gives to a light one, and perhaps one that it takes in return. */
+    private record Trade(RegionRecord given, @Nullable RegionRecord taken) {}
 
     private final RegionDraft draft;
     private final RegionLoads loads;
@@ -57,8 +68,10 @@ final class Balancer {
         this.loads = loads;
         int hosts = Math.max(1, draft.hosts.size());
         hostShare = 1.0 / hosts;
+        double regionsPerHost =
+                REGIONS_PER_HOST + loads.overlap() * (REGIONS_PER_HOST_WHEN_OVERLAPPING - REGIONS_PER_HOST);
         limit = Math.max(
-                hostShare / (hosts > MANY_HOSTS ? REGIONS_PER_HOST_WHEN_MANY : REGIONS_PER_HOST),
+                hostShare / (hosts > MANY_HOSTS ? REGIONS_PER_HOST_WHEN_MANY : regionsPerHost),
                 Math.min(0.9 * hostShare, SMALL_WEIGHT / Math.max(1, loads.totalWeight())));
         draft.standing.forEach(record -> cells.computeIfAbsent(record.getPath(), path -> new ArrayList<>())
                 .add(record));
@@ -130,7 +143,7 @@ final class Balancer {
         List<RegionRecord> both = Stream.concat(low.stream(), high.stream()).toList();
         double weight =
                 both.stream().mapToDouble(record -> loads.of(record).weight).sum();
-        if (share(both) < limit / 2 || weight < LEAST_WEIGHT_TO_SPLIT / 2) {
+        if (share(both) < MERGE_BELOW * limit || weight < LEAST_WEIGHT_TO_SPLIT / 2) {
             Box box = Boxes.join(
                     Boxes.of(low.get(0).getRegion().getBounds()),
                     Boxes.of(high.get(0).getRegion().getBounds()));
@@ -160,14 +173,31 @@ final class Balancer {
             if (from.share < tolerance * hostShare && to.share > hostShare / (tolerance * tolerance)) {
                 return;
             }
-            ToDoubleFunction<RegionRecord> gain = record -> Math.min(loads.share(record), gap - loads.share(record));
-            Optional<RegionRecord> best =
-                    movable.getOrDefault(from, List.of()).stream().max(Comparator.comparingDouble(gain));
-            if (best.isPresent() && gain.applyAsDouble(best.get()) > 0.08 * hostShare) {
-                replace(List.of(best.get()), List.of(Part.like(best.get(), to)), "Moving");
+            Trade trade = bestTrade(movable.getOrDefault(from, List.of()), movable.getOrDefault(to, List.of()), gap);
+            if (trade != null) {
+                replace(List.of(trade.given), List.of(Part.like(trade.given, to)), "Moving");
+                if (trade.taken != null) {
+                    replace(List.of(trade.taken), List.of(Part.like(trade.taken, from)), "Swapping in");
+                }
                 light++;
             }
         }
+    }
+
+    /** Large regions may all overshoot the gap. Only then is one swapped for a smaller one, which costs two moves. */
+    private @Nullable Trade bestTrade(List<RegionRecord> heavy, List<RegionRecord> light, double gap) {
+        Stream<Trade> moves = heavy.stream().map(given -> new Trade(given, null));
+        Stream<Trade> swaps = heavy.stream().flatMap(given -> light.stream().map(taken -> new Trade(given, taken)));
+        return best(moves, gap).or(() -> best(swaps, gap)).orElse(null);
+    }
+
+    private Optional<Trade> best(Stream<Trade> trades, double gap) {
+        ToDoubleFunction<Trade> gain = trade -> {
+            double moved = loads.share(trade.given) - (trade.taken == null ? 0 : loads.share(trade.taken));
+            return Math.min(moved, gap - moved);
+        };
+        return trades.filter(trade -> gain.applyAsDouble(trade) > LEAST_GAIN * hostShare)
+                .max(Comparator.comparingDouble(gain));
     }
 
     private boolean mayChange(List<RegionRecord> cell, int samples) {

@@ -20,6 +20,11 @@ final class RegionLoads {
     private static final double MOST_TRUST = 0.9;
     private static final double SMOOTHING = 0.2;
 
+    // Shares of the standing queries that span a border. Splits add to them, so a small number must count for little.
+    private static final double USUAL_ON_BORDERS = 0.3;
+    private static final double MOST_ON_BORDERS = 0.55;
+    private static final double FEW_QUERIES = 1_000;
+
     private final ClusterState state;
     private final Roster roster;
     private final Map<Long, Load> loads = new HashMap<>();
@@ -71,6 +76,18 @@ final class RegionLoads {
     double share(RegionRecord record) {
         Load load = of(record);
         return (trust == 0 ? 0 : trust * load.busy / totalBusy) + (1 - trust) * load.weight / Math.max(1, totalWeight);
+    }
+
+    /** From 0 while the usual few queries span borders, to 1 when most do. */
+    double overlap() {
+        double queries = FEW_QUERIES;
+        double onBorders = 0;
+        for (Presence member : roster.present()) {
+            queries += member.vitals.getGateway().getQueries();
+            onBorders += member.vitals.getGateway().getBorderQueries();
+        }
+        double excess = (onBorders / queries - USUAL_ON_BORDERS) / (MOST_ON_BORDERS - USUAL_ON_BORDERS);
+        return Math.max(0, Math.min(1, excess));
     }
 
     double totalWeight() {
