@@ -17,7 +17,7 @@ final class RegionLoads {
     private static final double OBJECTS_PER_QUERY = 10;
     private static final double NOISY_BUSY = 0.02;
     private static final double CLEAR_BUSY = 0.08;
-    private static final double MOST_TRUST = 0.9;
+    private static final double MOST_TRUST = 0;
     private static final double SMOOTHING = 0.2;
 
     // Shares of the standing queries that span a border. Splits add to them, so a small number must count for little.
