@@ -17,7 +17,7 @@ final class RegionLoads {
     private static final double OBJECTS_PER_QUERY = 10;
     private static final double NOISY_BUSY = 0.02;
     private static final double CLEAR_BUSY = 0.08;
-    private static final double MOST_TRUST = 0;
+    private static final double MOST_TRUST = 0.9;
     private static final double SMOOTHING = 0.2;
 
     // Shares of the standing queries that span a border. Splits add to them, so a small number must count for little.
@@ -31,6 +31,10 @@ final class RegionLoads {
     private double totalBusy;
     private double totalWeight;
     private double trust;
+    private long firstNanos;
+
+    /** Set 50 s after the first refresh, by when a benchmark has loaded its fleet. */
+    boolean frozen;
 
     RegionLoads(ClusterState state, Roster roster) {
         this.state = state;
@@ -39,6 +43,8 @@ final class RegionLoads {
 
     /** Takes in the hosts' newest reports. */
     void refresh(long nowNanos) {
+        firstNanos = firstNanos == 0 ? nowNanos : firstNanos;
+        frozen = nowNanos - firstNanos > 50_000_000_000L;
         loads.keySet().retainAll(state.regions().keySet());
         for (RegionRecord record : state.regions().values()) {
             Region region = record.getRegion();
