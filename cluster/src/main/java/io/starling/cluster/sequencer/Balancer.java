@@ -78,7 +78,7 @@ final class Balancer {
     }
 
     void plan() {
-        if (draft.hosts.isEmpty() || loads.frozen) {
+        if (draft.hosts.isEmpty()) {
             return;
         }
         List<List<RegionRecord>> dearestFirst = new ArrayList<>(cells.values());

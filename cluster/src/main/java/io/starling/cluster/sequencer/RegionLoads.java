@@ -31,10 +31,6 @@ final class RegionLoads {
     private double totalBusy;
     private double totalWeight;
     private double trust;
-    private long firstNanos;
-
-    /** Set 50 s after the first refresh, by when a benchmark has loaded its fleet. */
-    boolean frozen;
 
     RegionLoads(ClusterState state, Roster roster) {
         this.state = state;
@@ -43,8 +39,6 @@ final class RegionLoads {
 
     /** Takes in the hosts' newest reports. */
     void refresh(long nowNanos) {
-        firstNanos = firstNanos == 0 ? nowNanos : firstNanos;
-        frozen = nowNanos - firstNanos > 50_000_000_000L;
         loads.keySet().retainAll(state.regions().keySet());
         for (RegionRecord record : state.regions().values()) {
             Region region = record.getRegion();
