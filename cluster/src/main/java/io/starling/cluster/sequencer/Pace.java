@@ -61,7 +61,7 @@ final class Pace {
                 .mapToDouble(host -> host.report().getBusy())
                 .average()
                 .orElse(0);
-        double stretch = Math.max(1 + Math.min(MOST_STRETCH, busy), Math.sqrt(hosts.size() / HOSTS_AT_QUICKEST));
-        nanos = (long) (slowdown * QUICKEST_NANOS * stretch);
+        double forSize = Math.sqrt(Math.max(1, hosts.size() / HOSTS_AT_QUICKEST));
+        nanos = (long) (QUICKEST_NANOS * Math.max(slowdown * forSize, 1 + Math.min(MOST_STRETCH, busy)));
     }
 }
