@@ -46,7 +46,7 @@ record Machine(int cores, long memoryMb) {
         int share = coresOf(central, nodes);
         long heapMb = Math.max(LEAST_HEAP_MB, memoryMb / 2 / (central ? Math.min(nodes, 16) : nodes));
         // The optimizing compiler's work is the same in every JVM, and in a crowd it costs more than it saves.
-        String compiler = crowd && !central ? "-XX:TieredStopAtLevel=1" : "";
+        String compiler = crowd && !central ? "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.25" : "";
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
         String firstHeap = share > 1 && !own.contains("-Xmx") ? " -Xms" + Math.min(FIRST_HEAP_MB, heapMb) + "m" : "";
         String heap = "-Xmx" + heapMb + "m" + firstHeap;
