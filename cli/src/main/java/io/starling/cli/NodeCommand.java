@@ -91,7 +91,8 @@ final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--feed-every",
             paramLabel = "MS",
-            description = "For many nodes on few cores, the same on all voters: 100 or 200. Regions then move on only this often, and failures take longer to notice.")
+            description =
+                    "For many nodes on few cores, the same on all voters: 100 or 200. Regions then move on only this often, and failures take longer to notice.")
     int feedMillis;
 
     @Option(names = "--tls", paramLabel = "DIR", description = "A folder with ca.crt, tls.crt and tls.key.")
@@ -138,7 +139,8 @@ final class NodeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--hosts is " + hosts + ", and must be from 1 to " + MOST_HOSTS + ".");
         }
         if (!List.of(0, 100, 200).contains(feedMillis)) {
-            throw new IllegalArgumentException("--feed-every is " + feedMillis + ", and must be 100 or 200, or 0 for every cut.");
+            throw new IllegalArgumentException(
+                    "--feed-every is " + feedMillis + ", and must be 100 or 200, or 0 for every cut.");
         }
         EnumSet<Role> allowed = EnumSet.allOf(Role.class);
         if (roles != null) {
@@ -151,7 +153,8 @@ final class NodeCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(machine, HostPort.parse(name).host()),
                 zone,
                 hosts,
-                allowed, 1000L * feedMillis);
+                allowed,
+                1000L * feedMillis);
         var listeners = new NodeConfig.Listeners(listener(name).orElseThrow(), listener(api), listener(metrics));
         var security = new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), open);
         return new NodeConfig(

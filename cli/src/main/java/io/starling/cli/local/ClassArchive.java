@@ -43,7 +43,8 @@ final class ClassArchive {
         String api = free.get(1);
         List<Process> processes = new ArrayList<>();
         try {
-            processes.add(gateway.start(List.of("--name", seed, "--found", "--api", api), rehearsing("voter,ledger", "")));
+            processes.add(
+                    gateway.start(List.of("--name", seed, "--found", "--api", api), rehearsing("voter,ledger", "")));
             Process recorded = owner.start(
                     List.of("--name", free.get(2), "--seeds", seed),
                     rehearsing("regions", "-XX:ArchiveClassesAtExit=" + ARCHIVE));
@@ -72,7 +73,8 @@ final class ClassArchive {
     }
 
     private static Process startLoad(String api) throws IOException {
-        var load = new ProcessBuilder(LocalNode.launcher(), "bench", "--server=" + api, "--scale=0.002", "--warmup=2", "--seconds=1")
+        var load = new ProcessBuilder(
+                        LocalNode.launcher(), "bench", "--server=" + api, "--scale=0.002", "--warmup=2", "--seconds=1")
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD);
         load.environment().put("STARLING_JAVA_OPTS", "-Xms256m -Xmx1g");

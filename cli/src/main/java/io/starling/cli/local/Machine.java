@@ -56,7 +56,9 @@ record Machine(int cores, long memoryMb) {
                 "STARLING_JAVA_OPTS",
                 String.join(" ", "-XX:ActiveProcessorCount=" + share, heap, compiler, jvmFlag, own));
         String feedMillis = nodes > PACKED_NODES_PER_CORE * cores ? "200" : "100";
-        List<String> options = crowd ? List.of("--roles", central ? "voter,ledger" : "regions", "--feed-every", feedMillis) : List.of();
+        List<String> options = crowd
+                ? List.of("--roles", central ? "voter,ledger" : "regions", "--feed-every", feedMillis)
+                : List.of();
         return new Launch(options, environment, crowd && !central);
     }
 

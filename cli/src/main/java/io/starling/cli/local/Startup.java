@@ -44,7 +44,11 @@ final class Startup {
         }
         String archiveFlag = down.size() < ClassArchive.WORTHWHILE_NODES
                 ? ""
-                : ClassArchive.make(folder, down.subList(down.size() - ClassArchive.ADDRESSES, down.size()).stream().map(layout::name).toList());
+                : ClassArchive.make(
+                        folder,
+                        down.subList(down.size() - ClassArchive.ADDRESSES, down.size()).stream()
+                                .map(layout::name)
+                                .toList());
         // Hundreds of JVMs that start at once would starve the nodes that are up, and get those removed as silent.
         int atOnce = Math.max(Layout.MOST_GATEWAYS, machine.cores() / 2);
         for (int node : down) {

@@ -14,7 +14,7 @@ public final class Snapshots {
         return snapshot % ANCHOR_MULTIPLE == 0;
     }
 
-    /** Whether region hosts are fed at this snapshot, given the one before it and the view's period. */
+    /** Whether region hosts are fed at this snapshot, given the one before it and the cut's period. */
     public static boolean isFed(long previous, long snapshot, long feedMicros) {
         return feedMicros == 0 || snapshot / feedMicros != previous / feedMicros;
     }

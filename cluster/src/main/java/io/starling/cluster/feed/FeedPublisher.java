@@ -11,7 +11,6 @@ import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.feed.Subscription.Target;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
-import io.starling.cluster.wire.View;
 import io.starling.model.ObjectState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,8 +45,9 @@ public final class FeedPublisher implements ShardWatcher {
         this.env = env;
     }
 
-    public void onView(View view) {
-        feedMicros = view.getFeedMicros();
+    /** Gathers changes for this long before it sends them, or sends them at every cut if it is 0. */
+    public void feedEvery(long micros) {
+        feedMicros = micros;
     }
 
     public void onMessage(Address from, FeedMessage message) {
@@ -166,6 +166,7 @@ public final class FeedPublisher implements ShardWatcher {
         if (takers.isEmpty()) {
             return 0;
         }
+        takers.forEach(Target::sealChanges);
         int slots = feed.scan(new BoxTree<>(takers, target -> target.box));
         for (Target target : takers) {
             Subscription subscription = target.subscription();

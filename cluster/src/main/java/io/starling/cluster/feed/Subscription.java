@@ -76,7 +76,7 @@ final class Subscription {
     /** Returns the gathered message, or null if there is nothing to say. */
     @Nullable
     Envelope take(Collection<Long> snapshots) {
-        targets.forEach(target -> target.seal(0));
+        targets.forEach(Target::sealChanges);
         if (rows.isEmpty() && advanced == 0 && gone == 0) {
             return null;
         }
@@ -137,6 +137,11 @@ final class Subscription {
                 buffer = Rows.allocate(2 * buffer.capacity() + room).put(buffer.flip());
             }
             return buffer.put((byte) flags).putInt(key);
+        }
+
+        /** Must come before any contents are put, since gathered changes may be waiting for the next feed. */
+        void sealChanges() {
+            seal(0);
         }
 
         /** Marks the rows since the last {@link #seal} as the shard's contents, and returns their size. */

@@ -46,8 +46,8 @@ public final class Ledger implements Actor {
 
     @Override
     public void onMessage(Address from, Envelope message) {
-        if (message.hasView()) {
-            feeds.onView(message.getView());
+        if (message.hasCut()) {
+            feeds.feedEvery(message.getCut().getFeedMicros());
         }
         if (message.hasFeed()) {
             feeds.onMessage(from, message.getFeed());

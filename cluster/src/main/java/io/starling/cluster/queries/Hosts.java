@@ -4,6 +4,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Snapshots;
+import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
@@ -60,8 +61,11 @@ final class Hosts {
         return links.get(address);
     }
 
+    void onCut(Cut cut) {
+        feedMicros = cut.getFeedMicros();
+    }
+
     MapChange onView(View view) {
-        feedMicros = view.getFeedMicros();
         Long2ObjectLinkedOpenHashMap<Route> before = routes;
         Map<Address, HostLink> linksBefore = links;
         routes = new Long2ObjectLinkedOpenHashMap<>();

@@ -146,6 +146,7 @@ public final class QueryGateway implements Actor, QueryPort {
 
     private void onCut(Cut cut) {
         freshness.onCut(cut);
+        hosts.onCut(cut);
         barrierAsked = false;
         cutArrived = true;
     }

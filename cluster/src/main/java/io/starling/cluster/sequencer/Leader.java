@@ -138,6 +138,7 @@ final class Leader {
                     .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
                     .setBehind(planner.pace.behind())
+                    .setFeedMicros(planner.pace.feedNanos() / 1000)
                     .build();
             views.publish(cut, own.settled, own.floor, own.asked);
         }

@@ -40,6 +40,11 @@ final class Pace {
         return feedNanos == 0 ? nanos : BETWEEN_FEEDS_NANOS;
     }
 
+    /** Where hosts are not fed at every cut, it is their feeds that slow down. */
+    long feedNanos() {
+        return feedNanos * (long) slowdown;
+    }
+
     /** Whether so many hosts are saturated and late that only fewer writes can help. */
     boolean behind() {
         return behind;
@@ -50,9 +55,11 @@ final class Pace {
                 .flatMap(member -> member.hosts.values().stream())
                 .filter(host -> host.report().getSnapshot() != 0)
                 .toList();
-        long late = hosts.stream().filter(host -> host.lagNanos() > 2 * nanos).count();
+        long late = hosts.stream()
+                .filter(host -> host.lagNanos() > 2 * (feedNanos == 0 ? nanos : feedNanos()))
+                .count();
         long swamped = hosts.stream()
-                .filter(host -> host.lagNanos() > BEHIND_NANOS + 4 * feedNanos
+                .filter(host -> host.lagNanos() > BEHIND_NANOS + 4 * feedNanos()
                         && host.report().getBusy() > SATURATED_BUSY)
                 .count();
         behind = swamped > 0 && 16 * swamped >= hosts.size();

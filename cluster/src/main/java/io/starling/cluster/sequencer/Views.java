@@ -84,8 +84,7 @@ final class Views {
                     gateways,
                     state.outage(),
                     member.getDrain() != NodeRecord.Drain.NONE,
-                    patience.extraPeriods(),
-                    patience.feedMicros());
+                    patience.extraPeriods());
             Addressee before = addressees.get(name);
             if (before == null || !before.content.equals(content)) {
                 addressees.put(name, new Addressee(content, state.version(), ledgerNodes.contains(name), env.nanos()));
@@ -150,8 +149,7 @@ final class Views {
             List<NodeRecord> gateways,
             String outage,
             boolean draining,
-            int extraPeriods,
-            long feedMicros) {
+            int extraPeriods) {
         View view(long version) {
             return View.newBuilder()
                     .setVersion(version)
@@ -163,7 +161,6 @@ final class Views {
                     .setOutage(outage)
                     .setDraining(draining)
                     .setExtraPeriods(extraPeriods)
-                    .setFeedMicros(feedMicros)
                     .build();
         }
     }
