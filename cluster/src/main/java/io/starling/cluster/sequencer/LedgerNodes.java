@@ -16,6 +16,7 @@ import java.util.TreeSet;
 final class LedgerNodes {
     private static final int ALL_UP_TO = 8;
     private static final int LEAST = 6;
+    private static final int MEMBERS_TO_BE_CHOOSY = 24;
     private static final double GROW_ABOVE_BUSY = 0.35;
 
     /** What each ledger node spends on feeding a thousand hosts. More ledger nodes would only multiply that. */
@@ -55,13 +56,16 @@ final class LedgerNodes {
             nodes = dedicated;
         } else if (able.size() > ALL_UP_TO) {
             resize(moving, nowNanos);
+            // Moving copies is dear, so only a cluster with nodes to spare leaves a ledger node for a better one.
+            boolean choosy = able.size() >= MEMBERS_TO_BE_CHOOSY;
             nodes = Spread.pick(
                     able,
                     count,
-                    Comparator.<NodeRecord, Boolean>comparing(node -> node.getSlowUntil() > state.snapshot())
+                    Comparator.<NodeRecord, Boolean>comparing(node -> !choosy && !chosen.contains(Spread.name(node)))
                             .thenComparing(node -> !node.getApi().isEmpty())
                             .thenComparingInt(node -> -node.getHosts())
-                            .thenComparing(node -> !chosen.contains(Spread.name(node))));
+                            .thenComparing(node -> !chosen.contains(Spread.name(node)))
+                            .thenComparing(state::isResting));
         }
         chosen = new TreeSet<>(Spread.names(nodes));
         return nodes;

@@ -3,8 +3,10 @@ package io.starling.cluster.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.HashMap;
 import java.util.List;
@@ -24,10 +26,12 @@ final class Stragglers {
     private static final long MARGIN_NANOS = MILLISECONDS.toNanos(15);
     private static final int STRIKES = 6;
     private static final long REST_MICROS = MINUTES.toMicros(5);
+    private static final long WARM_UP_MICROS = SECONDS.toMicros(45);
 
     private final long marginNanos;
     private final ClusterState state;
     private final Map<String, Integer> strikes = new HashMap<>();
+    private final Map<Peer, Long> firstSeen = new HashMap<>();
 
     /** Hosts that are fed seldom queue for their cores, and the last in line is no straggler. */
     Stragglers(long feedNanos, ClusterState state) {
@@ -39,6 +43,7 @@ final class Stragglers {
         if (present.size() < LEAST_MEMBERS) {
             return;
         }
+        firstSeen.keySet().removeIf(peer -> !state.isMember(peer));
         long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos()));
         long lagLimit = limit(present.stream().map(Stragglers::lagNanos));
         long resting = state.members().values().stream()
@@ -46,7 +51,11 @@ final class Stragglers {
                 .count();
         for (Presence presence : present) {
             String name = Spread.name(presence.record);
-            boolean late = presence.vitals.getLateNanos() > timerLimit || lagNanos(presence) > lagLimit;
+            // A process is slow at first anyway, while it compiles its code.
+            boolean warm =
+                    state.snapshot() - firstSeen.computeIfAbsent(presence.record.getPeer(), peer -> state.snapshot())
+                            > WARM_UP_MICROS;
+            boolean late = warm && (presence.vitals.getLateNanos() > timerLimit || lagNanos(presence) > lagLimit);
             int count = Math.max(0, strikes.getOrDefault(name, 0) + (late ? 2 : -1));
             strikes.put(name, Math.min(count, 2 * STRIKES));
             NodeRecord member = Objects.requireNonNull(state.members().get(name));
