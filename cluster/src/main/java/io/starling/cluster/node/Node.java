@@ -9,6 +9,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.queries.QueryGateway;
 import io.starling.cluster.region.RegionHost;
+import io.starling.cluster.relay.Relayed;
 import io.starling.cluster.sequencer.Sequencer;
 import io.starling.cluster.writes.WriteRouter;
 import java.util.Optional;
@@ -23,22 +24,22 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
     public static Node start(NodeSettings settings, Platform platform) {
         platform.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
         if (settings.roles().contains(NodeSettings.Role.LEDGER)) {
-            platform.spawn(Address.LEDGER, Ledger::new);
+            Relayed.spawn(platform, Address.LEDGER, Ledger::new);
         }
         for (int host = 0; host < settings.regionHosts(); host++) {
-            platform.spawn(Address.FIRST_HOST + host, RegionHost::new);
+            Relayed.spawn(platform, Address.FIRST_HOST + host, RegionHost::new);
         }
         if (!settings.gateway()) {
             return new Node(startAgent(settings, platform), Optional.empty());
         }
         WriteRouter writes = platform.spawn(Address.WRITES, WriteRouter::new);
-        QueryGateway queries = platform.spawn(Address.QUERIES, QueryGateway::new);
+        QueryGateway queries = Relayed.spawn(platform, Address.QUERIES, QueryGateway::new);
         AdminPort admin = startAgent(settings, platform);
         return new Node(admin, Optional.of(new Ports(writes, queries, admin)));
     }
 
     private static AdminPort startAgent(NodeSettings settings, Platform platform) {
-        return platform.spawn(Address.AGENT, env -> new Agent(env, settings, platform))
+        return Relayed.spawn(platform, Address.AGENT, env -> new Agent(env, settings, platform))
                 .admin();
     }
 }

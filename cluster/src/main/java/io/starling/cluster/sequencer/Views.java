@@ -10,6 +10,7 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.Relay;
 import io.starling.cluster.wire.SequencerMessage;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.ShardRecord;
@@ -76,12 +77,15 @@ final class Views {
                 .map(gateway -> state.members().get(gateway.getNode()))
                 .toList();
         Patience patience = roster.patience();
+        Relays relays = new Relays(state);
         state.members().forEach((name, member) -> {
+            boolean central = !member.getApi().isEmpty() || ledgerNodes.contains(name);
             Content content = new Content(
                     member.getPeer(),
                     shards,
                     member.getApi().isEmpty() ? regionsByOwner.getOrDefault(name, List.of()) : regions,
                     gateways,
+                    central ? relays.all() : relays.of(member),
                     state.outage(),
                     member.getDrain() != NodeRecord.Drain.NONE,
                     patience.extraPeriods());
@@ -147,6 +151,7 @@ final class Views {
             List<Shard> shards,
             List<Region> regions,
             List<NodeRecord> gateways,
+            List<Relay> relays,
             String outage,
             boolean draining,
             int extraPeriods) {
@@ -158,6 +163,7 @@ final class Views {
                     .addAllGateways(gateways.stream().map(NodeRecord::getPeer).toList())
                     .addAllAdmissions(
                             gateways.stream().map(NodeRecord::getAdmission).toList())
+                    .addAllRelays(relays)
                     .setOutage(outage)
                     .setDraining(draining)
                     .setExtraPeriods(extraPeriods)

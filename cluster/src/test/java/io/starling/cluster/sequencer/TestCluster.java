@@ -1,8 +1,11 @@
 package io.starling.cluster.sequencer;
 
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Circle;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
@@ -12,6 +15,7 @@ import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,6 +86,29 @@ final class TestCluster {
         nodes.get(name(0)).ports().orElseThrow().writes().write(request.build(), replies::add);
         world.runUntil(() -> !replies.isEmpty(), World.millis(10_000));
         return replies.get(0).getOutcomesList();
+    }
+
+    /** Returns the seq of each object within 1,000 km of the diagonal's start, asked through node 0. */
+    List<Long> seqsNear(double lon) {
+        Query query = Query.newBuilder()
+                .setCircle(Circle.newBuilder().setLon(lon).setLat(50).setMeters(1e6))
+                .build();
+        List<Iterator<Answer>> answers = new ArrayList<>();
+        nodes.get(name(0)).ports().orElseThrow().queries().query(query, new Reply<>() {
+            @Override
+            public void done(Iterator<Answer> parts) {
+                answers.add(parts);
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                throw new AssertionError(reason);
+            }
+        });
+        world.runUntil(() -> !answers.isEmpty(), World.millis(10_000));
+        List<Long> seqs = new ArrayList<>();
+        answers.get(0).forEachRemaining(part -> part.getMembersList().forEach(member -> seqs.add(member.getSeq())));
+        return seqs;
     }
 
     void drain(int node) {
