@@ -39,7 +39,7 @@ public final class Samples {
             return object;
         }
         evidence.found(
-                Finding.Kind.WRONG_ANSWER,
+                Finding.Kind.STRANGER,
                 "An answer holds '%s' with epoch %d, which this run (epoch %d) never sent. Does another client write here?"
                         .formatted(
                                 member.getId(), member.getEpoch(), city.plan().epoch()));
