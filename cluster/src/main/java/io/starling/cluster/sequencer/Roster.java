@@ -165,7 +165,8 @@ final class Roster {
     boolean hearsMajority(long nowNanos) {
         boolean majority = hearsMajority(nowNanos, timeoutNanos());
         boolean stalled = nowNanos - reviewedNanos > timeoutNanos() / 2;
-        if ((!majority || stalled) && nowNanos - listeningNanos > 0) {
+        // Once all members are back, a cold start is no more reason to bear with one that falls silent.
+        if (nowNanos - listeningNanos >= 0 ? !majority || stalled : !gathering(nowNanos)) {
             listeningNanos = nowNanos;
         }
         reviewedNanos = nowNanos;

@@ -83,6 +83,19 @@ class SequencerTest {
     }
 
     @Test
+    void aNodeThatIsLostJustAfterAColdStartIsRemovedAsSoonAsEver() {
+        var cluster = new TestCluster(5);
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+        IntStream.range(0, 5).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 5 && s.getProblemsCount() == 0);
+
+        cluster.world.node(name(4)).crash();
+        cluster.world.runFor(World.millis(700));
+
+        assertThat(cluster.status(0).orElseThrow().getNodesCount()).isEqualTo(4);
+    }
+
+    @Test
     void aDrainedNodeHoldsNothing() {
         var cluster = new TestCluster(5);
         cluster.place(500, 10);
@@ -133,6 +146,7 @@ class SequencerTest {
         assertThat(joined.getProblemsList()).contains("Voter n2 is not up to date yet.");
         cluster.world.node(name(2)).pause();
         cluster.await(s -> s.getNodesCount() == 2);
+        cluster.world.runFor(World.millis(1_000));
 
         cluster.world.node(name(2)).resume();
         cluster.world.network().tap((from, to, message) -> message);
