@@ -19,6 +19,8 @@ public final class SimNode implements Platform {
     /** What true clocks read when the world begins. */
     public static final long EPOCH_MICROS = 1_800_000_000_000_000L;
 
+    public static final double USUAL_BUSY = 0.05;
+
     /** One run of the node's program. */
     final class Incarnation {
         final Map<Integer, SimEnv> actors = new TreeMap<>();
@@ -61,7 +63,7 @@ public final class SimNode implements Platform {
     long clockErrorMicros;
     long minLaneNanos = 100_000;
     long maxLaneNanos = 1_000_000;
-    IntToDoubleFunction busy = slot -> 0.05;
+    IntToDoubleFunction busy = slot -> USUAL_BUSY;
 
     SimNode(World world, String name) {
         this.world = world;

@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.port.Ports;
@@ -60,6 +61,9 @@ final class Cluster {
 
     final World world;
 
+    /** Whether machines are in zones, and nodes after the third may share one. */
+    final boolean sharesMachines;
+
     /** Since when each node has been cut off from the majority. */
     final Map<String, Long> cutOffNanos = new HashMap<>();
 
@@ -73,6 +77,7 @@ final class Cluster {
     Cluster(World world, int size) {
         this.world = world;
         this.random = world.random().split();
+        sharesMachines = random.nextInt(4) == 0;
         for (int i = 0; i < Math.min(size, 3); i++) {
             seeds.add("n" + i);
         }
@@ -84,14 +89,15 @@ final class Cluster {
     String join() {
         String name = "n" + settings.size();
         boolean gateway = settings.isEmpty() || random.nextInt(5) < 2;
+        int machine = sharesMachines && settings.size() >= 3 ? random.nextInt(5) : settings.size();
         settings.put(
                 name,
                 new NodeSettings(
                         name,
                         seeds,
                         gateway ? name + "-api" : "",
-                        name,
-                        "",
+                        "m" + machine,
+                        sharesMachines ? "z" + machine % 3 : "",
                         random.nextInt(1, 3),
                         EnumSet.allOf(NodeSettings.Role.class)));
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
@@ -116,6 +122,16 @@ final class Cluster {
 
     List<String> names() {
         return List.copyOf(settings.keySet());
+    }
+
+    String machineOf(String name) {
+        return settings.get(name).machine();
+    }
+
+    List<String> onMachineOf(String name) {
+        return names().stream()
+                .filter(other -> machineOf(other).equals(machineOf(name)))
+                .toList();
     }
 
     void start(String name) {
@@ -162,6 +178,21 @@ final class Cluster {
                         .allMatch(problem -> problem.contains("up-to-date copies") || problem.contains("gets no work"))
                 && status.getNodesCount() == settings.size()
                 && status.getShardsList().stream().allMatch(shard -> shard.getCopies() >= copies);
+    }
+
+    /** Whether each shard's copies, and the votes, are on as many machines as they can be, up to three. */
+    boolean isSpread() {
+        long machines = Math.min(3, machinesOf(names()));
+        List<String> voters = status.getNodesList().stream()
+                .filter(NodeStatus::getVoter)
+                .map(NodeStatus::getName)
+                .toList();
+        return machinesOf(voters) >= machines
+                && status.getShardsList().stream().allMatch(shard -> machinesOf(shard.getReplicasList()) >= machines);
+    }
+
+    private long machinesOf(List<String> nodes) {
+        return nodes.stream().map(this::machineOf).distinct().count();
     }
 
     private void onAnyNode(Consumer<Node> call) {

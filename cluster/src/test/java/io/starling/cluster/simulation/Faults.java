@@ -112,7 +112,7 @@ final class Faults {
         String other = anyNode();
         switch (random.nextInt(24)) {
             case 0, 1 -> harm("crash " + victim, node::crash);
-            case 2 -> harm("power cut " + victim, node::powerLoss);
+            case 2 -> cutPower(victim);
             case 3 -> harm("power cut everywhere", this::cutAllPower);
             case 4 -> failDuringSync(node);
             case 5, 6 -> harm("pause " + victim, () -> pause(node));
@@ -141,10 +141,40 @@ final class Faults {
         }
     }
 
+    void strikeSparingDisks(String victim) {
+        diskMayGoBad = false;
+        strike(victim);
+    }
+
+    private void cutPower(String victim) {
+        cluster.onMachineOf(victim).forEach(name -> harm("power cut " + name, world.node(name)::powerLoss));
+    }
+
+    void lose(String victim) {
+        SimNode node = world.node(victim);
+        switch (random.nextInt(3)) {
+            case 0 -> harm("lose " + victim + " to a power cut", node::powerLoss);
+            case 1 -> harm("lose " + victim + " to a pause", node::pause);
+            default ->
+                harm("lose " + victim + " to a partition", () -> world.network().isolate(List.of(victim)));
+        }
+    }
+
+    /** Region hosts fall behind and call themselves saturated, so that cuts slow down and gateways shed writes. */
+    void swampHosts() {
+        for (SimNode node : world.nodes()) {
+            node.busy(slot -> slot >= Address.FIRST_HOST ? 1 : SimNode.USUAL_BUSY);
+            node.stall(Address.FIRST_HOST + random.nextInt(2), millis(random.nextInt(200, 700)));
+        }
+    }
+
     /** Joins a node or drains one. */
     void reshape(String victim) {
         int size = cluster.names().size();
-        if (size > 3 + drained.size() && !drained.contains(victim) && random.nextBoolean()) {
+        if (size > 3 + drained.size()
+                && !drained.contains(victim)
+                && leavesThreeMachines(victim)
+                && random.nextBoolean()) {
             drained.add(victim);
             harm(
                     "drain " + victim,
@@ -152,6 +182,15 @@ final class Faults {
         } else if (size < MAX_NODES) {
             log.accept("join " + cluster.join());
         }
+    }
+
+    private boolean leavesThreeMachines(String victim) {
+        return cluster.names().stream()
+                        .filter(name -> !name.equals(victim) && !drained.contains(name))
+                        .map(cluster::machineOf)
+                        .distinct()
+                        .count()
+                >= 3;
     }
 
     private void spoilDisk(SimNode node) {
@@ -243,6 +282,7 @@ final class Faults {
         for (SimNode node : world.nodes()) {
             node.resume();
             node.diskFull(false);
+            node.busy(slot -> SimNode.USUAL_BUSY);
             node.laneDelay(millis(1) / 10, millis(2));
             node.disk(Address.SEQUENCER).failPowerAtSync(0, () -> {});
             node.disk(Address.LEDGER).failPowerAtSync(0, () -> {});

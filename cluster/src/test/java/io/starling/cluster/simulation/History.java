@@ -4,6 +4,7 @@ import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Violation.Promise;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class History {
 
     private final World world;
     private final Map<String, List<Timeline.Event>> events = new LinkedHashMap<>();
+    private final Map<String, List<Timeline.Doubt>> doubts = new HashMap<>();
     private final List<Consumer<Oracle>> answers = new ArrayList<>();
     private final List<Coverage> claims = new ArrayList<>();
     private final List<Coverage> arrivals = new ArrayList<>();
@@ -59,6 +61,10 @@ final class History {
         }
     }
 
+    void doubted(Timeline.Doubt doubt) {
+        doubts.computeIfAbsent(doubt.report().getId(), id -> new ArrayList<>()).add(doubt);
+    }
+
     void answered(Consumer<Oracle> check) {
         answers.add(check);
     }
@@ -70,7 +76,7 @@ final class History {
     /** Returns how many answers were right. */
     int judge() {
         Map<String, Timeline> objects = new LinkedHashMap<>();
-        events.forEach((id, own) -> objects.put(id, new Timeline(id, own)));
+        events.forEach((id, own) -> objects.put(id, new Timeline(id, own, doubts.getOrDefault(id, List.of()))));
         var oracle = new Oracle(objects);
         answers.forEach(check -> check.accept(oracle));
         judgeFreshness();

@@ -82,7 +82,7 @@ final class Oracle {
         Spot spot = Objects.requireNonNull(state.spot());
         return member.getEpoch() == state.report().getEpoch()
                 && member.getSeq() == state.report().getSeq()
-                && member.getReported() == state.reported()
+                && (member.getReported() == state.reported() || state.reported() == Timeline.SOMETIME)
                 && member.getLonE7() == spot.lonE7()
                 && member.getLatE7() == spot.latE7()
                 && same(member.getTagsList(), state.tags())

@@ -81,6 +81,12 @@ final class Simulation {
             for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
                 bout();
             }
+            int extra = random.nextInt(8);
+            if (extra < 2 && cluster.names().size() >= 3) {
+                loseOneNode();
+            } else if (extra == 2) {
+                overload();
+            }
             loaded = false;
             proveProgress();
             riders.forEach(Rider::close);
@@ -171,6 +177,30 @@ final class Simulation {
         awaitWhole();
     }
 
+    private void loseOneNode() {
+        world.runFor(millis(1_500)); // A stalled actor or a slow sync may outlast its bout.
+        String victim = victim();
+        var drill = new LossDrill(cluster, inputs, history, victim);
+        await(() -> {}, drill::ready, drill::toString);
+        faults.lose(victim);
+        drill.watch();
+        note("mend");
+        awaitWhole();
+    }
+
+    private void overload() {
+        note("overload");
+        for (int rounds = random.nextInt(3, 8); rounds > 0; rounds--) {
+            faults.swampHosts();
+            if (random.nextInt(4) == 0) {
+                faults.strikeSparingDisks(faults.anyNode());
+            }
+            world.runFor(millis(random.nextInt(300, 500)));
+        }
+        note("mend");
+        awaitWhole();
+    }
+
     /** The leader, the owner of a region that has just changed its phase, or any node. */
     private String victim() {
         changingOwner = null;
@@ -223,6 +253,9 @@ final class Simulation {
         }
         awaitRead(onWhole -> readers.export(cluster.anyGateway().orElseThrow(), onWhole));
         await(() -> {}, readers::done, readers::toString);
+        if (cluster.sharesMachines) {
+            await(cluster::askStatus, cluster::isSpread, () -> "copies or votes share a machine: " + cluster.status());
+        }
     }
 
     private void awaitRead(Consumer<Runnable> read) {

@@ -15,10 +15,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one object was at each snapshot, worked out from the outcomes of its writes. Clients cannot tell the order of
  * racing writes within a snapshot, so it keeps every state that some order explains. Mostly there is one.
+ * A report that was overtaken while its outcome was unknown adds the states in which it shows.
  */
 final class Timeline {
     /** A write that took effect, or a mark that conflicted, at a snapshot. */
     record Event(Write write, long snapshot, boolean applied) {}
+
+    /** A report with no tags or expiry, which applied at some snapshot after this one, or never. */
+    record Doubt(Write report, long afterSnapshot) {}
+
+    /** Stands for the snapshot of a report in doubt. */
+    static final long SOMETIME = -1;
 
     /** The spot is null until the first report and after a removal. */
     record State(Write report, long reported, @Nullable Spot spot, Set<String> tags, Set<String> marks) {
@@ -54,7 +61,10 @@ final class Timeline {
 
     private final TreeMap<Long, List<State>> states = new TreeMap<>();
 
-    Timeline(String id, List<Event> events) {
+    private final List<Doubt> doubts;
+
+    Timeline(String id, List<Event> events, List<Doubt> doubts) {
+        this.doubts = doubts;
         states.put(0L, List.of(new State(Write.getDefaultInstance(), 0, null, Set.of(), Set.of())));
         Map<Long, List<Event>> bySnapshot = new TreeMap<>();
         events.forEach(event -> bySnapshot
@@ -62,7 +72,7 @@ final class Timeline {
                 .add(event));
         bySnapshot.forEach((snapshot, racing) -> {
             Set<State> after = new LinkedHashSet<>();
-            at(snapshot).forEach(before -> explain(before, racing, after));
+            states.floorEntry(snapshot).getValue().forEach(before -> explain(before, racing, after));
             if (after.isEmpty()) {
                 throw new Violation(
                         Promise.DURABLE, "no order explains the outcomes " + racing + " of " + id + " " + at(snapshot));
@@ -72,7 +82,20 @@ final class Timeline {
     }
 
     List<State> at(long snapshot) {
-        return states.floorEntry(snapshot).getValue();
+        List<State> certain = states.floorEntry(snapshot).getValue();
+        if (doubts.isEmpty()) {
+            return certain;
+        }
+        List<State> possible = new ArrayList<>(certain);
+        for (Doubt doubt : doubts) {
+            for (State state : certain) {
+                State shown = step(state, new Event(doubt.report, SOMETIME, true));
+                if (shown != null && snapshot > doubt.afterSnapshot) {
+                    possible.add(shown);
+                }
+            }
+        }
+        return possible;
     }
 
     static boolean newer(Write one, long epoch, long seq) {

@@ -69,6 +69,7 @@ final class WatchSession implements QueryPort.Subscriber {
     private QueryPort.@Nullable Stream stream;
     private Progress progress = Progress.getDefaultInstance();
     private int progressCount;
+    private long freshNanos;
     private boolean ended;
 
     WatchSession(Gateway gateway, World world, History history) {
@@ -126,6 +127,11 @@ final class WatchSession implements QueryPort.Subscriber {
                 && progress.getExceptCount() == 0
                 && progress.getPong() > 0
                 && pingNanos.get((int) progress.getPong() - 1) >= nanos;
+    }
+
+    /** How long ago a progress last called every query fresh. */
+    long staleNanos() {
+        return world.nanos() - freshNanos;
     }
 
     @Override
@@ -202,6 +208,7 @@ final class WatchSession implements QueryPort.Subscriber {
         });
         if (!next.getStale()) {
             calledFresh("a progress", snapshot);
+            freshNanos = next.getExceptCount() == 0 ? world.nanos() : freshNanos;
         }
         if (next.getPong() > 0) {
             history.covers("a pong at " + gateway.machine.name(), snapshot, pingNanos.get((int) next.getPong() - 1));

@@ -14,12 +14,13 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * Phones that report and services that mark. Each write is retried until it has an outcome, and a phone sends its next
- * report only then, so the outcomes tell when every write applied.
+ * Phones that report and services that mark. Each write is retried until it has an outcome, so the outcomes tell when
+ * it applied. The exception is a plain report, which a phone's next one may overtake.
  */
 final class Writers {
     private static final long TIMEOUT_NANOS = World.millis(700);
     private static final int MAX_OPEN_MARKS = 4;
+    private static final int MAX_OPEN_REPORTS = 3;
 
     /** One write, through all its attempts. */
     private static final class Errand {
@@ -32,7 +33,11 @@ final class Writers {
         /** For each attempt that may have applied it, when it reached a gateway. */
         final List<Long> arrivals = new ArrayList<>();
 
+        int attempts;
         int unrefusedAttempts;
+
+        /** The newest snapshot that any client had seen when the write was made. */
+        long bornAfter;
 
         Errand(Write write) {
             this.write = write;
@@ -44,6 +49,22 @@ final class Writers {
         long epoch;
         long seq;
         int openMarks;
+
+        /** Tags, expiry and removals outlast a report or end it, so the oracle must learn when they applied. */
+        boolean mayReport() {
+            List<Write> open = reports.stream()
+                    .filter(errand -> errand.open)
+                    .map(errand -> errand.write)
+                    .toList();
+            return open.size() < MAX_OPEN_REPORTS
+                    && open.stream()
+                            .allMatch(write ->
+                                    write.getOp() == Write.Op.UPDATE && !write.hasTags() && !write.hasTtlSeconds());
+        }
+
+        List<Errand> reportsAfter(Errand report) {
+            return reports.subList(reports.indexOf(report) + 1, reports.size());
+        }
     }
 
     private final World world;
@@ -66,7 +87,7 @@ final class Writers {
         inputs.ids.forEach(id -> phones.put(id, new Phone()));
     }
 
-    /** Sends a few new writes. Racing claims go through different gateways. */
+    /** Sends a few new writes. Racing claims go through different gateways, and so do some pairs of reports. */
     void write() {
         for (int count = random.nextInt(1, 10); count > 0; count--) {
             String id = inputs.id();
@@ -83,15 +104,28 @@ final class Writers {
                 if (old.snapshot != 0) {
                     queue.add(old);
                 }
-            } else if (phone.reports.isEmpty() || !phone.reports.get(phone.reports.size() - 1).open) {
-                if (random.nextInt(20) == 0) {
-                    phone.epoch++;
-                    phone.seq = -1;
+            } else {
+                report(phone, id);
+                if (kind == 4) {
+                    retry();
                 }
-                phone.reports.add(begin(inputs.report(id, phone.epoch, ++phone.seq)));
+                if (kind == 4 || kind == 5) {
+                    report(phone, id);
+                }
             }
         }
         retry();
+    }
+
+    private void report(Phone phone, String id) {
+        if (!phone.mayReport()) {
+            return;
+        }
+        if (random.nextInt(20) == 0) {
+            phone.epoch++;
+            phone.seq = -1;
+        }
+        phone.reports.add(begin(inputs.report(id, phone.epoch, ++phone.seq)));
     }
 
     private void mark(Phone phone, String id, boolean claim) {
@@ -101,6 +135,7 @@ final class Writers {
 
     private Errand begin(Write write) {
         var errand = new Errand(write);
+        errand.bornAfter = history.newestSnapshot();
         errands.add(errand);
         queue.add(errand);
         open++;
@@ -136,6 +171,14 @@ final class Writers {
                         new Timeline.Event(errand.write, errand.snapshot, errand.outcome == Outcome.APPLIED),
                         arrivedByNanos);
                 applied++;
+            } else if (errand.outcome == Outcome.SUPERSEDED) {
+                if (phones.get(errand.write.getId()).reportsAfter(errand).stream()
+                        .allMatch(later -> later.snapshot == 0)) {
+                    throw broken(errand, "was overtaken by no report that applied");
+                }
+                if (!errand.arrivals.isEmpty()) {
+                    history.doubted(new Timeline.Doubt(errand.write, errand.bornAfter));
+                }
             }
         }
         return applied;
@@ -185,6 +228,7 @@ final class Writers {
                 Errand errand = batch.get(i);
                 request.addWrites(errand.write);
                 errand.queued = false;
+                errand.attempts++;
                 errand.unrefusedAttempts++;
                 settledBefore[i] = errand.snapshot != 0;
             }
@@ -238,15 +282,27 @@ final class Writers {
             requeue(errand);
         }
 
+        /** An earlier attempt may have applied the report, and its reply may yet come. */
+        private void onSuperseded(Errand errand) {
+            // The writes of one request apply in order, so those behind this one do not count.
+            List<Errand> behind = batch.subList(batch.lastIndexOf(errand), batch.size());
+            if (phones.get(errand.write.getId()).reportsAfter(errand).stream()
+                    .noneMatch(later -> later.attempts > (behind.contains(later) ? 1 : 0))) {
+                throw broken(errand, "is superseded by a report that nobody had sent before it");
+            }
+            if (errand.snapshot == 0) {
+                errand.outcome = Outcome.SUPERSEDED;
+                errand.arrivals.remove(Long.valueOf(arrivedNanos));
+                close(errand);
+            }
+        }
+
         private void onOutcome(Errand errand, Outcome outcome, long snapshot, boolean repeated) {
             history.saw(snapshot);
             Write write = errand.write;
             boolean mark = write.getOp() == Write.Op.MARK;
             if (outcome == Outcome.SUPERSEDED && !mark) {
-                Phone phone = phones.get(write.getId());
-                if (errand.open || (phone.epoch == write.getEpoch() && phone.seq == write.getSeq())) {
-                    throw broken(errand, "is superseded by a report that nobody sent");
-                }
+                onSuperseded(errand);
                 return;
             }
             Outcome meaning = outcome == Outcome.DUPLICATE && !mark ? Outcome.APPLIED : outcome;
