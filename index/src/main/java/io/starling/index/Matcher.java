@@ -26,6 +26,10 @@ final class Matcher {
     private final Set<LabelFilter> pickyFilters = new LinkedHashSet<>();
 
     private long pickyVersion;
+
+    /** The look-ahead slices whose nearest queries may have had the object being matched as a candidate. */
+    private int holdingSlices;
+
     private int listed;
     private int listedLookAhead;
 
@@ -108,7 +112,7 @@ final class Matcher {
                 continue;
             }
             // Each query that still holds the object is about to be hit, and says so again.
-            table.lower(slot, ObjectTable.HELD);
+            holdingSlices = table.release(slot);
             if (labels == oldLabels) {
                 match(change, labels, oldPlace, oldMotion, place, motion, true);
             } else {
@@ -140,9 +144,10 @@ final class Matcher {
                 layer.wide.match(change, to, toMotion, hits);
             }
             if (layer.lookAheadSlices() != 0) {
-                tracks.match(layer, change, to, toMotion);
+                tracks.match(layer, -1, change, to, toMotion);
                 if (from != to || fromMotion != toMotion) {
-                    tracks.match(layer, change, from, fromMotion);
+                    // A nearest query cares where an object was only if it held it.
+                    tracks.match(layer, holdingSlices | layer.areaSlices(), change, from, fromMotion);
                 }
             }
         }

@@ -27,12 +27,15 @@ final class NearestQuery extends StandingQuery {
     /** How many candidates a search looks for. Their number then drifts by about its square root. */
     private int wanted;
 
+    private int heldFlags;
+
     void start(Query query, LabelFilter labelFilter, double reachMeters) {
         Nearest nearest = query.getNearest();
         start(query, labelFilter, Degrees.toE7(nearest.getLon()), Degrees.toE7(nearest.getLat()));
         k = nearest.getK();
         limitMeters = nearest.hasMaxMeters() ? Math.min(reachMeters, nearest.getMaxMeters()) : reachMeters;
         wanted = k + (int) Math.sqrt(k) + 2;
+        heldFlags = ObjectTable.heldAhead(aheadSeconds);
         candidates.truncate(0);
         guardMeters = 0;
     }
@@ -92,7 +95,7 @@ final class NearestQuery extends StandingQuery {
         if (rank >= 0) {
             if (candidates.meters(rank) == meters) {
                 candidates.setFlags(rank, sent | CHANGED);
-                fleet.table.raise(slot, ObjectTable.HELD);
+                fleet.table.raise(slot, heldFlags);
                 return;
             }
             candidates.remove(rank);
@@ -103,7 +106,7 @@ final class NearestQuery extends StandingQuery {
                 meters < guardMeters || (meters == guardMeters && candidates.beatsLast(slot, meters, fleet.ids));
         if (inside && meters <= limitMeters && !excludes(slot, fleet.ids)) {
             candidates.insert(slot, meters, sent | CHANGED, fleet.ids);
-            fleet.table.raise(slot, ObjectTable.HELD);
+            fleet.table.raise(slot, heldFlags);
             if (candidates.size() >= wanted + wanted / 2 + 2) {
                 tighten(bench);
             }
@@ -128,7 +131,7 @@ final class NearestQuery extends StandingQuery {
         // The candidates are a prefix of the same ranking, and keep their flags.
         for (int rank = candidates.size(); rank < found.size(); rank++) {
             candidates.insert(found.slot(rank), found.meters(rank), 0, bench.fleet.ids);
-            bench.fleet.table.raise(found.slot(rank), ObjectTable.HELD);
+            bench.fleet.table.raise(found.slot(rank), heldFlags);
         }
     }
 

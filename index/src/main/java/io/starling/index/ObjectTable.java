@@ -27,8 +27,11 @@ final class ObjectTable {
     private static final int REPORTED = 7;
     private static final int LONGS = 8;
 
-    // STATE is four bytes (flags, speed class, grid, cell size) and then the object's entry in its cell.
-    private static final int CLASS_AT = 8;
+    // STATE is four bytes (flags and speed class, holding slices, grid, cell size) and then the entry in the cell.
+    private static final int CLASS_AT = 4;
+    private static final int CLASS_MASK = 0xF;
+    private static final int SLICES_AT = 8;
+    private static final int SLICE_BITS = 8;
     private static final int GRID_AT = 16;
     private static final int CELL_BITS_AT = 24;
 
@@ -67,7 +70,8 @@ final class ObjectTable {
         int at = LongPages.offset(slot * LONGS);
         page[at + PLACE] = Packed.of(report.lonE7, report.latE7);
         page[at + MOTION] = Motion.of(report);
-        page[at + STATE] = (page[at + STATE] & ~(0xFFL << CLASS_AT)) | (long) speedClass << CLASS_AT | PRESENT;
+        page[at + STATE] =
+                (page[at + STATE] & ~((long) CLASS_MASK << CLASS_AT)) | (long) speedClass << CLASS_AT | PRESENT;
         page[at + EXPIRES] = report.expires;
         page[at + EPOCH] = report.epoch;
         page[at + SEQ] = report.seq;
@@ -97,6 +101,18 @@ final class ObjectTable {
         set(slot, STATE, get(slot, STATE) & ~(long) flag);
     }
 
+    /** Returns the flags that say that a nearest query with this look-ahead has an object as a candidate. */
+    static int heldAhead(double aheadSeconds) {
+        return aheadSeconds > 0 ? HELD | 1 << (SLICES_AT + QueryLayer.slice(aheadSeconds) % SLICE_BITS) : HELD;
+    }
+
+    /** Lowers {@link #HELD}, and returns a bit for at least each slice whose nearest queries held the object. */
+    int release(int slot) {
+        int slices = stateByte(slot, SLICES_AT);
+        lower(slot, HELD | 0xFF << SLICES_AT);
+        return slices | slices << SLICE_BITS;
+    }
+
     long place(int slot) {
         return get(slot, PLACE);
     }
@@ -114,7 +130,7 @@ final class ObjectTable {
     }
 
     int speedClass(int slot) {
-        return stateByte(slot, CLASS_AT);
+        return stateByte(slot, CLASS_AT) & CLASS_MASK;
     }
 
     int grid(int slot) {

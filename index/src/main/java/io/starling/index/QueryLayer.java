@@ -19,6 +19,9 @@ final class QueryLayer {
     /** A bit for each slice that has queries. */
     private int slices;
 
+    /** The same for those that have had a circle or an area since they were last empty. */
+    private int areaSlices;
+
     boolean isEmpty() {
         return slices == 0 && wide.isEmpty();
     }
@@ -26,6 +29,10 @@ final class QueryLayer {
     /** Returns a bit for each look-ahead slice that has queries. */
     int lookAheadSlices() {
         return slices & ~(1 << PRESENT);
+    }
+
+    int areaSlices() {
+        return areaSlices;
     }
 
     /** Returns the root of the slice's tree in {@link QueryCells}. */
@@ -45,6 +52,7 @@ final class QueryLayer {
             roots[slice] = cells.add(roots[slice], cover);
         }
         slices |= 1 << slice;
+        areaSlices |= query instanceof AreaQuery ? 1 << slice : 0;
     }
 
     void remove(StandingQuery query, QueryCells cells, int[] cover) {
@@ -59,10 +67,11 @@ final class QueryLayer {
         }
         if (roots[slice] == QueryCells.NO_TREE) {
             slices &= ~(1 << slice);
+            areaSlices &= slices;
         }
     }
 
-    private static int slice(double aheadSeconds) {
+    static int slice(double aheadSeconds) {
         return aheadSeconds > 0 ? (int) (aheadSeconds / SLICE_SECONDS) : PRESENT;
     }
 }

@@ -36,11 +36,15 @@ final class TrackMatcher {
         probes = new Probes(cells);
     }
 
-    void match(QueryLayer layer, int change, long place, long motion) {
+    /** @param wantedSlices a bit for each slice to look in */
+    void match(QueryLayer layer, int wantedSlices, int change, long place, long motion) {
+        int slices = layer.lookAheadSlices() & wantedSlices;
+        if (slices == 0) {
+            return;
+        }
         if (tracks.length == 0) {
             tracks = new double[DOUBLES * BATCH];
         }
-        int slices = layer.lookAheadSlices();
         int at = DOUBLES * waiting;
         tracks[at + CHANGE] = change;
         lay(at, place, motion, Quadtree.bitsToSpan(slices) * (double) QueryLayer.SLICE_SECONDS);
