@@ -5,7 +5,7 @@ import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 
 /**
- * Sorts objects into grids by speed. While a region serves many look-ahead queries, each moving class is divided further
+ * Sorts objects into grids by speed. While a region serves many look-ahead queries, each fast class is divided further
  * by heading. The choice of grid affects only cost: a search goes by the velocities that a grid really holds.
  */
 final class SpeedClasses {
@@ -17,10 +17,10 @@ final class SpeedClasses {
     /** The top speed of each class but the last, in metres a second. */
     private static final double[] TOP_SPEEDS = {0, 7, 16, 33};
 
-    private static final int[] HEADINGS = {0, 6, 16, 24, 8};
-    private static final int[] FIRST_HEADING_GRID = {0, 5, 11, 27, 51};
+    private static final int[] HEADINGS = {0, 1, 8, 12, 4};
+    private static final int[] FIRST_HEADING_GRID = {0, 1, 5, 13, 25};
 
-    static final int GRIDS = 59;
+    static final int GRIDS = 29;
 
     private SpeedClasses() {}
 
