@@ -1,0 +1,41 @@
+# 200 machines and 1,000 nodes
+
+All runs are at the full load on virtual machines whose traffic goes through tunnels in user space. One machine moves about 50,000 packets a second at most, and round trips grow from 2 ms to 15 ms well before that. There were 3 voters, 6 gateways, 9 ledger nodes and 182 two-core machines for regions. Each row is one run.
+
+## Problem
+
+The first run on 200 machines had an ack p99 of 300 to 900 ms and was often stale, with the region threads 7% busy. On the gateways the tunnel's busiest process used 72 to 88% of a core. Packets were the limit, not work.
+
+Each gateway sent 8,000 to 9,000 orders a second, one for nearly every watch, and each order got a frame of its own in reply. Each ledger node sent 13,500 messages a second.
+
+## 200 nodes
+
+| Design | Cut every | Freshness p50 | p99 | Stale |
+|---|---|---|---|---|
+| Orders leave at once (8897032) | 16 ms | 150 to 220 ms | 400 to 1,500 ms | 10 to 80% |
+| Orders leave once a cut and are answered in the regular frame; the pace grows with the root of the hosts (fcc7181) | 28 ms | 100 ms | 193 ms | 0.3% |
+
+Both changes went in together, so their shares are unknown. The first row gives the range of single seconds at one of five clients.
+
+## 1,000 nodes, five or six to a machine
+
+| Design | Cut every | Freshness p50 | p99 | Ack p99 | Stale |
+|---|---|---|---|---|---|
+| Every node is reached directly (64a5bad) | 62 ms | 400 to 600 ms | 780 ms and more, with up to 12% of writes refused | 580 ms and more | 99% |
+| One relay to a machine | 64 ms | 230 to 270 ms | 340 to 410 ms | 220 to 280 ms | 40 to 80% |
+
+These are ranges of single seconds at one client, after the warm-up. The relay stayed. It costs about 15 more cores in all, and one process's failure now stalls its whole machine until the next view.
+
+## What still misses, and what to try next
+
+A write and its result cross eight hops, of 5 to 10 ms each here, and wait for a cut. On top of that the proof of freshness trails by two cuts, so at a pace of 64 ms it often passes its 430 ms limit while the true age is half that.
+
+1. Send each watch to the gateway for its place. A gateway would then talk to a sixth of the machines.
+2. Keep the cuts quick and feed the hosts only some of them, so that acks and the proof do not pay for the fan-out. `--pace` does this for crowded local clusters.
+
+The rival design, with a log for each region, was not built. It would remove the fan-out from ledger nodes to hosts, but not that from hosts to gateways, which filled its link first.
+
+## Wrong guesses
+
+- 200 small JVMs on 40 cores were expected to be bound by messages. They were bound by their optimizing compilers, which took 4.7 of each machine's 8 cores for minutes.
+- A five-machine run that had become three times slower looked like a regression. One of its machines was losing 31% of its CPU to other tenants.
