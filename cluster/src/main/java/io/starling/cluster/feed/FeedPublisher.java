@@ -1,5 +1,6 @@
 package io.starling.cluster.feed;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -28,6 +29,12 @@ public final class FeedPublisher implements ShardWatcher {
     private static final int SLOTS_PER_STEP = 50_000;
 
     private static final long STEP_GAP_NANOS = MILLISECONDS.toNanos(1);
+
+    /** Each step looks at every session, and hosts that are fed seldom are many and in no hurry. */
+    private static final int STEPS_PER_FEED = 10;
+
+    /** Those hosts can also wait long for a core, so their sessions and the changes that they need last longer. */
+    private static final int MORE_FEEDS_KEPT = 30;
 
     /** 40 MB a second to each host from each ledger node. */
     private static final long NANOS_PER_CONTENTS_BYTE = 25;
@@ -104,23 +111,33 @@ public final class FeedPublisher implements ShardWatcher {
 
     @Override
     public void flush() {
-        long now = env.nanos();
-        if (subscriptions.values().removeIf(s -> s.shards == 0 || now - s.heardNanos > SESSION_NANOS)) {
-            tree = null;
+        if (feedMicros == 0 || !newSnapshots.isEmpty()) {
+            route();
+            sendAll();
         }
+    }
+
+    private void route() {
         BoxTree<Target> targets = tree == null ? indexTargets() : tree;
         for (ShardFeed feed : feeds) {
             if (feed != null) {
                 feed.routeChanges(subscriptions.values(), targets);
+                feed.history.trim(MORE_FEEDS_KEPT * feedMicros);
             }
-        }
-        if (feedMicros == 0 || !newSnapshots.isEmpty()) {
-            subscriptions.values().forEach(this::send);
-            newSnapshots.clear();
         }
         loading.removeIf(target -> (target.subscription().shards & ~target.loaded) == 0);
         if (!loading.isEmpty()) {
             scheduleStep();
+        }
+    }
+
+    /** A session that has lost its last shard ends only here, once its host has been told. */
+    private void sendAll() {
+        subscriptions.values().forEach(this::send);
+        newSnapshots.clear();
+        long longAgo = env.nanos() - SESSION_NANOS - MICROSECONDS.toNanos(MORE_FEEDS_KEPT * feedMicros);
+        if (subscriptions.values().removeIf(s -> s.shards == 0 || s.heardNanos - longAgo < 0)) {
+            tree = null;
         }
     }
 
@@ -134,13 +151,16 @@ public final class FeedPublisher implements ShardWatcher {
     private void scheduleStep() {
         if (!stepScheduled) {
             stepScheduled = true;
-            env.schedule(STEP_GAP_NANOS, this::step);
+            env.schedule(STEP_GAP_NANOS + MICROSECONDS.toNanos(feedMicros) / STEPS_PER_FEED, this::step);
         }
     }
 
     /** Resumes new sessions, and sends a bounded amount of contents. */
     private void step() {
-        flush();
+        route();
+        if (feedMicros == 0) {
+            sendAll();
+        }
         stepScheduled = false;
         long now = env.nanos();
         List<Target> due = loading.stream()

@@ -80,8 +80,8 @@ final class History {
     }
 
     /** Forgets old changes. Call it only when subscribers have been given all that is reached. */
-    void trim() {
-        while (runs.size() > 1 && ageMicros - runs.getFirst().bornMicros > KEPT_MICROS) {
+    void trim(long moreMicros) {
+        while (runs.size() > 1 && ageMicros - runs.getFirst().bornMicros > KEPT_MICROS + moreMicros) {
             if (runs.getFirst().snapshot > reached) {
                 return;
             }

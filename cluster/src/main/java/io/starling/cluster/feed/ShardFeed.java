@@ -49,7 +49,6 @@ final class ShardFeed {
                 subscription.advance(shard, reached);
             }
         }
-        history.trim();
     }
 
     /** Whether the target lacks this shard's contents, and the table is at the snapshot that its changes are at. */
