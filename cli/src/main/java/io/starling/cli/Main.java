@@ -12,6 +12,9 @@ import io.starling.cli.remote.RestoreCommand;
 import io.starling.cli.remote.StatusCommand;
 import io.starling.cli.remote.VerifyCommand;
 import io.starling.cli.remote.WatchCommand;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -65,13 +68,25 @@ public final class Main {
 
     /** A failure's message is for the user. The stack is for a developer, who sets STARLING_DEBUG. */
     private static int explain(Exception failure, CommandLine command, ParseResult parsed) {
-        command.getErr()
-                .println("starling " + command.getCommandName() + ": "
-                        + Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+        command.getErr().println("starling " + command.getCommandName() + ": " + describe(failure));
         if (System.getenv("STARLING_DEBUG") != null) {
             failure.printStackTrace(command.getErr());
         }
         return 1;
+    }
+
+    /** The JDK gives the commonest failures of a file nothing but its path as their message. */
+    private static String describe(Exception failure) {
+        String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+        if (failure instanceof NoSuchFileException) {
+            return message + " does not exist.";
+        }
+        if (failure instanceof AccessDeniedException) {
+            return message + ": permission denied.";
+        }
+        return failure instanceof FileAlreadyExistsException
+                ? message + " exists already, and is in the way."
+                : message;
     }
 
     static final class Version implements IVersionProvider {
