@@ -1,0 +1,73 @@
+package io.starling.cli.formats;
+
+import io.netty.channel.EventLoopGroup;
+import io.starling.api.v1.ExportPart;
+import io.starling.client.ClientOptions;
+import io.starling.client.StarlingClient;
+import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.Node;
+import io.starling.server.api.Access;
+import io.starling.server.api.ApiServer;
+import io.starling.server.disk.DataFolder;
+import io.starling.server.net.Sockets;
+import io.starling.server.runtime.ThreadPlatform;
+import io.starling.server.transport.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A cluster of one node in this process. A folder serves only one name, so that is fixed, and nothing listens there. */
+final class FixtureNode implements AutoCloseable {
+    private static final String NAME = "127.0.0.1:7100";
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    final StarlingClient client;
+    private final DataFolder folder;
+    private final ThreadPlatform platform;
+    private final EventLoopGroup loop = Sockets.newGroup("fixture-api", 1);
+    private final ApiServer server;
+
+    FixtureNode(Path data) throws IOException {
+        folder = DataFolder.open(data, "starling", NAME);
+        platform = new ThreadPlatform(
+                new Transport("starling", NAME, null), 2, folder::diskOf, actor -> new NoMeters(), (actor, failure) -> {
+                    throw new AssertionError(actor + " failed", failure);
+                });
+        var settings = new NodeSettings(
+                NAME, List.of(NAME), "127.0.0.1:7000", "machine", "", 1, EnumSet.allOf(NodeSettings.Role.class));
+        var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        server = ApiServer.start(
+                Node.start(settings, platform).ports().orElseThrow(), anyPort, Access.open(), null, loop, () -> "");
+        client = StarlingClient.connect(
+                ClientOptions.servers("127.0.0.1:" + server.address().getPort())
+                        .pinned(true)
+                        .timeout(PATIENCE)
+                        .retryFor(PATIENCE));
+    }
+
+    /** All parts of an export, as one. */
+    ExportPart export() throws InterruptedException {
+        var all = ExportPart.newBuilder();
+        try (var export = client.export()) {
+            for (ExportPart part = export.next(); part != null; part = export.next()) {
+                all.mergeFrom(part);
+            }
+        }
+        return all.build();
+    }
+
+    @Override
+    public void close() throws IOException {
+        client.close();
+        server.close();
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        platform.close();
+        folder.close();
+    }
+}

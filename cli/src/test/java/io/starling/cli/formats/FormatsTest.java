@@ -1,0 +1,106 @@
+package io.starling.cli.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.TextFormat;
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.StoredObject;
+import io.starling.cli.backup.BackupFile;
+import io.starling.cli.backup.Backups;
+import io.starling.client.Queries;
+import io.starling.client.Writes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every version opens whole what each release wrote. When this fails, mend the code: a fixture never changes. */
+@Timeout(180)
+class FormatsTest {
+    static final String DATA = "data.zip";
+    static final String BACKUP = "fleet.backup";
+    static final String CONTENTS = "contents.txtpb";
+
+    @TempDir
+    Path data;
+
+    static List<Path> releases() throws IOException {
+        try (Stream<Path> folders = Files.list(Path.of("src/test/formats"))) {
+            return folders.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void aDataFolderOpensWholeAndGoesOn(Path release) throws Exception {
+        unzip(release.resolve(DATA));
+        List<StoredObject> objects = contents(release).getObjectsList();
+        try (var node = new FixtureNode(data)) {
+            assertThat(node.export().getObjectsList()).containsExactlyInAnyOrderElementsOf(objects);
+            assertThat(node.client
+                            .query(Queries.nearest(0, 0, 1000).build())
+                            .join()
+                            .getMembersList())
+                    .extracting(Member::getId)
+                    .containsExactlyInAnyOrderElementsOf(objects.stream()
+                            .filter(FormatsTest::isPresent)
+                            .map(StoredObject::getId)
+                            .toList());
+            assertThat(node.client
+                            .write(Writes.update("new", 1, 0, 0).build())
+                            .join()
+                            .isApplied())
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void aBackupIsReadWholeAndRestores(Path release) throws Exception {
+        ExportPart expected = contents(release);
+        var read = ExportPart.newBuilder();
+        BackupFile.Summary summary = BackupFile.read(release.resolve(BACKUP), read::mergeFrom);
+        assertThat(read.getObjectsList()).containsExactlyInAnyOrderElementsOf(expected.getObjectsList());
+        assertThat(read.getKeysList()).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected.getKeysList());
+
+        try (var node = new FixtureNode(data)) {
+            Backups.restore(node.client, release.resolve(BACKUP), summary, progress -> {});
+            assertThat(timeless(node.export())).containsExactlyInAnyOrderElementsOf(timeless(expected));
+        }
+    }
+
+    /** What does not depend on today's date: a restore may forget what has long been gone, and dates nothing ahead. */
+    private static List<StoredObject> timeless(ExportPart contents) {
+        return contents.getObjectsList().stream()
+                .filter(object -> isPresent(object) || object.getMarksCount() > 0)
+                .map(object -> object.toBuilder().clearReported().build())
+                .toList();
+    }
+
+    /** Whatever has an expiry in a fixture had expired when that was written. */
+    private static boolean isPresent(StoredObject object) {
+        return object.getPlaced() && object.getExpires() == 0;
+    }
+
+    private static ExportPart contents(Path release) throws IOException {
+        return TextFormat.parse(Files.readString(release.resolve(CONTENTS)), ExportPart.class);
+    }
+
+    private void unzip(Path archive) throws IOException {
+        try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path file = data.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(zip, file);
+            }
+        }
+    }
+}
