@@ -31,7 +31,7 @@ These are ranges of single seconds at one client, after the warm-up. The relay s
 A write and its result cross eight hops, of 5 to 10 ms each here, and wait for a cut. On top of that the proof of freshness trails by two cuts, so at a pace of 64 ms it often passes its 430 ms limit while the true age is half that.
 
 1. Send each watch to the gateway for its place. A gateway would then talk to a sixth of the machines.
-2. Keep the cuts quick and feed the hosts only some of them, so that acks and the proof do not pay for the fan-out. `--pace` does this for crowded local clusters.
+2. Keep the cuts quick and feed the hosts only some of them, so that acks and the proof do not pay for the fan-out. `--feed-every` does this for crowded local clusters.
 
 The rival design, with a log for each region, was not built. It would remove the fan-out from ledger nodes to hosts, but not that from hosts to gateways, which filled its link first.
 
