@@ -33,5 +33,27 @@ a search reads at least one cell in each. Cells of 32 objects, not 64, made `ahe
 
 ## The choice
 
-Classes with headings. What to try next: keep the objects that most queries want (the free ones) in grids of their own, so that
-a search reads a third of the entries; and follow an object's old and new track in one walk.
+Classes with headings.
+
+## A second attempt
+
+Since the tracks cap the ratio, they were made cheaper. Each row is one pair of runs of `ahead 0.25`, side by side in two JVMs.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Walks start below the empty cells (commit 224a6e4) | 4.22 | 3.80 | Yes |
+| The old track is followed only in slices that held the object (commit 1580da5) | 3.87 | 3.60 | Yes |
+| 26 grids, not 55 (commit 4b138f8) | 3.86 | 3.64 | Yes |
+| Query cells divide at 12, not 24 | 3.77 | 4.24 | No |
+| Query cells divide at 40 | 3.86 | 4.09 | No |
+
+Fewer headings won because outside the hotspots a heading's cell is wider than its window, so each grid costs a whole cell.
+
+| µs for each update, seeds 21, 22 and 23 | `ahead` | `rush` |
+|---|---|---|
+| Before these changes | 5.01, 3.94, 4.17 | 1.95, 1.69, 2.11 |
+| With them | 4.12, 3.51, 3.71 | 1.66, 1.91, 1.58 |
+| With them, and every object in one grid | 7.06, 5.88, 6.00 | 1.88, 1.68, 1.58 |
+
+**The ratio is now 1.6 to 1.7, and the target is still missed.** What to try next: keep the objects that most queries want
+(the free ones) in grids of their own, so that a search in a hotspot reads a third of the entries.

@@ -27,6 +27,23 @@ whole fleet, so each report paid for an exact distance to each such query. With 
 (`IndexBenchmark abroad 0.1`) an update cost 3.68 µs, against 2.56 in `rush`. Such queries are now kept in a plain list and
 tested by the chord between unit vectors: 2.43, against 2.37. The same list serves the poles and the 180th meridian.
 
+## Three slow cases
+
+Each has a scenario in `IndexBenchmark`. These are µs for each update, one run each, before and with commit 26e6061. The
+changes reported were equal in number. `rush` took about 2.
+
+| Scenario | The cause | The remedy | Before | After |
+|---|---|---|---|---|
+| `picky 0.1`: 1% of the riders want two common tags that 0.01% of the fleet has together | A search read the whole region, and every free car then hit the query. | Count the matches by label set, and list the query under its whole filter. | 6.0 | 2.5 |
+| `roads 0.1`: 100 corridors of 5 km by 40 m | Every change within 2.5 km was a hit. | Up to 32 small covers. | 3.1 | 2.4 |
+| `combs 0.02`: ten combs of 2,500 teeth | Every band of latitude held all 5,000 edges. | Bands of longitude. | 92.6 | 3.4 |
+
+## Shorter walks
+
+A city lies about 14 levels below the root of the query cells. Commit 224a6e4 remembers, for each tile of about 3 km, the
+first cell on the way down that lists anything. Side by side, `ahead` fell from 4.22 to 3.80 µs. On `rush` the gain cannot
+be told from noise: 2.04 to 1.95 in that run, and 1.95 to 1.66, 1.69 to 1.91 and 2.11 to 1.58 in three later pairs.
+
 ## Where it stands
 
 The budget is missed: 2.1 to 2.6 µs at the full load, on the busy machine. The benchmark has not run on a quiet one.
@@ -41,4 +58,4 @@ The budget is missed: 2.1 to 2.6 µs at the full load, on the busy machine. The 
 | 8% | Fetching queries into the cache |
 | 5% | Listing and unlisting queries |
 
-What to try next: covers of 16 bytes, not 24, and starting each walk below the empty top levels of the query cells.
+What to try next: covers of 16 bytes, not 24, and letting a slow object skip the lists inside a safe distance.
