@@ -41,7 +41,11 @@ final class Recovery {
 
     /** The member must not help to elect a log that is older than this. */
     Claim newest() {
-        return claims.values().stream().reduce(Claim.getDefaultInstance(), Rosters::newer);
+        // An empty log is no newer than none, but its roster still says who must answer.
+        return claims.values().stream()
+                .filter(claim -> claim.getRoster().getVotersCount() > 0)
+                .reduce(Rosters::newer)
+                .orElse(Claim.getDefaultInstance());
     }
 
     /** The member may have voted in any term up to this. */
@@ -62,6 +66,9 @@ final class Recovery {
     boolean conclude() {
         List<String> voters = Rosters.voterNames(newest().getRoster());
         int count = voters.size();
+        if (count == 0) {
+            return false;
+        }
         int heard = answered(voters, 0);
         int majority = count / 2 + 1;
         boolean leaderAnswered = answers.values().stream().anyMatch(a -> a.getLeads() && a.getTerm() == term);

@@ -110,6 +110,30 @@ class RaftConsensusTest {
         assertThat(group.settlesWithin(3_000)).isTrue();
     }
 
+    @Test
+    void aFounderThatLostEveryEntryDoesNotElectALaggingVoter() {
+        var group = new Group(1, THREE);
+        THREE.forEach(group::start);
+        SimNode founder = group.world.node("a");
+        List<Runnable> rollBacks = new ArrayList<>();
+        group.world.network().tap((from, to, message) -> {
+            if (rollBacks.isEmpty() && message.getConsensus().hasRaft()) {
+                rollBacks.add(founder.backUp());
+            }
+            return message;
+        });
+        assertThat(group.settlesWithin(700)).isTrue();
+        group.world.network().isolate(List.of("c"));
+        group.world.runFor(millis(1_000));
+        group.world.node("b").crash();
+        rollBacks.get(0).run();
+        group.world.network().heal();
+        group.start("a");
+        assertThat(group.commitsWithin(2_000)).isFalse();
+        group.start("b");
+        assertThat(group.settlesWithin(2_000)).isTrue();
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void aRolledBackVoterDoesNotElectALaggingOne(long seed) {
