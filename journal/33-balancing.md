@@ -1,0 +1,48 @@
+# Balancing regions
+
+## The problem
+
+A crowd of 40,000 objects and 20,000 riders gathers on a few hundred metres. The busiest region thread may use at most 1.5
+times the mean, the usual waits must hold, and the map must settle afterwards.
+
+## Three rules on the same traffic
+
+```sh
+benchmarks/local --nodes 8 --scenario stadium --scale 0.25 --warmup 50 --seconds 40 --crowd-seconds 10 --crowd-leaves --seed 2
+```
+
+Each rule ran once, on 22 cores of a shared machine. The spread is of the regions' measured time by thread, from the status
+every 2 s. No answer was wrong.
+
+| Rule | Busiest over mean, crowd present | At its worst | New regions | p99 at the stadium: freshness, first answer |
+|---|---|---|---|---|
+| The map is frozen once the fleet has loaded (commit ef087de) | 1.88 to 1.98 | 2.13 | 0 | 62, 47 ms |
+| Counts of objects and queries (commit dceb21f) | 1.19 to 1.22 | 1.35 | 23 | 75, 67 ms |
+| Measured time, blended with counts (commit 3f55245) | 1.13 to 1.16 | 1.33 | 40 | 57, 45 ms |
+
+The frozen map misses the spread, but to our surprise it kept the waits: at this scale its busiest thread was only half
+busy. Counts do nearly as well as time, with fewer changes, because this crowd costs about what it counts. Time was kept,
+since counts cannot see a large k, a large polygon or look-ahead. One run each is too little to rank the waits.
+
+With the kept rule the map went from 36 regions to 41, and was back at 37 within 20 s of the crowd's setting off. Before the
+crowd set out the map stood still. When the crowd came over 85 s (seed 3), freshness at the stadium was 45 ms, and the
+busiest thread never passed 1.23 times the mean. That run made 26 new regions. The full ten minutes have not been run.
+
+## What went wrong first
+
+On a machine with a load average over 100, the first run had a median freshness of 920 ms, and said nothing about balancing.
+
+The second had a p99 of 288 ms at the stadium, for as long as the crowd stayed, although the regions took only a third of
+their threads. The bench numbered the crowd last, so all its 40,000 reports fell due within 77 ms of each round. Commit 707a6c6
+spreads them over the round, and the next run, which also had the new split lines, gave 59 ms. That changed the load, not the
+server: a crowd that really reports in step will still see the longer waits, and so will the other queries on its gateways.
+
+## Where to cut
+
+The first rule cut at the median of the cost, which runs through the middle of a hotspot. Commit c41841f takes the line
+through the thinnest crowd that leaves 30% on each side. With 38 regions and the same seed, the queries that span a border
+fell from 10,300 to 8,400 of 95,000. Its first version measured the crowd on both sides together, and so favoured the very
+rim of a hotspot. It now goes by the more crowded side.
+
+Regions that split while the fleet was loading stayed small, since two halves merged only below half the limit. At 0.7 there
+were 36 before the crowd came, not 38, and 47 in a run of `awkward`, not 57. Seeds and load differed between those runs.
