@@ -36,6 +36,10 @@ final class Balancer {
     private static final double REGIONS_PER_HOST_WHEN_OVERLAPPING = 1.4;
 
     private static final double REGIONS_PER_HOST_WHEN_MANY = 1.1;
+
+    /** Regions end up between half the limit and all of it, so this still leaves one for each host. */
+    private static final double REGIONS_PER_HOST_WHEN_CROWDED = 0.8;
+
     private static final int MANY_HOSTS = 64;
     private static final double MERGE_BELOW = 0.7;
 
@@ -70,8 +74,9 @@ final class Balancer {
         hostShare = 1.0 / hosts;
         double regionsPerHost =
                 REGIONS_PER_HOST + loads.overlap() * (REGIONS_PER_HOST_WHEN_OVERLAPPING - REGIONS_PER_HOST);
+        double whenMany = loads.crowded() ? REGIONS_PER_HOST_WHEN_CROWDED : REGIONS_PER_HOST_WHEN_MANY;
         limit = Math.max(
-                hostShare / (hosts > MANY_HOSTS ? REGIONS_PER_HOST_WHEN_MANY : regionsPerHost),
+                hostShare / (hosts > MANY_HOSTS ? whenMany : regionsPerHost),
                 Math.min(0.9 * hostShare, SMALL_WEIGHT / Math.max(1, loads.totalWeight())));
         draft.standing.forEach(record -> cells.computeIfAbsent(record.getPath(), path -> new ArrayList<>())
                 .add(record));

@@ -11,13 +11,19 @@ import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What the Raft log has decided so far: the members, the shards with their committed lengths, and the regions. */
 final class ClusterState {
     private final NavigableMap<String, NodeRecord> members = new TreeMap<>();
+
+    /** The same members, for the look-ups that the leader makes for each of them at every cut. */
+    private final Map<String, NodeRecord> membersByName = new HashMap<>();
+
     private final NavigableMap<Long, RegionRecord> regions = new TreeMap<>();
     private final List<ShardRecord> shards = new ArrayList<>();
     private long cluster;
@@ -84,6 +90,8 @@ final class ClusterState {
         lastRegion = change.hasLastRegion() ? change.getLastRegion() : lastRegion;
         change.getRemovedList().forEach(members::remove);
         change.getJoinedList().forEach(node -> members.put(node.getPeer().getNode(), node));
+        change.getRemovedList().forEach(membersByName::remove);
+        change.getJoinedList().forEach(node -> membersByName.put(node.getPeer().getNode(), node));
         change.getShardsList().forEach(shard -> shards.set(shard.getNumber(), shard));
         change.getDroppedRegionsList().forEach(regions::remove);
         change.getRegionsList().forEach(region -> regions.put(region.getRegion().getId(), region));
@@ -109,7 +117,7 @@ final class ClusterState {
 
     /** Whether this very process is a member. */
     boolean isMember(Peer peer) {
-        NodeRecord member = members.get(peer.getNode());
+        NodeRecord member = membersByName.get(peer.getNode());
         return member != null && member.getPeer().getIncarnation() == peer.getIncarnation();
     }
 

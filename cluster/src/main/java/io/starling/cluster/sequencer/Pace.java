@@ -24,7 +24,7 @@ final class Pace {
     private static final double MOST_STRETCH = 0.5;
 
     /** Cuts that reach no host are cheap, and it takes three of them to prove a result fresh. */
-    private static final long BETWEEN_FEEDS_NANOS = MILLISECONDS.toNanos(20);
+    private static final long BETWEEN_FEEDS_NANOS = MILLISECONDS.toNanos(25);
 
     private final long feedNanos;
     private double slowdown = 1;

@@ -15,6 +15,11 @@ record Patience(int members, long feedMicros) {
     private static final int MEMBERS_PER_EXTRA_PERIOD = 400;
     private static final long FEED_MICROS_PER_EXTRA_PERIOD = 50_000;
 
+    /** Whether the hosts queue for a few cores, so that their lateness and measured time say little about them. */
+    boolean crowded() {
+        return feedMicros != 0;
+    }
+
     /** The silence after which a member is removed. */
     long timeoutNanos() {
         return LEAST_TIMEOUT_NANOS

@@ -50,7 +50,7 @@ final class Planner {
         replicas = new Replicas(state, roster, commits, nowNanos);
         primaries = new Primaries(state, roster, commits, nowNanos);
         regions = new RegionLifecycle(state, loads);
-        stragglers = new Stragglers(MICROSECONDS.toNanos(settings.feedMicros()), state);
+        stragglers = new Stragglers(state);
         voters = new Voters(state, roster, consensus);
         repairedNanos = nowNanos;
         balancedNanos = nowNanos - BALANCE_NANOS;
@@ -60,7 +60,10 @@ final class Planner {
     Reconfiguration plan(long nowNanos) {
         Reconfiguration.Builder change = Reconfiguration.newBuilder();
         roster.plan(change, nowNanos);
-        boolean due = state.version() != repairedVersion || nowNanos - repairedNanos > REPAIR_NANOS;
+        // In a large cluster changes are gathered, since each sends every gateway the whole map.
+        int extraPeriods = roster.patience().extraPeriods();
+        boolean due = (extraPeriods == 0 && state.version() != repairedVersion)
+                || nowNanos - repairedNanos > (1 + 2 * extraPeriods) * REPAIR_NANOS;
         // While nodes keep joining, repairs go on between their entries.
         boolean joinsOnly = change.getRemovedCount() == 0
                 && change.getJoinedList().stream()
@@ -88,7 +91,9 @@ final class Planner {
     private void balance(Reconfiguration.Builder change, long nowNanos) {
         List<Presence> present = roster.present();
         pace.review(present);
-        stragglers.plan(present, change);
+        if (!roster.patience().crowded()) {
+            stragglers.plan(present, change);
+        }
         voters.steer(settings.name(), nowNanos);
         if (change.getShardsCount() == 0) {
             primaries.balance(change, replicas.plan(change, nowNanos), nowNanos);

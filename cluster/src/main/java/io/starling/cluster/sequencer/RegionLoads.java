@@ -70,7 +70,7 @@ final class RegionLoads {
             totalWeight += load.weight;
         }
         double clarity = (totalBusy / Math.max(1, hosts) - NOISY_BUSY) / (CLEAR_BUSY - NOISY_BUSY);
-        trust = Math.max(0, Math.min(MOST_TRUST, clarity));
+        trust = crowded() ? 0 : Math.max(0, Math.min(MOST_TRUST, clarity));
     }
 
     double share(RegionRecord record) {
@@ -88,6 +88,10 @@ final class RegionLoads {
         }
         double excess = (onBorders / queries - USUAL_ON_BORDERS) / (MOST_ON_BORDERS - USUAL_ON_BORDERS);
         return Math.max(0, Math.min(1, excess));
+    }
+
+    boolean crowded() {
+        return roster.patience().crowded();
     }
 
     double totalWeight() {

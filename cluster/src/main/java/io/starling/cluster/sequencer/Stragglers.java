@@ -28,14 +28,11 @@ final class Stragglers {
     private static final long REST_MICROS = MINUTES.toMicros(5);
     private static final long WARM_UP_MICROS = SECONDS.toMicros(45);
 
-    private final long marginNanos;
     private final ClusterState state;
     private final Map<String, Integer> strikes = new HashMap<>();
     private final Map<Peer, Long> firstSeen = new HashMap<>();
 
-    /** Hosts that are fed seldom queue for their cores, and the last in line is no straggler. */
-    Stragglers(long feedNanos, ClusterState state) {
-        marginNanos = MARGIN_NANOS + 2 * feedNanos;
+    Stragglers(ClusterState state) {
         this.state = state;
     }
 
@@ -80,8 +77,8 @@ final class Stragglers {
                 .orElse(0);
     }
 
-    private long limit(Stream<Long> values) {
+    private static long limit(Stream<Long> values) {
         List<Long> sorted = values.sorted().toList();
-        return 2 * sorted.get(sorted.size() * 3 / 4) + marginNanos;
+        return 2 * sorted.get(sorted.size() * 3 / 4) + MARGIN_NANOS;
     }
 }
