@@ -9,10 +9,12 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.ShardRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,7 @@ final class Roster {
     private final Map<String, Presence> heard = new TreeMap<>();
     private final Map<String, Departure> departed = new HashMap<>();
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
+    private final Set<String> leavers = new HashSet<>();
     private final long startNanos;
     private final String formerLeader;
     private final long feedMicros;
@@ -85,7 +88,9 @@ final class Roster {
             boolean named = request.getNode().equals(name)
                     || (!member.getApi().isEmpty() && request.getNode().equals(member.getApi()));
             boolean weaker = request.getBrief() && member.getDrain() == NodeRecord.Drain.FULL;
-            if (named && !weaker) {
+            if (named && weaker) {
+                leavers.add(name);
+            } else if (named) {
                 NodeRecord.Drain drain = request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL;
                 drains.put(name, request.getUndo() ? NodeRecord.Drain.NONE : drain);
             }
@@ -152,11 +157,12 @@ final class Roster {
 
     /** How long ago the leader was last in touch with a majority. Only meaningful while {@link #hearsMajority}. */
     long majorityAgeNanos(long nowNanos) {
-        return state.members().keySet().stream()
+        List<String> counted = counted();
+        return counted.stream()
                 .filter(heard::containsKey)
                 .mapToLong(member -> nowNanos - Objects.requireNonNull(heard.get(member)).heardNanos)
                 .sorted()
-                .skip(state.members().size() / 2)
+                .skip(counted.size() / 2)
                 .findFirst()
                 .orElse(0);
     }
@@ -175,11 +181,20 @@ final class Roster {
 
     private boolean hearsMajority(long nowNanos, long windowNanos) {
         int count = 0;
-        for (String member : state.members().keySet()) {
+        List<String> counted = counted();
+        for (String member : counted) {
             Presence presence = heard.get(member);
             count += presence != null && nowNanos - presence.heardNanos <= windowNanos ? 1 : 0;
         }
-        return state.members().isEmpty() || 2 * count > state.members().size();
+        return counted.isEmpty() || 2 * count > counted.size();
+    }
+
+    /** The members of which a majority is needed. */
+    private List<String> counted() {
+        return state.members().values().stream()
+                .filter(member -> !member.getLeaving())
+                .map(Spread::name)
+                .toList();
     }
 
     /** Admits new processes, removes silent ones, and records drains. */
@@ -195,10 +210,14 @@ final class Roster {
                 heard.remove(name);
             } else if (drain != member.getDrain()) {
                 LOG.info("Setting the drain of {} to {}", name, drain);
-                change.addJoined(member.toBuilder().setDrain(drain));
+                change.addJoined(member.toBuilder().setDrain(drain).setLeaving(false));
+            } else if (leavers.contains(name) && !member.getLeaving()) {
+                LOG.info("{} is drained and stops, so it no longer counts towards a majority", name);
+                change.addJoined(member.toBuilder().setLeaving(true));
             }
         });
         drains.clear();
+        leavers.clear();
         for (Presence presence : heard.values()) {
             if (!state.isMember(presence.record.getPeer()) && nowNanos - presence.heardNanos < timeoutNanos()) {
                 change.addJoined(admit(presence.record).toBuilder().setAdmission(state.version() + 1));

@@ -108,6 +108,21 @@ class SequencerTest {
     }
 
     @Test
+    void mostNodesCanStopAtOnceWhenTheyAreDrained() {
+        var cluster = new TestCluster(12);
+        cluster.place(500, 10);
+        IntStream.range(5, 12).forEach(cluster::drain);
+        cluster.await(
+                s -> s.getNodesList().stream().filter(NodeStatus::getDrained).count() == 7);
+
+        IntStream.range(5, 12).forEach(cluster::announceStop);
+        IntStream.range(5, 12).forEach(node -> cluster.world.node(name(node)).crash());
+
+        cluster.await(s -> s.getNodesCount() == 5);
+        assertThat(cluster.place(500, 11)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
     void aClusterOfOneGrowsToThreeCopies() {
         var cluster = new TestCluster(1);
         assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);

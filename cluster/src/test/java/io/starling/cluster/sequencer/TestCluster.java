@@ -115,6 +115,13 @@ final class TestCluster {
         ask(name(0), DrainRequest.newBuilder().setNode(name(node)).build());
     }
 
+    /** Says goodbye, as a node does on SIGTERM. */
+    void announceStop(int node) {
+        ask(
+                name(node),
+                DrainRequest.newBuilder().setNode(name(node)).setBrief(true).build());
+    }
+
     Optional<ClusterStatus> status(int node) {
         return ask(name(node), DrainRequest.getDefaultInstance());
     }
