@@ -230,6 +230,47 @@ class RaftConsensusTest {
         }
     }
 
+    /** A bad disk matters most when the only other copy of an entry is out of reach. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void keepsAnEntryThatOnlyABadDiskAndOneOtherVoterHad(long seed) {
+        var group = new Group(seed, ALL.subList(0, seed % 4 == 0 ? 5 : 3));
+        World world = group.world;
+        var random = new Random(world.random().nextLong());
+        ALL.forEach(group::start);
+        String victim = ALL.get(random.nextInt(4));
+        List<Runnable> pastDisks = new ArrayList<>(List.of(world.node(victim)::wipe));
+        world.network().tap((from, to, message) -> {
+            // Disks from the founding, an election or a change of seats are the odd ones.
+            if (from.node().equals(victim) && (message.getConsensus().hasStanding() || random.nextInt(30) == 0)) {
+                pastDisks.add(world.node(victim).backUp());
+            }
+            return message;
+        });
+        assertThat(group.settlesWithin(700)).isTrue();
+        for (int round = 0; round < 4; round++) {
+            List<String> names = new ArrayList<>(ALL);
+            Collections.shuffle(names, random);
+            group.wanted = random.nextBoolean() ? group.wanted : names.subList(0, random.nextBoolean() ? 3 : 5);
+            assertThat(group.settlesWithin(10_000)).as("%s", group).isTrue();
+            List<String> others = new ArrayList<>(group.wanted);
+            others.remove(victim);
+            Collections.shuffle(others, random);
+            List<String> lagging = others.subList(0, others.size() / 2);
+            world.network().isolate(lagging);
+            world.runFor(random.nextLong(millis(random.nextBoolean() ? 50 : 900)));
+            pastDisks.get(random.nextInt(pastDisks.size())).run();
+            world.network().heal();
+            world.network().isolate(others.subList(lagging.size(), others.size()));
+            group.start(victim);
+            world.runFor(random.nextLong(millis(1_200)));
+            injure(group, world.node(ALL.get(random.nextInt(ALL.size()))), random);
+            world.runFor(random.nextLong(millis(600)));
+            mend(group);
+            assertThat(group.settlesWithin(10_000)).as("%s", group).isTrue();
+        }
+    }
+
     private static void injure(Group group, SimNode node, Random random) {
         World world = group.world;
         switch (random.nextInt(8)) {
