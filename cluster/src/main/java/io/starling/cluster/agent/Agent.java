@@ -47,6 +47,7 @@ public final class Agent implements Actor {
     private long cluster;
     private long leaderNumber;
     private long leaderNanos;
+    private long leaderSentNanos;
     private long view;
     private long snapshot;
     private long periodNanos = MILLISECONDS.toNanos(80);
@@ -127,6 +128,7 @@ public final class Agent implements Actor {
         leader = from;
         leaderNumber = lead.getNumber();
         leaderNanos = env.nanos();
+        leaderSentNanos = lead.getSentNanos();
         voters = lead.getVotersList();
         periodNanos = lead.getHeartbeatNanos();
         if (lead.getIncarnation() == env.incarnation()) {
@@ -222,6 +224,7 @@ public final class Agent implements Actor {
                 .setIncarnation(env.incarnation())
                 .setSentNanos(sentNanos)
                 .setLeaderAgeNanos(sentNanos - leaderNanos)
+                .setLeaderSentNanos(leaderSentNanos)
                 .setWallMicros(env.wallMicros())
                 .setView(view);
         if (all) {

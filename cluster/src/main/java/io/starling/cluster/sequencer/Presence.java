@@ -25,6 +25,10 @@ final class Presence {
     final Map<Integer, Host> hosts = new TreeMap<>();
 
     long heardNanos;
+
+    /** Like {@link #heardNanos}, less the time that the messages took if that was unusually long. */
+    long contactNanos;
+
     long view;
     long sentNanos;
 

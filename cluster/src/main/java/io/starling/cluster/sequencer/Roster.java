@@ -80,6 +80,9 @@ final class Roster {
         // A node that cannot hear the leader is as absent as one that cannot be heard.
         long usualAgeNanos = timeoutNanos() / 5 + greetNanos();
         presence.heardNanos = nowNanos - Math.max(0, beat.getLeaderAgeNanos() - usualAgeNanos);
+        // A heartbeat that was long on its way may predate a partition. The bound is for an echo of another's clock.
+        long roundTripNanos = Math.min(ABSENCE_NANOS, nowNanos - beat.getLeaderSentNanos() - beat.getLeaderAgeNanos());
+        presence.contactNanos = presence.heardNanos - Math.max(0, Math.max(0, roundTripNanos) - timeoutNanos() / 8);
         return presence;
     }
 
@@ -160,7 +163,7 @@ final class Roster {
         List<String> counted = counted();
         return counted.stream()
                 .filter(heard::containsKey)
-                .mapToLong(member -> nowNanos - Objects.requireNonNull(heard.get(member)).heardNanos)
+                .mapToLong(member -> nowNanos - Objects.requireNonNull(heard.get(member)).contactNanos)
                 .sorted()
                 .skip(counted.size() / 2)
                 .findFirst()
@@ -169,7 +172,7 @@ final class Roster {
 
     /** Whether the leader may cut. A call also tells that the leader's own thread is running. */
     boolean hearsMajority(long nowNanos) {
-        boolean majority = hearsMajority(nowNanos, timeoutNanos());
+        boolean majority = mostAreHeard(nowNanos);
         boolean stalled = nowNanos - reviewedNanos > timeoutNanos() / 2;
         // Once all members are back, a cold start is no more reason to bear with one that falls silent.
         if (nowNanos - listeningNanos >= 0 ? !majority || stalled : !gathering(nowNanos)) {
@@ -179,7 +182,8 @@ final class Roster {
         return majority;
     }
 
-    private boolean hearsMajority(long nowNanos, long windowNanos) {
+    private boolean mostAreHeard(long nowNanos) {
+        long windowNanos = timeoutNanos();
         int count = 0;
         List<String> counted = counted();
         for (String member : counted) {
@@ -200,7 +204,7 @@ final class Roster {
     /** Admits new processes, removes silent ones, and records drains. */
     void plan(Reconfiguration.Builder change, long nowNanos) {
         // The shorter window keeps a leader that was cut off from removing the others one by one as they fall silent.
-        boolean mayRemove = hearsMajority(nowNanos, timeoutNanos() / 2);
+        boolean mayRemove = majorityAgeNanos(nowNanos) <= timeoutNanos() / 2;
         state.members().forEach((name, member) -> {
             NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
             if (mayRemove && silentNanos(name, nowNanos) > timeoutNanos()) {

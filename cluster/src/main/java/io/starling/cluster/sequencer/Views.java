@@ -138,6 +138,7 @@ final class Views {
         return Lead.newBuilder()
                 .setCluster(state.cluster())
                 .setNumber(state.number())
+                .setSentNanos(env.nanos())
                 .setHeartbeatNanos(roster.timeoutNanos() / 5)
                 .addAllVoters(consensus.voters());
     }

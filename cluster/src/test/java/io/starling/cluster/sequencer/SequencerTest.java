@@ -10,6 +10,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
@@ -209,6 +210,25 @@ class SequencerTest {
         assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
         cluster.world.network().heal();
         cluster.await(s -> s.getNodesCount() == 13);
+    }
+
+    @Test
+    void aLateHeartbeatDoesNotLetAMinorityRemoveTheOthers() {
+        var cluster = new TestCluster(7);
+        ClusterStatus before = cluster.await(s -> voters(s).size() == 5);
+        List<String> side = List.of(name(0), name(1), name(2));
+        assertThat(side).contains(before.getLeader()).isSubsetOf(voters(before));
+        Network network = cluster.world.network();
+        network.hold(name(6), before.getLeader());
+        cluster.world.runFor(World.millis(90));
+        network.isolate(side);
+        cluster.world.runFor(World.millis(280));
+
+        network.heal();
+        network.isolate(side);
+        cluster.world.runFor(World.millis(720));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
     }
 
     @Test
