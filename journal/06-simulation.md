@@ -14,8 +14,9 @@ Only the second was built.
 | Search for one assignment of the unknown writes that explains all answers | Exponential, and a failure names no single answer. |
 | Retry each write until it has an outcome, and judge at the end | A `duplicate`, or a mark's repeated outcome, names the snapshot of the first attempt. |
 
-The second needs a phone to send its next report only after the last one's outcome, so several reports of one object are
-never in flight together. Racing marks are, and the oracle tries their orders within a snapshot.
+The second fails for a report that the phone's next one overtakes: its retry is only `superseded`. So a phone overtakes
+only reports that leave no trace (no tags, expiry or removal), and the oracle accepts such a report, or its absence, until
+a later one applies. For racing marks it tries their orders within a snapshot.
 
 ## What it found
 
@@ -28,6 +29,8 @@ never in flight together. Racing marks are, and the oracle tries their orders wi
 | A full disk at start left a node up with a dead sequencer | 1 of 2,000 | The failure stops the node |
 
 No seed showed a wrong member. After these fixes, 9,500 seeds ran without a failure.
+
+Rarer faults are in [the next entry](07-rare-seeds.md).
 
 ## Wrong guesses
 

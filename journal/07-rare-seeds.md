@@ -1,0 +1,39 @@
+# What 100,000 seeds found that 9,500 did not
+
+## The problem
+
+After 9,500 clean seeds, a sweep of 100,100 had nine failures. Seeds drift with every change, so each cause was traced on
+the build that failed, and got a directed test that fails without its fix.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | Two racing claims both lost | The founder died before its first cut. Its successor had heard from it, took the cluster for running, and counted snapshot time from zero. The next restart jumped 57 years, and the claims' keys expired. | Time goes on only from a cut that the node saw being made |
+| 2 | A node stopped: more applied than committed | A backup with a late view took an image from a later epoch. Nothing was lost, but its check could not tell. | An image is not served to an earlier epoch |
+| 4 | A node never rejoined | A sole seed that had lost its seat had nobody to ask for the leader | The leader announces itself to the seeds |
+| 1 | No leader, for good | Two voters were left while the other nodes rested or had just joined. `status` showed no problem, so a second disk was wiped. | A resting node takes an empty seat, and `status` shows one at once |
+| 1 | A second cluster | A wiped sole seed heard from nobody for 450 ms | It founds only with `--found` |
+
+Then the simulation got overtaken reports, shared machines, overload, and a bound on staleness after one loss. That and
+a second large sweep found three more.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 3 of 400 | Stale for over 1 s after one loss | A restarted leader bore with any silence for 3 s, even of a node that had been back | That ends when all members are back |
+| 1 of 4,000 | A committed cut was replaced | A founder's log was corrupt right after its first record. An empty log tied with no log, whose roster is empty, so the voter compared logs with nobody and elected one that lagged. | The roster of an empty log counts |
+| 1 of 100,100 | Three of seven nodes served after a partition | A heartbeat from before the cut came over 200 ms after it and counted as contact. The leader removed two silent nodes, and three of five are a majority. | Heartbeats echo the leader's clock, and a long round trip is taken off the contact |
+
+The replaced cut could have lost acknowledged writes, and neither sweep of 100,100 met it. It needs one bad disk just when
+only that voter and one other hold an entry. A test that sets up exactly this, with a disk from any moment of the voter's
+life, fails in 51 of 200 seeds without the fix and in none of 4,000 with it.
+
+## What stays an assumption
+
+A node that is rolled back to when it was the whole cluster, and has no other seeds, has the disk and flags of a cluster of one.
+If it waited for others, no cluster of one could restart. So it waits only for its seeds, the manual says to give it
+some, and the simulation does so for that one kind of rollback.
+
+## Wrong guesses
+
+- "More applied than committed" looked like a lost write, and twice it was a false alarm. The third time it was real.
+- The least delay seen from a node would also reveal a late heartbeat, with no new field. It was not built: a virtual machine
+  whose monotonic clock stops while it is suspended would look late for ever.
