@@ -35,7 +35,7 @@ final class Watcher {
     /** Queries moved in one tick: quickly from a gateway that is to be left, and gently to even out the load. */
     private static final int LEAVING_PER_TICK = 256;
 
-    private static final int BALANCING_PER_TICK = 8;
+    private static final int BALANCING_PER_TICK = 2;
 
     final Loop loop;
 
