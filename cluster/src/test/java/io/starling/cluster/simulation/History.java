@@ -79,6 +79,12 @@ final class History {
         events.forEach((id, own) -> objects.put(id, new Timeline(id, own, doubts.getOrDefault(id, List.of()))));
         var oracle = new Oracle(objects);
         answers.forEach(check -> check.accept(oracle));
+        if (objects.values().stream().anyMatch(Timeline::hasSightings)) {
+            // An unknown write applies from one snapshot on, so what one answer showed binds all the others.
+            objects.replaceAll((id, timeline) -> timeline.settled());
+            var settled = new Oracle(objects);
+            answers.forEach(check -> check.accept(settled));
+        }
         judgeFreshness();
         return answers.size();
     }

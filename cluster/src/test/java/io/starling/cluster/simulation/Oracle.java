@@ -57,6 +57,9 @@ final class Oracle {
     /** An object that is null, unplaced or expired counts as absent. */
     void checkObject(String what, String id, long snapshot, @Nullable StoredObject got) {
         boolean present = got != null && got.getPlaced() && (got.getExpires() == 0 || snapshot < got.getExpires());
+        if (present) {
+            objects.get(id).sighted(asMember(got));
+        }
         List<State> states = objects.get(id).at(snapshot);
         if (states.stream()
                 .noneMatch(s -> present ? s.present(snapshot) && shows(s, asMember(got)) : !s.present(snapshot))) {
@@ -130,6 +133,7 @@ final class Oracle {
                 if (byId.put(member.getId(), member) != null || timeline == null) {
                     return member.getId() + " is doubled or was never written";
                 }
+                timeline.sighted(member);
                 State shown = timeline.at(snapshot).stream()
                         .filter(state -> fit(state, member.getId()) != Fit.OUT && (idsOnly || describes(state, member)))
                         .findFirst()

@@ -1,9 +1,11 @@
 package io.starling.cluster.simulation;
 
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.Member;
 import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.Violation.Promise;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,9 +63,14 @@ final class Timeline {
 
     private final TreeMap<Long, List<State>> states = new TreeMap<>();
 
+    private final String id;
+    private final List<Event> events;
     private final List<Doubt> doubts;
+    private final Map<Doubt, Event> sightings = new LinkedHashMap<>();
 
     Timeline(String id, List<Event> events, List<Doubt> doubts) {
+        this.id = id;
+        this.events = events;
         this.doubts = doubts;
         states.put(0L, List.of(new State(Write.getDefaultInstance(), 0, null, Set.of(), Set.of())));
         Map<Long, List<Event>> bySnapshot = new TreeMap<>();
@@ -96,6 +103,32 @@ final class Timeline {
             }
         }
         return possible;
+    }
+
+    /** A member that shows a report in doubt tells when it applied. */
+    void sighted(Member member) {
+        for (Doubt doubt : doubts) {
+            if (doubt.report.getEpoch() == member.getEpoch() && doubt.report.getSeq() == member.getSeq()) {
+                if (member.getReported() <= doubt.afterSnapshot) {
+                    throw new Violation(Promise.EXACT, id + " shows a report from before it was sent: " + member);
+                }
+                sightings.putIfAbsent(doubt, new Event(doubt.report, member.getReported(), true));
+            }
+        }
+    }
+
+    boolean hasSightings() {
+        return !sightings.isEmpty();
+    }
+
+    /** The same, with each report that was sighted as certain as an acknowledged one. */
+    Timeline settled() {
+        List<Event> known = new ArrayList<>(events);
+        known.addAll(sightings.values());
+        return new Timeline(
+                id,
+                known,
+                doubts.stream().filter(doubt -> !sightings.containsKey(doubt)).toList());
     }
 
     static boolean newer(Write one, long epoch, long seq) {
