@@ -27,6 +27,25 @@ G1 was kept: it used a quarter fewer cores, and every JDK has it. Shenandoah's p
 the run the optimizing compiler still took 1.5 cores on the node that was sampled, against 0.2 with G1. Where waits
 matter more than cores, try `STARLING_JAVA_OPTS='-XX:-UseG1GC -XX:+UseShenandoahGC -XX:SoftMaxHeapSize=1300m'`.
 
+## At the full rate
+
+Later, with all 2 million updates a second applied, on a 32-core VM that ran nothing else. One run each, unless there is a
+range. A node held 0.6 to 0.8 GB of live data.
+
+| Flags | Resident MB, all five | Pauses a second, all five | Median, longest (ms) |
+|---|---|---|---|
+| 192 MB young, 30% kept free, adaptive marking | 10,700 to 14,500 | 17 to 19 | 9 to 18, 92 |
+| The same with 96 MB young | 12,800 | 35 | 8, 20 |
+| The same with 192 MB on JDK 25 | 8,800 | 19 | 10, 29 |
+| 320 MB young, 10% kept free, marking at 65%, first heap 1,280 MB | 8,600 to 8,800 | 9 to 12 | 12 to 15, 50 |
+| The same with a first heap of 1,200 MB and two malloc arenas (kept) | 7,900 to 8,800 | 9 | 10 to 13, 31 |
+| 1,200 MB young, on a busy host | 13,800 | 2 | 22, 48 |
+
+The heap had ratcheted. Adaptive marking starts when the heap is nearly full, the garbage still counts as used when marking
+ends, and G1 then adds 43% to keep 30% free. A small first heap also made the warm-up one long series of mixed collections.
+So `up` gives its nodes 1,200 MB at the start. A node that is started by itself begins at 384 MB, unless it is given `-Xms`.
+The last three rows also have less garbage, since writes are parsed in place.
+
 ## Inlining
 
 Those runs showed the optimizing compiler as a node's busiest thread. One node at `--scale 0.08`, with 20 s of warm-up and
@@ -39,7 +58,7 @@ Those runs showed the optimizing compiler as a node's busiest thread. One node a
 | 700, 7, and `FreqInlineSize=120` | 7.5 s | 48 ms | 2.00 |
 
 The second was chosen, as the smaller step that cured the lag. With one run, noise may have had a part in the first row,
-and what the lower limits cost once everything is compiled is not known.
+and at the full load a later pair of runs showed no cost of the lower limits: 16.5 cores, against 16.9 with the defaults.
 
 ## Small nodes
 
