@@ -79,8 +79,9 @@ final class Replicas {
                     LOG.debug("Adding a copy of shard {} on {}", shard.getNumber(), missing.get(0));
                 }
             } else if (mayDrop(shard, wanted)) {
-                leaving.put(shard.getNumber(), surplus);
-                drop(shard, surplus, change);
+                List<String> unwanted = toDrop(surplus, wanted, replicas.size() - COPIES);
+                leaving.put(shard.getNumber(), unwanted);
+                drop(shard, unwanted, change);
             }
         }
         if (state.solo()
@@ -91,11 +92,24 @@ final class Replicas {
         return leaving;
     }
 
+    /** With only two machines to choose from, a third copy stays. It had better not be beside one of the other two. */
+    private List<String> toDrop(List<String> surplus, List<String> wanted, int count) {
+        List<String> machines = wanted.stream().map(this::machineOf).toList();
+        return surplus.stream()
+                .sorted(Comparator.comparing(node -> !machines.contains(machineOf(node))))
+                .limit(count)
+                .toList();
+    }
+
+    private String machineOf(String node) {
+        NodeRecord member = state.members().get(node);
+        return member == null ? node : member.getMachine();
+    }
+
     private void drop(ShardRecord shard, List<String> surplus, Reconfiguration.Builder change) {
         List<String> replicas = new ArrayList<>(shard.getShard().getReplicasList());
         for (String node : surplus) {
-            if (replicas.size() > COPIES
-                    && !node.equals(shard.getShard().getPrimary().getNode())) {
+            if (!node.equals(shard.getShard().getPrimary().getNode())) {
                 replicas.remove(node);
                 copiesByNode.merge(node, -1, Integer::sum);
             }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Chooses the Raft group's voters, and moves its leadership off a node that is resting. */
 final class Voters {
@@ -52,11 +53,18 @@ final class Voters {
         Comparator<NodeRecord> preference = Comparator.<NodeRecord, Boolean>comparing(
                         node -> !voters.contains(Spread.name(node)))
                 .thenComparing(node -> !node.getApi().isEmpty());
-        int count = candidates.size() >= MEMBERS_FOR_FIVE ? 5 : 3;
+        // With two machines to choose from, the third vote stays where it is rather than move beside another.
+        int count = Spread.machines(candidates) == 2 ? 2 : candidates.size() >= MEMBERS_FOR_FIVE ? 5 : 3;
         Set<String> wanted = new TreeSet<>(Spread.names(Spread.pick(candidates, count, preference)));
         // A voter that nobody can replace keeps its seat, for when it returns. An empty seat goes to a resting node
         // rather than to none, since two voters do not survive the loss of one.
         List<String> reserves = new ArrayList<>(voters);
+        Set<String> seated = candidates.stream()
+                .filter(node -> wanted.contains(Spread.name(node)))
+                .map(NodeRecord::getMachine)
+                .collect(Collectors.toSet());
+        reserves.sort(Comparator.comparing(voter -> state.members().containsKey(voter)
+                && seated.contains(state.members().get(voter).getMachine())));
         state.members().values().stream()
                 .filter(member -> member.getMayVote() && member.getDrain() != NodeRecord.Drain.FULL)
                 .forEach(member -> reserves.add(Spread.name(member)));

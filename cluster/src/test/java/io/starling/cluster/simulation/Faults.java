@@ -171,10 +171,7 @@ final class Faults {
     /** Joins a node or drains one. */
     void reshape(String victim) {
         int size = cluster.names().size();
-        if (size > 3 + drained.size()
-                && !drained.contains(victim)
-                && leavesThreeMachines(victim)
-                && random.nextBoolean()) {
+        if (size > 3 + drained.size() && !drained.contains(victim) && random.nextBoolean()) {
             drained.add(victim);
             harm(
                     "drain " + victim,
@@ -182,15 +179,6 @@ final class Faults {
         } else if (size < MAX_NODES) {
             log.accept("join " + cluster.join());
         }
-    }
-
-    private boolean leavesThreeMachines(String victim) {
-        return cluster.names().stream()
-                        .filter(name -> !name.equals(victim) && !drained.contains(name))
-                        .map(cluster::machineOf)
-                        .distinct()
-                        .count()
-                >= 3;
     }
 
     private void spoilDisk(SimNode node) {
