@@ -71,3 +71,35 @@ One run, with no promise broken. Each row includes the node's return.
 | SIGTERM a voter | 25 ms, which is one sample | 160 ms | 6.3 s |
 
 Both the code and the cores differ from the runs above, so this does not show which of them shortened the return.
+
+## The check of the final code
+
+Five nodes at scale 0.1 on 22 cores, one run at each of two commits. For two minutes of the second, a simulation sweep
+ran on eight other cores. The figures are the longest stale spell in ms, for the leader, a primary and a gateway.
+A figure of 25 is one sample.
+
+| Fault | cf494db | ecaa409 |
+|---|---|---|
+| Kill | 368, 179, 180 | 306, 386, 160 |
+| Pause | 386, 152, 279 | 255, 205, 638 |
+| SIGTERM | 0, 25, 50 | 25, 25, 25 |
+| Wipe | 389, 398, 384 | 340, 772, 537 |
+| Roll back | 257, 207, 232 | 707, 520, 254 |
+| Corrupt the ledger | 315, 182, 359 | 338, 342, 496 |
+| Corrupt the leader's sequencer log | 285 | 641 |
+| Pause the majority for 4 s | 4,070 | 4,159 |
+| Kill all | 3,519 | 2,622, and about 1,000 more just after |
+
+No promise was broken in 195,916 standing results, 759,058 claims of no change, 17,185 one-shot answers and 5,273 races.
+All 812 exchanges with cut-off gateways were refusals or stale marks. Three copies were back within 6.1 s.
+
+One run of `resize` at cf494db broke no promise either, but missed the target of no stale result. Growing from 5 nodes to
+12 on the same cores cost 1,178 ms, the seven drains up to 26 ms, and the five clean restarts up to 228 ms.
+
+## Tests that had been loosened
+
+- **The simulation's overtaken reports.** Each answer could choose afresh whether such a report had applied, and when.
+  Now one sighting binds all answers. That came into play in 100 of the first 600 seeds, and all of 5,000 passed.
+- **Drains that must leave three machines** hid a fault. Without that rule, 8 of 1,000 seeds ended with two votes and
+  two copies of some shards on one machine, while `status` showed no problem. ecaa409 drops the rule and mends most of it.
+  There 3 of 5,000 seeds still end with two votes or two copies on one machine: 3092, 3311 and 4451.
