@@ -4,14 +4,14 @@
 
 The goal is p99 freshness of 100 ms on 12 cores and 8 GB. **It was not reached.** The baseline, `b26a2d1`, applied 0.84 to
 1.10 million of the 2 million updates a second, with 99% of queries stale. Today all are applied, on 15 to 17 cores, and p99
-is 150 to 260 ms at best. [Benchmarks](../docs/benchmarks.md) has the figures. The work on the
+is 150 to 260 ms on a quiet host and up to 790 on a busy one. [Benchmarks](../docs/benchmarks.md) has the figures. The work on the
 [ledger](13-ledger-bottlenecks.md), the [index](22-index-costs.md) and the [gateway](31-reach-and-gateway-cost.md) came first.
 
 All runs here are `benchmarks/local --scale 1`, on a 32-core AMD EPYC VM that holds the five nodes and the bench. Each row is
 one run with a seed of its own, unless it says otherwise. No answer was wrong in any.
 
 The VM's host had other tenants, and they mattered more than any change below. "Steal" is the time that the VM's cores waited
-for the host's, summed over a run of about 70 s. All four runs with about 100 s of steal or more never
+for the host's, summed over a run of about 70 s. Four runs with about 100 s of steal or more never
 caught up. Single runs can therefore show only large effects.
 
 ## Where the cores go
