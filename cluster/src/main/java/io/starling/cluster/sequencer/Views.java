@@ -47,9 +47,13 @@ final class Views {
                 .toList();
     }
 
-    /** Tells the nodes that have not been heard from where to send their heartbeats. */
+    /** Tells the nodes that have not been heard from lately where to send their heartbeats. */
     void announce(Collection<String> nodes) {
-        nodes.stream().filter(node -> roster.heardFrom(node).isEmpty()).forEach(node -> send(node, lead()));
+        nodes.stream()
+                .filter(node -> roster.heardFrom(node)
+                        .filter(heard -> env.nanos() - heard.heardNanos < roster.timeoutNanos())
+                        .isEmpty())
+                .forEach(node -> send(node, lead()));
     }
 
     void greet(String node) {
