@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotClock {
     private static final double MOST_SLEW = 0.05;
+    private static final long AGREEING_MICROS = 10_000_000;
 
     /** A snapshot, and about when it was made on this process's monotonic clock. */
     record Reading(long snapshot, long nanos) {}
@@ -34,9 +35,17 @@ final class SnapshotClock {
         last = new Reading(state.snapshot(), proposedNanos);
     }
 
-    /** After a restart, the first snapshot needs the clocks of most voters. */
+    /**
+     * After a restart, the first snapshot needs the clocks of most voters. Two that disagree are not enough while there
+     * is a third: a start from a clock that is behind would make the next restart jump ahead.
+     */
     boolean canTell(List<String> voters) {
-        return last != null || 2 * offsets(voters).length > voters.size();
+        if (last != null) {
+            return true;
+        }
+        long[] offsets = offsets(voters);
+        boolean undecided = offsets.length == 2 && voters.size() > 2 && offsets[1] - offsets[0] > AGREEING_MICROS;
+        return 2 * offsets.length > voters.size() && !undecided;
     }
 
     long next(List<String> voters, long nowNanos) {

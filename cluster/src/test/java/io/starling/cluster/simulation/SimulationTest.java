@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
     static LongStream seeds() {
-        return LongStream.range(0, 40);
+        // The last two once failed. Seeds drift as the code changes, so they are a weak guard.
+        return LongStream.concat(LongStream.range(0, 40), LongStream.of(3028482, 4067321));
     }
 
     @ParameterizedTest(name = "seed {0}")
