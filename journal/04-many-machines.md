@@ -39,3 +39,15 @@ The rival design, with a log for each region, was not built. It would remove the
 
 - 200 small JVMs on 40 cores were expected to be bound by messages. They were bound by their optimizing compilers, which took 4.7 of each machine's 8 cores for minutes.
 - A five-machine run that had become three times slower looked like a regression. One of its machines was losing 31% of its CPU to other tenants.
+
+## Growing and draining
+
+Five and more machines, at a tenth of the load: from 3 nodes to 12, drained to 5, and each restarted in turn.
+
+1. The seven drained nodes stopped together, and the five that were left waited for a majority of twelve for ever. A drained node now says that it leaves when it gets SIGTERM.
+2. After that no write was refused, and `verify` saw 77 ms stale at most. But the bench's 30,000 queries were stale for 20 s when two gateways joined. In a separate run the client's one watch thread went from 48% to 95% busy at that point.
+3. Moving queries a quarter as fast was the guess, and it was wrong or not enough: 19 s. The cause is still open.
+
+## Thirty minutes
+
+Live data stayed at 0.8 to 0.9 GB a node, but resident memory rose from 1.5 to between 2.5 and 3.0 GB, because G1 added a region at each pause. With `-XX:GCTimeRatio=3` it was level from the fourth minute of a five-minute run, at 1.8 to 2.0 GB on four nodes and 3.3 GB on the fifth. That run was also much slower, on other machines, and the two have not been told apart.

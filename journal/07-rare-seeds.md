@@ -37,3 +37,17 @@ some, and the simulation does so for that one kind of rollback.
 - "More applied than committed" looked like a lost write, and twice it was a false alarm. The third time it was real.
 - The least delay seen from a node would also reveal a late heartbeat, with no new field. It was not built: a virtual machine
   whose monotonic clock stops while it is suspended would look late for ever.
+
+## The last sweep
+
+100,144 seeds from 4,000,000, at `ecaa409`, had seven failures. A part of a sweep just before it had four.
+
+| Seeds | Symptom | Cause | State |
+|---|---|---|---|
+| 4067321 | A claim's retry got another outcome | The cluster was founded on two clocks, and took the one that was hours behind. The next restart jumped ahead and ended the key. | Fixed: two clocks that disagree wait for a third |
+| 3028482 | No progress in a cluster of two | A restarted sole seed had nobody to ask, and the leader took it for known | Fixed: the leader announces itself to silent members |
+| 3029627 | No leader | A voter was wiped while the removal of a lost one was being committed, which left one of two | Open |
+| 4061771 | No leader | Not traced | Open |
+| Seven | Two copies or votes on one machine | Five were in the last sweep. Those traced elsewhere followed drains that left two machines. | Open |
+
+The open ones gave no wrong answer and lost no write.
