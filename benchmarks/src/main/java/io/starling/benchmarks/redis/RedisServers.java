@@ -67,6 +67,7 @@ final class RedisServers implements AutoCloseable {
 
     /** Reads replies, and throws the first that is an error. */
     static List<Object> replies(Connection connection, int count) {
+        connection.connect(); // Jedis connects at the first command, and this one may have had none.
         List<Object> replies = connection.getMany(count);
         for (Object reply : replies) {
             if (reply instanceof JedisException error) {
