@@ -50,4 +50,6 @@ some, and the simulation does so for that one kind of rollback.
 | 4061771 | No leader | Not traced | Open |
 | Seven | Two copies or votes on one machine | Five were in the last sweep. Those traced elsewhere followed drains that left two machines. | Open |
 
-The open ones gave no wrong answer and lost no write.
+The open ones gave no wrong answer and lost no write. Since then two copies on one machine count as one towards a commit,
+so a poor placement can no longer put an acknowledged write on a single machine while another of its copies is a member.
+Before that change, 20,000 more seeds had two failures, both of placement.

@@ -3,10 +3,14 @@ package io.starling.cluster.sequencer;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.LedgerReport;
+import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.ShardCut;
 import io.starling.cluster.wire.ShardRecord;
 import io.starling.cluster.wire.StateEntry;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** Decides, from the copies' reports, how much of each shard's log the next cut commits. */
 final class Commits {
@@ -58,8 +62,12 @@ final class Commits {
     }
 
     private void plan(ShardRecord shard, StateEntry.Builder entry) {
-        long longest = -1;
-        long secondLongest = -1;
+        List<NodeRecord> keepers = shard.getShard().getReplicasList().stream()
+                .map(state.members()::get)
+                .filter(Objects::nonNull)
+                .toList();
+        boolean oneMachine = Spread.machines(keepers) == 1;
+        Map<String, Long> longestByPlace = new HashMap<>();
         // Backups can get steps from the primary, but the primary has only the cuts.
         Presence primary = roster.of(shard.getShard().getPrimary().getNode());
         long primaryStepped =
@@ -73,12 +81,17 @@ final class Commits {
             }
             CopyReport copy = presence.copy(shard.getNumber());
             if (copy.getEpoch() == shard.getShard().getEpoch()) {
-                secondLongest = Math.max(secondLongest, Math.min(longest, copy.getSynced()));
-                longest = Math.max(longest, copy.getSynced());
+                longestByPlace.merge(oneMachine ? node : presence.record.getMachine(), copy.getSynced(), Math::max);
                 floor = Math.min(floor, copy.getStepped());
             }
         }
-        // The second-longest copy is the most that survives the loss of any one disk.
+        long longest = -1;
+        long secondLongest = -1;
+        for (long synced : longestByPlace.values()) {
+            secondLongest = Math.max(secondLongest, Math.min(longest, synced));
+            longest = Math.max(longest, synced);
+        }
+        // The second-longest is the most that survives the loss of any one machine, or disk if there is only one.
         long length = secondLongest == -1 && state.solo() ? longest : secondLongest;
         ShardCut cut = shard.getCut();
         if (length > cut.getLength() || (length == cut.getLength() && floor > cut.getFloor())) {
