@@ -1,58 +1,78 @@
 package io.starling.api;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.function.IntConsumer;
 
-/** Steps through the fields of an encoded protobuf message, and says where each lies instead of copying it. */
+/**
+ * Steps through the fields of an encoded protobuf message, and says where each lies instead of copying it. It can be
+ * opened again and again, and throws {@link Cursor.Broken} for bytes that are no message.
+ */
 public final class Fields {
-    private final byte[] bytes;
-    private final int from;
-    private final CodedInputStream in;
+    private static final int TYPE_BITS = 3;
+
+    private final Cursor in = new Cursor();
     private int tag;
     private long value;
+    private int fieldStart;
     private int start;
-    private int end;
+
+    public Fields() {}
 
     public Fields(byte[] bytes, int from, int to) {
-        this.bytes = bytes;
-        this.from = from;
-        this.in = CodedInputStream.newInstance(bytes, from, to - from);
+        in.open(bytes, from, to);
+    }
+
+    /** Moves before the first field of another message. */
+    public Fields open(byte[] bytes, int from, int to) {
+        in.open(bytes, from, to);
+        return this;
     }
 
     /** Moves to the next field, if there is one. */
     public boolean next() {
-        try {
-            tag = in.readTag();
-            if (tag == 0) {
-                return false;
-            }
-            switch (WireFormat.getTagWireType(tag)) {
-                case WireFormat.WIRETYPE_VARINT -> value = in.readRawVarint64();
-                case WireFormat.WIRETYPE_FIXED64 -> value = in.readRawLittleEndian64();
-                case WireFormat.WIRETYPE_LENGTH_DELIMITED -> {
-                    int length = in.readRawVarint32();
-                    start = from + in.getTotalBytesRead();
-                    end = start + length;
-                    in.skipRawBytes(length);
-                }
-                default -> in.skipField(tag);
-            }
-            return true;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (!in.hasMore()) {
+            return false;
         }
+        fieldStart = in.position();
+        tag = (int) in.varint();
+        if (number() == 0) {
+            throw new Cursor.Broken("a field has the number 0");
+        }
+        switch (type()) {
+            case WireFormat.WIRETYPE_VARINT -> value = in.varint();
+            case WireFormat.WIRETYPE_FIXED64 -> value = in.fixed64();
+            case WireFormat.WIRETYPE_FIXED32 -> value = in.fixed32();
+            case WireFormat.WIRETYPE_LENGTH_DELIMITED -> start = in.skip(in.varint());
+            default -> throw new Cursor.Broken("field " + number() + " has the wire type " + type());
+        }
+        return true;
     }
 
     public int number() {
-        return WireFormat.getTagFieldNumber(tag);
+        return tag >>> TYPE_BITS;
     }
 
-    /** The value of a varint or fixed64 field. */
+    /** One of {@link WireFormat}'s wire types. Input from a stranger may have any for any field. */
+    public int type() {
+        return tag & (1 << TYPE_BITS) - 1;
+    }
+
+    /** The value of a varint or fixed field. */
     public long value() {
         return value;
+    }
+
+    public double doubleValue() {
+        return Double.longBitsToDouble(value);
+    }
+
+    public byte[] bytes() {
+        return in.bytes();
+    }
+
+    /** Where the field's tag starts. */
+    public int fieldStart() {
+        return fieldStart;
     }
 
     /** Where the content of a string or message field starts. */
@@ -61,26 +81,26 @@ public final class Fields {
     }
 
     public int end() {
-        return end;
+        return in.position();
     }
 
     /** The fields of this message field. */
     public Fields inside() {
-        return new Fields(bytes, start, end);
+        return inside(new Fields());
+    }
+
+    public Fields inside(Fields reused) {
+        return reused.open(bytes(), start, end());
     }
 
     /** Passes on the values of a repeated uint32 field, packed or not. */
     public void eachUInt32(IntConsumer action) {
-        if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT) {
+        if (type() == WireFormat.WIRETYPE_VARINT) {
             action.accept((int) value);
             return;
         }
-        try {
-            for (var packed = CodedInputStream.newInstance(bytes, start, end - start); !packed.isAtEnd(); ) {
-                action.accept(packed.readUInt32());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        for (Cursor packed = new Cursor().open(bytes(), start, end()); packed.hasMore(); ) {
+            action.accept((int) packed.varint());
         }
     }
 }
