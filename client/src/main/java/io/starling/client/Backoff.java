@@ -6,8 +6,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Spaces the attempts to reach each gateway. */
 final class Backoff {
-    private static final long FIRST_NANOS = 20 * Time.MILLI;
-    private static final long LONGEST_NANOS = 500 * Time.MILLI;
+    private static final long FIRST_NANOS = 20 * Loop.MILLI;
+    private static final long LONGEST_NANOS = 500 * Loop.MILLI;
 
     private record Wait(int failures, long untilNanos) {}
 

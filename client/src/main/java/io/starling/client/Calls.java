@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls that are safe to repeat. One that fails goes to the next gateway, and a slow one goes there as well. */
 final class Calls {
-    private static final long SECOND_TRY_NANOS = 500 * Time.MILLI;
+    private static final long SECOND_TRY_NANOS = 500 * Loop.MILLI;
     private static final int MAX_ATTEMPTS_AT_ONCE = 2;
     private static final int MAX_CALLS = 100_000;
 

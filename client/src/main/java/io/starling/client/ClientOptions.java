@@ -30,7 +30,7 @@ public final class ClientOptions {
     int watchThreads = 1;
     Executor executor = ForkJoinPool.commonPool();
     Consumer<StreamProgress> progressListener = progress -> {};
-    Time time = Time.REAL;
+    Loop.Factory loops = NettyLoop::new;
 
     private ClientOptions(List<String> servers) {
         require(!servers.isEmpty(), "Give at least one server, as HOST:PORT");

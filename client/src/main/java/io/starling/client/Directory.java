@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Knows which gateways there are, and which of them answer. It asks one for the cluster's status now and then. */
 final class Directory {
-    private static final long TICK_NANOS = 100 * Time.MILLI;
+    private static final long TICK_NANOS = 100 * Loop.MILLI;
 
     /** Soon enough to leave a draining gateway before it stops. A large cluster's status costs more and is rarer. */
-    private static final long POLL_NANOS = 500 * Time.MILLI;
+    private static final long POLL_NANOS = 500 * Loop.MILLI;
 
-    private static final long POLL_NANOS_PER_NODE = 2 * Time.MILLI;
-    private static final long PROBE_NANOS = 2_000 * Time.MILLI;
+    private static final long POLL_NANOS_PER_NODE = 2 * Loop.MILLI;
+    private static final long PROBE_NANOS = 2_000 * Loop.MILLI;
 
     /** One address, and the connection for one-shot calls to it. */
     final class Gateway {

@@ -20,10 +20,10 @@ import java.io.UncheckedIOException;
  */
 abstract class Link {
     /** A gateway that should speak and has not for this long is given up, if another one does speak. */
-    static final long SILENCE_NANOS = 600 * Time.MILLI;
+    static final long SILENCE_NANOS = 600 * Loop.MILLI;
 
     /** How long to wait for a connection, and for a silent gateway when there is no better one. */
-    static final long PATIENCE_NANOS = 5_000 * Time.MILLI;
+    static final long PATIENCE_NANOS = 5_000 * Loop.MILLI;
 
     private static final MethodDescriptor.Marshaller<byte[]> BYTES = new MethodDescriptor.Marshaller<>() {
         @Override

@@ -3,9 +3,9 @@ package io.starling.client;
 /** Turns a stream's pongs into the time until which its results are fresh, on this process's clock alone. */
 final class Pings {
     /** The promised 500 ms less one tick, so that listeners too have heard by then. */
-    private static final long FRESH_NANOS = 500 * Time.MILLI - Loop.TICK_NANOS;
+    private static final long FRESH_NANOS = 500 * Loop.MILLI - Loop.TICK_NANOS;
 
-    private static final long PERIOD_NANOS = 50 * Time.MILLI;
+    private static final long PERIOD_NANOS = 50 * Loop.MILLI;
 
     /** Longer than any ping counts as fresh. */
     private final long[] sentNanos = new long[16];

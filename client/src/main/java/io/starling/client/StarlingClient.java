@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import io.grpc.ChannelCredentials;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
@@ -42,14 +41,13 @@ public final class StarlingClient implements AutoCloseable {
 
     private StarlingClient(ClientOptions options) {
         this.options = options;
-        ChannelCredentials credentials = Loop.credentials(options);
-        callLoop = newLoop("calls", credentials);
+        callLoop = newLoop("calls");
         directory = new Directory(callLoop, options);
         calls = new Calls(callLoop, directory, options);
-        writer = new Writer(newLoop("writes", credentials), directory, options);
+        writer = new Writer(newLoop("writes"), directory, options);
         var streamIds = new AtomicInteger();
         for (int i = 0; i < options.watchThreads; i++) {
-            var loop = newLoop("watch-" + i, credentials);
+            var loop = newLoop("watch-" + i);
             watchers.add(new Watcher(loop, directory, options, streamIds::getAndIncrement));
         }
         directory.start();
@@ -152,8 +150,8 @@ public final class StarlingClient implements AutoCloseable {
         }
     }
 
-    private Loop newLoop(String name, ChannelCredentials credentials) {
-        var loop = new Loop(name, options, credentials);
+    private Loop newLoop(String name) {
+        var loop = options.loops.make(name, options);
         loops.add(loop);
         return loop;
     }

@@ -19,13 +19,13 @@ import java.util.function.IntSupplier;
  * moves nothing.
  */
 final class Watcher {
-    private static final long INTAKE_NANOS = Time.MILLI;
+    private static final long INTAKE_NANOS = Loop.MILLI;
 
     /** Frames come every 100 ms at most, so a stream that is quiet for this long gets no more queries. */
-    private static final long QUIET_NANOS = 300 * Time.MILLI;
+    private static final long QUIET_NANOS = 300 * Loop.MILLI;
 
     /** How long a stream must have been fresh to show that another's trouble is its own. */
-    private static final long PROVEN_NANOS = 300 * Time.MILLI;
+    private static final long PROVEN_NANOS = 300 * Loop.MILLI;
 
     /** A few queries need one stream and a spare. More queries spread over more gateways. */
     private static final int LEAST_STREAMS = 2;

@@ -17,16 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteLinks {
     private static final byte[] HEARTBEAT = {};
-    private static final long HEARTBEAT_NANOS = 100 * Time.MILLI;
+    private static final long HEARTBEAT_NANOS = 100 * Loop.MILLI;
 
     /** A gateway that owes a reply and has been quiet for this long gets no more work. */
-    private static final long QUIET_NANOS = 200 * Time.MILLI;
+    private static final long QUIET_NANOS = 200 * Loop.MILLI;
 
     /** A gateway that refused a whole request may be cut off, so the others are preferred for this long. */
-    private static final long AVOID_NANOS = 500 * Time.MILLI;
+    private static final long AVOID_NANOS = 500 * Loop.MILLI;
 
     /** A gateway answers every request well within this, if only with "unknown". */
-    private static final long REPLY_NANOS = 30_000 * Time.MILLI;
+    private static final long REPLY_NANOS = 30_000 * Loop.MILLI;
 
     private static final int MAX_UNANSWERED = 256;
 

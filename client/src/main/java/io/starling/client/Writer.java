@@ -87,7 +87,7 @@ final class Writer implements WriteLinks.Listener {
     /** Waits until every write has its outcome, which the retry time bounds. A callback cannot wait, so it does not. */
     void close() {
         closing = true;
-        boolean waits = !Loop.isClientThread();
+        boolean waits = !NettyLoop.isClientThread();
         if (waits) {
             memory.acquireUninterruptibly(maxBytes);
             memory.release(maxBytes);
@@ -103,7 +103,7 @@ final class Writer implements WriteLinks.Listener {
     /** Returns why there is no room, or null once there is. */
     private @Nullable String reserve(Submission submission) {
         try {
-            if (!Loop.isClientThread()) {
+            if (!NettyLoop.isClientThread()) {
                 memory.acquire(cost(submission));
             } else if (!memory.tryAcquire(cost(submission))) {
                 return "Writes without an outcome fill maxPendingBytes (" + maxBytes + "), and a callback cannot wait";
@@ -218,7 +218,7 @@ final class Writer implements WriteLinks.Listener {
 
     @Override
     public void onReply(Batch batch, WriteReply reply) {
-        Batch retry = retryOf(batch, reply.getReason(), reply.getRetryAfterMs() * Time.MILLI);
+        Batch retry = retryOf(batch, reply.getReason(), reply.getRetryAfterMs() * Loop.MILLI);
         WriteDetail failure = error(reply.getReason());
         int details = 0;
         for (int position = 0; position < batch.size(); position++) {

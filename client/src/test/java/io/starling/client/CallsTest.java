@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import static io.starling.client.ManualTime.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,7 +19,7 @@ class CallsTest extends TwoGateways {
     void findsAnotherGatewayAndJoinsTheParts() {
         answerWith(second, "a", "b");
 
-        Answer answer = connect(options(first)).query(QUERY).join();
+        Answer answer = time.await(connect(options(first)).query(QUERY));
 
         assertThat(answer.getSnapshot()).isEqualTo(7);
         assertThat(answer.getMembersList()).extracting(Member::getId).containsExactly("a", "b");
@@ -39,7 +38,7 @@ class CallsTest extends TwoGateways {
             }
         });
 
-        assertThat(connect(options(first, second)).query(QUERY).join()).isEqualTo(part("attempt 3"));
+        assertThat(time.await(connect(options(first, second)).query(QUERY))).isEqualTo(part("attempt 3"));
     }
 
     @Test
@@ -47,7 +46,9 @@ class CallsTest extends TwoGateways {
         first.onQuery = answers -> answers.onError(
                 Status.INVALID_ARGUMENT.withDescription("k is 0").asException());
 
-        assertThatThrownBy(connect(options(first).pinned(true)).query(QUERY)::join)
+        var answer = connect(options(first).pinned(true)).query(QUERY);
+
+        assertThatThrownBy(() -> time.await(answer))
                 .cause()
                 .hasMessage("k is 0")
                 .isInstanceOfSatisfying(
@@ -61,19 +62,19 @@ class CallsTest extends TwoGateways {
         answerWith(first, "ours");
         answerWith(second, "theirs");
         StarlingClient client = connect(options(first));
-        await("the probe", () -> second.statusCalls.get() > 0);
+        time.advanceUntil("the probe", () -> second.statusCalls.get() > 0);
 
         for (int i = 0; i < 20; i++) {
-            assertThat(client.query(QUERY).join()).isEqualTo(part("ours"));
+            assertThat(time.await(client.query(QUERY))).isEqualTo(part("ours"));
         }
     }
 
     @Test
     void aPinnedClientCallsNoOtherGateway() {
         StarlingClient client = connect(options(first).pinned(true));
-        await("a second poll", () -> first.statusCalls.get() > 1);
+        time.advanceUntil("a second poll", () -> first.statusCalls.get() > 1);
 
-        assertThat(client.status().join().getNodesCount()).isEqualTo(2);
+        assertThat(time.await(client.status()).getNodesCount()).isEqualTo(2);
         assertThat(second.statusCalls).hasValue(0);
     }
 

@@ -74,7 +74,7 @@ final class ClientCost {
         long callerNanos = 0;
         Map<String, Double> before = Map.of();
         for (long milli = 0; secondsSince(startNanos) < WARM_UP_SECONDS + SECONDS; milli++) {
-            LockSupport.parkNanos(startNanos + milli * Time.MILLI - System.nanoTime());
+            LockSupport.parkNanos(startNanos + milli * Loop.MILLI - System.nanoTime());
             if (before.isEmpty() && secondsSince(startNanos) >= WARM_UP_SECONDS) {
                 before = totals(callerNanos);
             }

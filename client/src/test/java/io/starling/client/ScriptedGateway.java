@@ -2,10 +2,12 @@ package io.starling.client;
 
 import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerBuilder;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.inprocess.InProcessServerBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -32,13 +34,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** A real gRPC server on a free loopback port, which says what the test tells it to. */
+/** A gRPC server that says what the test tells it to. */
 final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements AutoCloseable {
+    private static final AtomicInteger MADE = new AtomicInteger();
+
     final String address;
     final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
     final AtomicInteger streamsOpened = new AtomicInteger();
-    final AtomicInteger heartbeats = new AtomicInteger();
     final AtomicInteger statusCalls = new AtomicInteger();
 
     volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
@@ -53,17 +57,26 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     private final Server server;
 
-    ScriptedGateway() {
+    private ScriptedGateway(ServerBuilder<?> builder, Function<Server, String> addressOf) {
         try {
-            server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-                    .addService(this)
-                    .intercept(new TokenCheck())
-                    .build()
-                    .start();
+            server =
+                    builder.addService(this).intercept(new TokenCheck()).build().start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        address = "127.0.0.1:" + server.getPort();
+        address = addressOf.apply(server);
+    }
+
+    /** One for a {@link Simulation}. It answers on the thread that sends to it. */
+    static ScriptedGateway inProcess() {
+        String name = "gateway-" + MADE.incrementAndGet() + ".invalid:7000";
+        return new ScriptedGateway(InProcessServerBuilder.forName(name).directExecutor(), server -> name);
+    }
+
+    static ScriptedGateway onLoopback() {
+        return new ScriptedGateway(
+                NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
+                server -> "127.0.0.1:" + server.getPort());
     }
 
     static WriteReply reply(WriteRequest request, Outcome outcome) {
@@ -105,7 +118,6 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                 onWrite.accept(request, replies);
             } else if (!silent) {
                 replies.onNext(WriteReply.getDefaultInstance());
-                heartbeats.incrementAndGet();
             }
         });
     }

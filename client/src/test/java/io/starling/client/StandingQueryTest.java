@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import static io.starling.client.ManualTime.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Change;
@@ -13,10 +12,8 @@ import io.starling.client.ScriptedGateway.Subscriber;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,8 +22,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     private static final Query QUERY = Queries.nearest(13.4, 52.5, 3).build();
     private static final int NUMBER = 40;
 
-    private final List<String> heard = new CopyOnWriteArrayList<>();
-    private final Map<String, Long> progressByGateway = new ConcurrentHashMap<>();
+    private final List<String> heard = new ArrayList<>();
 
     /** Gateways that still send progress, but hear nothing from the cluster. */
     private final Set<ScriptedGateway> stuck = new HashSet<>();
@@ -39,15 +35,12 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     @BeforeEach
     void watch() {
-        var options = options(first, second)
-                .progressListener(progress -> progressByGateway.put(progress.gateway(), progress.snapshot()));
-        query = connect(onManualTime(options.pinned(true))).watch("rider", QUERY, this);
-        await("two streams", () -> both.stream().noneMatch(gateway -> gateway.subscribers.isEmpty()));
+        query = connect(options(first, second).pinned(true)).watch("rider", QUERY, this);
         pass(100);
-        await(
-                "the watch",
-                () -> both.stream()
-                        .anyMatch(gateway -> !streamOf(gateway).watches.isEmpty()));
+        assertThat(both).allMatch(gateway -> gateway.subscribers.size() == 1);
+        assertThat(both)
+                .filteredOn(gateway -> !streamOf(gateway).watches.isEmpty())
+                .hasSize(1);
         home = streamOf(first).watches.isEmpty() ? second : first;
         spare = home == first ? second : first;
         assertThat(query.result()).isEqualTo(new QueryResult(0, 0, true, List.of()));
@@ -94,7 +87,8 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     @Test
     void progressSaysNothingOfAReplacedQueryUntilItsFirstResult() {
         assertThat(query.replace(Queries.nearest(0, 0, 1).build())).isEqualTo(2);
-        await("the new watch", () -> streamOf(home).watches.size() == 2);
+        time.advance(10);
+        assertThat(streamOf(home).watches).hasSize(2);
         long before = snapshot;
         streamOf(home).send(WatchFrame.newBuilder().addReceipts(receipt(2)));
         pass(500);
@@ -120,7 +114,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         assertThat(streamOf(spare).watches).isEmpty();
 
         pass(150);
-        await("the watch at the other gateway", () -> !streamOf(spare).watches.isEmpty());
+        assertThat(streamOf(spare).watches).hasSize(1);
         except.add(NUMBER);
         streamOf(spare).send(accepted(1, last - 1, reset("old")));
         pass(50);
@@ -162,7 +156,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         stuck.add(home);
         pass(650);
 
-        await("the watch at the other gateway", () -> !streamOf(spare).watches.isEmpty());
+        assertThat(streamOf(spare).watches).hasSize(1);
         streamOf(spare).send(accepted(1, snapshot, reset("a", "c")));
         expect("stale", "+[c] ~[] -[b]", "fresh");
     }
@@ -171,18 +165,15 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     void movesOffADrainingGatewayWithoutAStaleMoment() {
         var draining = ScriptedGateway.cluster("c", home.node().setDraining(true), spare.node());
         both.forEach(gateway -> gateway.status = draining);
-        await("the watch at the other gateway", () -> {
-            pass(50);
-            return !streamOf(spare).watches.isEmpty();
-        });
+        passUntil(
+                "the watch at the other gateway",
+                1000,
+                () -> !streamOf(spare).watches.isEmpty());
         pass(1000);
         assertThat(streamOf(home).unwatches).isEmpty();
 
         streamOf(spare).send(accepted(1, snapshot - 1, reset("a", "b")));
-        await("the old stream's end", () -> {
-            pass(50);
-            return home.subscribers.isEmpty();
-        });
+        passUntil("the old stream's end", 1000, () -> home.subscribers.isEmpty());
         pass(1000);
 
         expect("+[] ~[] -[]");
@@ -192,7 +183,8 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     @Test
     void aClosedQueryIsDroppedAtTheGateway() {
         query.close();
-        await("the unwatch", () -> streamOf(home).unwatches.contains("rider"));
+        time.advance(10);
+        assertThat(streamOf(home).unwatches).containsExactly("rider");
         streamOf(home).send(frame(snapshot, reset("late")));
         pass(500);
 
@@ -204,11 +196,13 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     @Test
     void aRejectedQueryEnds() {
         query.replace(Queries.nearest(0, 0, 0).build());
-        await("the new watch", () -> streamOf(home).watches.size() == 2);
+        time.advance(10);
+        assertThat(streamOf(home).watches).hasSize(2);
         streamOf(home).send(WatchFrame.newBuilder().addReceipts(receipt(2).setError("k is 0")));
 
         expect("k is 0");
-        await("the unwatch", () -> streamOf(home).unwatches.contains("rider"));
+        time.advance(10);
+        assertThat(streamOf(home).unwatches).containsExactly("rider");
     }
 
     @Override
@@ -230,30 +224,28 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     /** In each round the client pings, and each gateway that speaks answers with progress, which the client reads. */
     private void pass(int millis) {
         for (int round = 0; round < millis / 50; round++) {
-            Map<Subscriber, Long> pings = new ConcurrentHashMap<>();
-            both.forEach(gateway -> gateway.subscribers.forEach(stream -> pings.put(stream, stream.ping)));
             time.advance(50);
             snapshot += 10;
             for (ScriptedGateway gateway : both) {
                 for (Subscriber stream : gateway.silent ? List.<Subscriber>of() : gateway.subscribers) {
-                    await(
-                            "a ping",
-                            () -> stream.ping > pings.getOrDefault(stream, 0L)
-                                    || !gateway.subscribers.contains(stream));
                     stream.pong = stuck.contains(gateway) ? stream.pong : stream.ping;
                     stream.send(WatchFrame.newBuilder()
                             .setProgress(stream.progress(snapshot).addAllExcept(except)));
-                    await(
-                            "progress",
-                            () -> progressByGateway.getOrDefault(gateway.address, 0L) == snapshot
-                                    || !gateway.subscribers.contains(stream));
                 }
             }
+            time.settle();
+        }
+    }
+
+    private void passUntil(String what, int mostMillis, BooleanSupplier condition) {
+        for (int waited = 0; !condition.getAsBoolean(); waited += 50) {
+            assertThat(waited).as("the wait for " + what).isLessThan(mostMillis);
+            pass(50);
         }
     }
 
     private void expect(String... events) {
-        await("the events " + List.of(events), () -> heard.size() >= events.length);
+        time.settle();
         assertThat(heard).containsExactly(events);
         heard.clear();
     }

@@ -7,29 +7,26 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 
-/** Two scripted gateways of one cluster, and the clients that a test connects to them. */
+/** Two scripted gateways of one cluster, and the simulated clients that a test connects to them. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class TwoGateways {
-    final ScriptedGateway first = new ScriptedGateway();
-    final ScriptedGateway second = new ScriptedGateway();
+    final ScriptedGateway first = ScriptedGateway.inProcess();
+    final ScriptedGateway second = ScriptedGateway.inProcess();
     final List<ScriptedGateway> both = List.of(first, second);
-    final ManualTime time = new ManualTime();
+    final Simulation time = new Simulation();
     private final List<StarlingClient> clients = new ArrayList<>();
 
     TwoGateways() {
         both.forEach(gateway -> gateway.status = ScriptedGateway.cluster("c", first.node(), second.node()));
     }
 
-    /** Options for a client on the real clock, whose calls wait as long as a busy machine may need. */
+    /** gRPC keeps a call's deadline on the real clock, so that one is set out of reach. */
     ClientOptions options(ScriptedGateway... given) {
-        return ClientOptions.servers(
+        var options = ClientOptions.servers(
                         Arrays.stream(given).map(gateway -> gateway.address).toList())
-                .timeout(Duration.ofSeconds(60))
-                .retryFor(Duration.ofSeconds(60));
-    }
-
-    ClientOptions onManualTime(ClientOptions options) {
-        options.time = time;
+                .timeout(Duration.ofHours(1))
+                .executor(Runnable::run);
+        options.loops = time;
         return options;
     }
 

@@ -1,0 +1,119 @@
+package io.starling.client;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** One thread, with the sockets that it reads. */
+final class NettyLoop extends Loop {
+    private static final int MAX_MESSAGE_BYTES = 128 << 20;
+    private static final int WINDOW_BYTES = 8 << 20;
+
+    private final ChannelCredentials credentials;
+    private final EventLoop thread;
+    private final long originNanos = System.nanoTime();
+
+    private static final class ClientThread extends FastThreadLocalThread {
+        ClientThread(Runnable body, String name) {
+            super(body, name);
+            setDaemon(true);
+        }
+    }
+
+    NettyLoop(String name, ClientOptions options) {
+        super(options);
+        this.credentials = credentials(options);
+        ThreadFactory factory = body -> new ClientThread(body, "starling-client-" + name);
+        this.thread = new MultiThreadIoEventLoopGroup(1, factory, NioIoHandler.newFactory()).next();
+    }
+
+    /** Whether the caller runs on a thread of any client, which must never wait. */
+    static boolean isClientThread() {
+        return Thread.currentThread() instanceof ClientThread;
+    }
+
+    @Override
+    long now() {
+        return System.nanoTime() - originNanos;
+    }
+
+    @Override
+    boolean schedule(long delayNanos, Runnable task) {
+        try {
+            if (delayNanos <= 0) {
+                thread.execute(task);
+            } else {
+                var unused = thread.schedule(() -> guarded(task), delayNanos, TimeUnit.NANOSECONDS);
+            }
+            return true;
+        } catch (RejectedExecutionException shutDown) {
+            return false;
+        }
+    }
+
+    @Override
+    ManagedChannel channelTo(String gateway) {
+        var address = ClientOptions.parseAddress(gateway);
+        return NettyChannelBuilder.forAddress(address.getHostString(), address.getPort(), credentials)
+                .eventLoopGroup(thread)
+                .channelType(NioSocketChannel.class)
+                .executor(this::execute)
+                .disableRetry()
+                .disableServiceConfigLookUp()
+                .flowControlWindow(WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .build();
+    }
+
+    /** The thread ends after a moment in which gRPC can close its connections. */
+    @Override
+    void shutDown(Runnable last) {
+        var done = thread.submit(last);
+        if (!isClientThread()) {
+            done.awaitUninterruptibly();
+        }
+        var unused = thread.shutdownGracefully(20, 2_000, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    void awaitEnd() {
+        if (!isClientThread()) {
+            thread.terminationFuture().awaitUninterruptibly();
+        }
+    }
+
+    private static ChannelCredentials credentials(ClientOptions options) {
+        if (options.trustedCertificates == null) {
+            return options.tls ? TlsChannelCredentials.create() : InsecureChannelCredentials.create();
+        }
+        String file = "The certificate file " + options.trustedCertificates;
+        try {
+            byte[] pem = Files.readAllBytes(options.trustedCertificates);
+            // Found wrong only at the first connection, it would look like a server that is down.
+            CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(pem));
+            return TlsChannelCredentials.newBuilder()
+                    .trustManager(new ByteArrayInputStream(pem))
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException(file + " cannot be read", e);
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException(file + " holds no PEM certificate", e);
+        }
+    }
+}

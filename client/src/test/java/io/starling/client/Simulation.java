@@ -1,0 +1,117 @@
+package io.starling.client;
+
+import io.grpc.ManagedChannel;
+import io.grpc.inprocess.InProcessChannelBuilder;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs all of a client's loops on the test's own thread, on a clock that moves only when the test says so. Messages
+ * take no time, and the clock stands still while one is under way, so nothing here can lose a race.
+ */
+final class Simulation implements Loop.Factory {
+    private static final int PATIENCE_MILLIS = 60_000;
+
+    private record Task(long dueNanos, long number, Runnable body) {}
+
+    private final Queue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::number));
+    private long scheduled;
+    private long nanos;
+
+    @Override
+    public Loop make(String name, ClientOptions options) {
+        return new SimulatedLoop(options);
+    }
+
+    synchronized long nanos() {
+        return nanos;
+    }
+
+    /** Runs all that is due, which delivers every message. */
+    void settle() {
+        advance(0);
+    }
+
+    void advance(long millis) {
+        long until = nanos() + millis * Loop.MILLI;
+        for (Task task = takeDue(until); task != null; task = takeDue(until)) {
+            task.body.run();
+        }
+    }
+
+    /** As when the client's process is paused. */
+    synchronized void jump(long millis) {
+        nanos += millis * Loop.MILLI;
+    }
+
+    void advanceUntil(String what, BooleanSupplier condition) {
+        settle();
+        for (int waited = 0; !condition.getAsBoolean(); waited++) {
+            if (waited == PATIENCE_MILLIS) {
+                throw new AssertionError("Never happened: " + what);
+            }
+            advance(1);
+        }
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        advanceUntil("an outcome", future::isDone);
+        return future.join();
+    }
+
+    /** Moves the clock to the next task, or else to the limit. */
+    private synchronized @Nullable Task takeDue(long untilNanos) {
+        Task next = tasks.isEmpty() || tasks.element().dueNanos > untilNanos ? null : tasks.remove();
+        nanos = Math.max(nanos, next == null ? untilNanos : next.dueNanos);
+        return next;
+    }
+
+    private synchronized void add(long delayNanos, Runnable body) {
+        tasks.add(new Task(nanos + delayNanos, scheduled++, body));
+    }
+
+    private final class SimulatedLoop extends Loop {
+        private final long originNanos = nanos();
+        private volatile boolean ended;
+
+        SimulatedLoop(ClientOptions options) {
+            super(options);
+        }
+
+        @Override
+        long now() {
+            return nanos() - originNanos;
+        }
+
+        @Override
+        boolean schedule(long delayNanos, Runnable task) {
+            if (!ended) {
+                add(Math.max(0, delayNanos), task);
+            }
+            return !ended;
+        }
+
+        @Override
+        ManagedChannel channelTo(String gateway) {
+            return InProcessChannelBuilder.forName(gateway)
+                    .executor(this::execute)
+                    .disableRetry()
+                    .build();
+        }
+
+        @Override
+        void shutDown(Runnable last) {
+            execute(last);
+            settle();
+            ended = true;
+        }
+
+        @Override
+        void awaitEnd() {}
+    }
+}
