@@ -7,10 +7,8 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.ShardCut;
 import io.starling.cluster.wire.ShardRecord;
 import io.starling.cluster.wire.StateEntry;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /** Decides, from the copies' reports, how much of each shard's log the next cut commits. */
 final class Commits {
@@ -62,42 +60,63 @@ final class Commits {
     }
 
     private void plan(ShardRecord shard, StateEntry.Builder entry) {
-        List<NodeRecord> keepers = shard.getShard().getReplicasList().stream()
-                .map(state.members()::get)
-                .filter(Objects::nonNull)
-                .toList();
-        boolean oneMachine = Spread.machines(keepers) == 1;
-        Map<String, Long> longestByPlace = new HashMap<>();
         // Backups can get steps from the primary, but the primary has only the cuts.
         Presence primary = roster.of(shard.getShard().getPrimary().getNode());
         long primaryStepped =
                 primary == null ? 0 : primary.copy(shard.getNumber()).getStepped();
         long floor =
                 Math.min(shard.getCut().getLength(), Math.max(shard.getCut().getFloor(), primaryStepped));
+        List<Presence> current = new ArrayList<>(shard.getShard().getReplicasCount());
         for (String node : shard.getShard().getReplicasList()) {
             Presence presence = roster.of(node);
-            if (presence == null || !holdsCut(node, shard)) {
-                continue;
-            }
-            CopyReport copy = presence.copy(shard.getNumber());
-            if (copy.getEpoch() == shard.getShard().getEpoch()) {
-                longestByPlace.merge(oneMachine ? node : presence.record.getMachine(), copy.getSynced(), Math::max);
-                floor = Math.min(floor, copy.getStepped());
+            if (presence != null
+                    && holdsCut(node, shard)
+                    && presence.copy(shard.getNumber()).getEpoch()
+                            == shard.getShard().getEpoch()) {
+                current.add(presence);
+                floor = Math.min(floor, presence.copy(shard.getNumber()).getStepped());
             }
         }
-        long longest = -1;
-        long secondLongest = -1;
-        for (long synced : longestByPlace.values()) {
-            secondLongest = Math.max(secondLongest, Math.min(longest, synced));
-            longest = Math.max(longest, synced);
-        }
-        // The second-longest is the most that survives the loss of any one machine, or disk if there is only one.
-        long length = secondLongest == -1 && state.solo() ? longest : secondLongest;
+        long length = durableLength(shard, current);
         ShardCut cut = shard.getCut();
         if (length > cut.getLength() || (length == cut.getLength() && floor > cut.getFloor())) {
             entry.addAdvances(shard.getNumber())
                     .addAdvances(length - cut.getLength())
                     .addAdvances(floor - cut.getFloor());
         }
+    }
+
+    /** The most that survives the loss of any one machine, or of any one disk if the shard has only one machine. */
+    private long durableLength(ShardRecord shard, List<Presence> copies) {
+        long length = -1;
+        for (int i = 0; i < copies.size(); i++) {
+            Presence one = copies.get(i);
+            for (Presence other : copies.subList(0, i)) {
+                long onBoth = Math.min(
+                        one.copy(shard.getNumber()).getSynced(),
+                        other.copy(shard.getNumber()).getSynced());
+                if (onBoth > length
+                        && (!one.record.getMachine().equals(other.record.getMachine())
+                                || keptOnlyOn(one.record.getMachine(), shard))) {
+                    length = onBoth;
+                }
+            }
+        }
+        if (length == -1 && state.solo()) {
+            for (Presence copy : copies) {
+                length = Math.max(length, copy.copy(shard.getNumber()).getSynced());
+            }
+        }
+        return length;
+    }
+
+    private boolean keptOnlyOn(String machine, ShardRecord shard) {
+        for (String node : shard.getShard().getReplicasList()) {
+            NodeRecord keeper = state.members().get(node);
+            if (keeper != null && !keeper.getMachine().equals(machine)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -137,7 +137,7 @@ final class Leader {
                     .setSnapshot(state.snapshot())
                     .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
-                    .setBehind(planner.pace.behind())
+                    .setIndexed(planner.pace.indexed(state.snapshot()))
                     .setFeedMicros(planner.pace.feedNanos() / 1000)
                     .build();
             views.publish(cut, own.settled, own.floor, own.asked);

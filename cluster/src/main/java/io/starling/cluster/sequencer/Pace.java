@@ -16,8 +16,12 @@ final class Pace {
      */
     private static final double HOSTS_AT_QUICKEST = 24;
 
-    private static final long BEHIND_NANOS = MILLISECONDS.toNanos(250);
+    private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
     private static final double SATURATED_BUSY = 0.7;
+
+    /** One host in this many may be behind without holding back the writes, since balancing relieves it. */
+    private static final int HOSTS_PER_LAGGARD = 16;
+
     private static final double MOST_SLOWDOWN = 4;
 
     /** Each cut has a fixed cost, so busy hosts are done sooner with fewer and larger ones. */
@@ -29,7 +33,8 @@ final class Pace {
     private final long feedNanos;
     private double slowdown = 1;
     private long nanos = QUICKEST_NANOS;
-    private boolean behind;
+    private List<Presence> swamped = List.of();
+    private int laggards;
 
     /** Takes the time between the hosts' feeds, or 0 if they are fed at every cut. */
     Pace(long feedNanos) {
@@ -45,9 +50,16 @@ final class Pace {
         return feedNanos * (long) slowdown;
     }
 
-    /** Whether so many hosts are saturated and late that only fewer writes can help. */
-    boolean behind() {
-        return behind;
+    /** The snapshot that the hosts have reached, if so many are saturated and late that only fewer writes can help. */
+    long indexed(long newest) {
+        return swamped.stream()
+                .flatMap(member -> member.hosts.values().stream())
+                .filter(this::isSwamped)
+                .mapToLong(host -> host.report().getSnapshot())
+                .sorted()
+                .skip(laggards)
+                .findFirst()
+                .orElse(newest);
     }
 
     void review(List<Presence> members) {
@@ -58,11 +70,10 @@ final class Pace {
         long late = hosts.stream()
                 .filter(host -> host.lagNanos() > 2 * (feedNanos == 0 ? nanos : feedNanos()))
                 .count();
-        long swamped = hosts.stream()
-                .filter(host -> host.lagNanos() > BEHIND_NANOS + 4 * feedNanos()
-                        && host.report().getBusy() > SATURATED_BUSY)
-                .count();
-        behind = swamped > 0 && 16 * swamped >= hosts.size();
+        swamped = members.stream()
+                .filter(member -> member.hosts.values().stream().anyMatch(this::isSwamped))
+                .toList();
+        laggards = Math.max(0, hosts.size() - 1) / HOSTS_PER_LAGGARD;
         slowdown = 2 * late > hosts.size() ? Math.min(MOST_SLOWDOWN, slowdown * 1.2) : Math.max(1, slowdown * 0.9);
         double busy = hosts.stream()
                 .mapToDouble(host -> host.report().getBusy())
@@ -70,5 +81,9 @@ final class Pace {
                 .orElse(0);
         double forSize = Math.sqrt(Math.max(1, hosts.size() / HOSTS_AT_QUICKEST));
         nanos = (long) (QUICKEST_NANOS * Math.max(slowdown * forSize, 1 + Math.min(MOST_STRETCH, busy)));
+    }
+
+    private boolean isSwamped(Presence.Host host) {
+        return host.lagNanos() > BEHIND_NANOS + 4 * feedNanos() && host.report().getBusy() > SATURATED_BUSY;
     }
 }

@@ -1,6 +1,8 @@
 package io.starling.cluster.writes;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -8,37 +10,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which requests come in, and knows the oldest that is still open. Any thread may call it.
  *
- * <p>A stall such as a failover may fill it up to the fixed limits. Overload is different: answers keep coming, but
- * even the quickest is slow. Then the limit falls to what the cluster finishes within the tolerated wait.
+ * <p>A request's rows are under way until the ledger has answered them and the regions have caught up with them, so one
+ * limit guards both.
  */
 final class Door {
-    private static final long MOST_ROWS = 1_000_000;
     private static final long MOST_BYTES = 64 << 20;
-    private static final long LEAST_ROW_LIMIT = 20_000;
 
     /** A request costs about as much memory as this many rows, besides its own. */
     private static final int ROWS_PER_REQUEST = 10;
 
-    private static final long TOLERATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final double LEAST_SHARE = 0.1;
+    /** Long enough for the leader to hear of a refusal. */
+    private static final long SHEDDING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private final Set<Ticket> open = new LinkedHashSet<>();
+    private final Queue<Served> unindexed = new ArrayDeque<>();
+    private final RowLimit limit;
     private long newestSnapshot;
     private long rows;
     private long bytes;
-    private long rowLimit = MOST_ROWS;
+    private long servedRows;
+    private long servedArrivedNanos;
+    private long refusedNanos;
+    private boolean shedding;
 
-    /** The share of requests that is let in, which falls while the regions are behind. */
-    private double share = 1;
-
-    private double credit;
-    private long windowStartNanos;
-    private long windowRows;
-    private long windowLeastWaitNanos = Long.MAX_VALUE;
-    private boolean wasSlow;
-    private boolean refusedInWindow;
-    private boolean refusedInLastWindow;
+    /** The rows that were answered between two cuts, and when the newest of them had arrived. */
+    private record Served(long snapshot, long rows, long arrivedNanos) {}
 
     /** One admitted request. */
     static final class Ticket {
@@ -55,17 +51,16 @@ final class Door {
     }
 
     Door(long nowNanos) {
-        windowStartNanos = nowNanos;
+        limit = new RowLimit(nowNanos);
     }
 
     /** Returns null for overload. A request's own size never keeps it out, or a large one could wait for ever. */
     synchronized @Nullable Ticket admit(int writes, long nowNanos) {
-        credit = Math.min(credit + share, 2);
-        if (credit < 1 || rows >= rowLimit || bytes >= MOST_BYTES) {
-            refusedInWindow = true;
+        if (rows >= limit.rows() || bytes >= MOST_BYTES) {
+            shedding = true;
+            refusedNanos = nowNanos;
             return null;
         }
-        credit--;
         var ticket = new Ticket(nowNanos, newestSnapshot, writes + ROWS_PER_REQUEST);
         rows += ticket.rows;
         open.add(ticket);
@@ -78,13 +73,16 @@ final class Door {
     }
 
     /** The request has had its reply. {@code served} tells whether the ledger gave every outcome. */
-    synchronized void onReplied(Ticket ticket, boolean served, long nowNanos) {
-        rows -= ticket.rows;
+    synchronized void onReplied(Ticket ticket, boolean served) {
         bytes -= ticket.bytes;
-        if (served) {
-            windowRows += ticket.rows;
-            windowLeastWaitNanos = Math.min(windowLeastWaitNanos, nowNanos - ticket.arrivedNanos);
+        if (!served) {
+            rows -= ticket.rows;
+            return;
         }
+        if (servedRows == 0 || ticket.arrivedNanos - servedArrivedNanos > 0) {
+            servedArrivedNanos = ticket.arrivedNanos;
+        }
+        servedRows += ticket.rows;
     }
 
     /** None of the request's writes can apply at a later snapshot any more. */
@@ -98,31 +96,30 @@ final class Door {
     }
 
     synchronized boolean shedding() {
-        return refusedInWindow || refusedInLastWindow;
+        return shedding;
     }
 
     synchronized long rows() {
         return rows;
     }
 
-    synchronized void onCut(long snapshot, boolean regionsBehind, long nowNanos) {
+    synchronized void onCut(long snapshot, long indexedSnapshot, long nowNanos) {
+        if (servedRows > 0) {
+            unindexed.add(new Served(newestSnapshot, servedRows, servedArrivedNanos));
+            servedRows = 0;
+        }
         newestSnapshot = snapshot;
-        long windowNanos = nowNanos - windowStartNanos;
-        if (windowNanos < WINDOW_NANOS) {
-            return;
+        long finished = 0;
+        long leastWaitNanos = Long.MAX_VALUE;
+        while (!unindexed.isEmpty() && unindexed.element().snapshot <= indexedSnapshot) {
+            Served served = unindexed.remove();
+            finished += served.rows;
+            leastWaitNanos = Math.min(leastWaitNanos, nowNanos - served.arrivedNanos);
         }
-        boolean slow = windowRows > 0 && windowLeastWaitNanos > TOLERATED_WAIT_NANOS;
-        if (slow && wasSlow) {
-            rowLimit = Math.max(LEAST_ROW_LIMIT, Math.min(rowLimit, windowRows * TOLERATED_WAIT_NANOS / windowNanos));
-        } else if (windowLeastWaitNanos < TOLERATED_WAIT_NANOS * 3 / 4 || rows == 0) {
-            rowLimit = Math.min(MOST_ROWS, rowLimit + rowLimit / 4);
+        if (finished > 0) {
+            rows -= finished;
+            limit.onFinished(finished, leastWaitNanos, nowNanos);
         }
-        share = regionsBehind ? Math.max(LEAST_SHARE, share * 0.85) : Math.min(1, share + 0.1);
-        wasSlow = slow;
-        refusedInLastWindow = refusedInWindow;
-        refusedInWindow = false;
-        windowStartNanos = nowNanos;
-        windowRows = 0;
-        windowLeastWaitNanos = Long.MAX_VALUE;
+        shedding &= nowNanos - refusedNanos < SHEDDING_NANOS;
     }
 }

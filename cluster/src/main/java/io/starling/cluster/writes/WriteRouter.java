@@ -182,7 +182,7 @@ public final class WriteRouter implements Actor, WritePort {
     private void onCut(Cut cut) {
         lease.onCut(cut);
         news.onCut(cut);
-        door.onCut(cut.getSnapshot(), cut.getBehind(), env.nanos());
+        door.onCut(cut.getSnapshot(), cut.getIndexed(), env.nanos());
         lookups.advance();
     }
 
@@ -298,15 +298,15 @@ public final class WriteRouter implements Actor, WritePort {
                 env.meters().counter("writes_failed_total", "Writes that were let in, but ended refused or unknown.");
         final DoubleConsumer ackSeconds =
                 env.meters().histogram("write_ack_seconds", "Time from a request's arrival to its reply.");
-        final DoubleConsumer openRows = env.meters().gauge("writes_open", "Writes that wait for their outcome.");
+        final DoubleConsumer openRows =
+                env.meters().gauge("writes_open", "Writes that wait for their outcome, or for late regions.");
 
         @Override
         public void onAnswered(Door.Ticket ticket, int writes, int failedWrites) {
-            long nowNanos = env.nanos();
-            door.onReplied(ticket, failedWrites == 0, nowNanos);
+            door.onReplied(ticket, failedWrites == 0);
             answered.accept(writes);
             failed.accept(failedWrites);
-            ackSeconds.accept((nowNanos - ticket.arrivedNanos) / 1e9);
+            ackSeconds.accept((env.nanos() - ticket.arrivedNanos) / 1e9);
         }
 
         @Override

@@ -144,7 +144,7 @@ final class FakeSequencer {
         agents.keySet().removeIf(node -> !world.node(node).up());
         snapshot = SimNode.EPOCH_MICROS + world.nanos() / 1000;
         var next = View.newBuilder().setVersion(view.getVersion());
-        var cut = Cut.newBuilder().setSnapshot(snapshot).setFloor(snapshot);
+        var cut = Cut.newBuilder().setSnapshot(snapshot).setFloor(snapshot).setIndexed(snapshot);
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             elect(shard);
             next.addShards(shards.get(shard).placement);

@@ -16,13 +16,26 @@ class DoorTest {
     private int refused;
     private long lastWaitNanos;
 
-    /** Offers and serves this many requests each millisecond. */
-    private void run(int millis, int offered, int capacity, boolean behind) {
+    /** The snapshot of each request that the regions have yet to index. */
+    private final ArrayDeque<Long> feed = new ArrayDeque<>();
+
+    private long reportedSnapshot;
+    private int indexed;
+
+    /** Each millisecond, offers, serves and indexes this many requests. Late regions report every 200 ms. */
+    private void run(int millis, int offered, int capacity, int regionCapacity) {
         served = 0;
         refused = 0;
+        indexed = 0;
         for (int i = 0; i < millis; i++) {
+            for (int j = 0; j < regionCapacity && !feed.isEmpty(); j++, indexed++) {
+                feed.remove();
+            }
+            if (nowNanos % (200 * MILLI) == 0) {
+                reportedSnapshot = regionLagNanos() > 100 * MILLI ? feed.element() - 1 : 0;
+            }
             nowNanos += MILLI;
-            door.onCut(nowNanos, behind, nowNanos);
+            door.onCut(nowNanos, reportedSnapshot == 0 ? nowNanos : reportedSnapshot, nowNanos);
             for (int j = 0; j < offered; j++) {
                 Door.Ticket ticket = door.admit(ROWS, nowNanos);
                 if (ticket == null) {
@@ -35,38 +48,57 @@ class DoorTest {
                 Door.Ticket ticket = queue.remove();
                 lastWaitNanos = nowNanos - ticket.arrivedNanos;
                 door.onSettled(ticket);
-                door.onReplied(ticket, true, nowNanos);
+                door.onReplied(ticket, true);
+                feed.add(nowNanos);
             }
         }
     }
 
+    private long regionLagNanos() {
+        return feed.isEmpty() ? 0 : nowNanos - feed.element();
+    }
+
     @Test
     void atTwiceTheCapacityItKeepsTheThroughputAndBoundsTheWait() {
-        run(3000, 2, 1, false);
-        run(3000, 2, 1, false);
+        run(3000, 2, 1, 8);
+        run(3000, 2, 1, 8);
         assertThat(served).isEqualTo(3000);
         assertThat(lastWaitNanos).isLessThan(300 * MILLI);
         assertThat(door.shedding()).isTrue();
-        run(1000, 1, 2, false);
+        run(1000, 1, 2, 8);
         assertThat(door.shedding()).isFalse();
     }
 
     @Test
     void aStallIsNoOverload() {
-        run(1000, 1, 4, false);
-        run(700, 1, 0, false);
+        run(1000, 1, 4, 8);
+        run(700, 1, 0, 8);
         assertThat(refused).isZero();
         assertThat(door.settled()).isEqualTo(1001 * MILLI);
-        run(2000, 1, 4, false);
+        run(2000, 1, 4, 8);
         assertThat(refused).isZero();
         assertThat(door.settled()).isEqualTo(nowNanos);
     }
 
     @Test
-    void refusesPartOfTheTrafficWhileTheRegionsAreBehind() {
-        run(1000, 1, 4, true);
-        assertThat(refused).isBetween(100, 500);
-        run(2000, 1, 4, false);
+    void keepsSaturatedRegionsBusyAndBoundsTheirLag() {
+        run(3000, 4, 8, 2);
+        run(5000, 4, 8, 2);
+        assertThat(indexed).isGreaterThan(9800);
+        assertThat(refused).isGreaterThan(9000);
+        assertThat(regionLagNanos()).isLessThan(500 * MILLI);
+        assertThat(door.shedding()).isTrue();
+        run(1000, 1, 8, 2);
         assertThat(door.shedding()).isFalse();
+        assertThat(regionLagNanos()).isZero();
+    }
+
+    @Test
+    void aStallOfTheRegionsIsNoOverload() {
+        run(1000, 1, 4, 4);
+        run(700, 1, 4, 0);
+        assertThat(refused).isZero();
+        run(2000, 1, 4, 4);
+        assertThat(refused).isZero();
     }
 }

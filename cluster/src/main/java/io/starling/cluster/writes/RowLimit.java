@@ -1,0 +1,58 @@
+package io.starling.cluster.writes;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How many rows a gateway may have under way.
+ *
+ * <p>A stall such as a failover may use the fixed limit. Overload is different: rows keep finishing, but even the
+ * quickest is slow. Then the limit falls to what the cluster finishes within the tolerated wait. So the cluster always
+ * has work, and takes in just as much as it finishes.
+ */
+final class RowLimit {
+    private static final long MOST = 1_000_000;
+    private static final long LEAST = 20_000;
+    private static final long TOLERATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private long rows = MOST;
+    private long windowStartNanos;
+    private long windowRows;
+    private long windowLeastWaitNanos = Long.MAX_VALUE;
+    private boolean wasSlow;
+
+    /** Hosts report seldom, so their rows finish in steps. The next step's rows must be under way already. */
+    private long windowLargestStep;
+
+    RowLimit(long nowNanos) {
+        windowStartNanos = nowNanos;
+    }
+
+    long rows() {
+        return rows;
+    }
+
+    /** Some rows have finished together, and the quickest of them took this long. */
+    void onFinished(long finished, long leastWaitNanos, long nowNanos) {
+        windowRows += finished;
+        windowLargestStep = Math.max(windowLargestStep, finished);
+        windowLeastWaitNanos = Math.min(windowLeastWaitNanos, leastWaitNanos);
+        long windowNanos = nowNanos - windowStartNanos;
+        if (windowNanos < WINDOW_NANOS) {
+            return;
+        }
+        boolean slow = windowLeastWaitNanos > TOLERATED_WAIT_NANOS;
+        if (slow && wasSlow) {
+            long enough = windowRows * TOLERATED_WAIT_NANOS / windowNanos + windowLargestStep;
+            // One slow window may be a pause, so it takes only a quarter off a limit that is in use.
+            rows = Math.max(LEAST, Math.min(rows, rows == MOST ? enough : Math.max(enough, rows - rows / 4)));
+        } else if (windowLeastWaitNanos < TOLERATED_WAIT_NANOS * 3 / 4) {
+            rows = Math.min(MOST, rows + rows / 4);
+        }
+        wasSlow = slow;
+        windowStartNanos = nowNanos;
+        windowRows = 0;
+        windowLargestStep = 0;
+        windowLeastWaitNanos = Long.MAX_VALUE;
+    }
+}
