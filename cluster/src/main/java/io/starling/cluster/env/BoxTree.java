@@ -26,14 +26,43 @@ public final class BoxTree<T> {
         forks = building.toIntArray();
     }
 
-    /** Objects come in no order of place, so the way down is computed: a branch would be guessed wrong half the time. */
     public Leaf<T> at(int lonE7, int latE7) {
         int node = root;
         while (node >= 0) {
-            long coordinate = latE7 + forks[node] * ((long) lonE7 - latE7);
-            node = forks[node + 3 + (int) ((coordinate - forks[node + 1]) >> 63)];
+            node = child(node, lonE7, latE7);
         }
         return leaves.get(~node);
+    }
+
+    /** Finds the leaves of the batch's first places. They go down level by level, so that none waits for another. */
+    public void locate(Batch batch, int count) {
+        int[] nodes = batch.nodes;
+        int[] going = batch.going;
+        for (int i = 0; i < count; i++) {
+            nodes[i] = root;
+            going[i] = i;
+        }
+        for (int left = root < 0 ? 0 : count, kept; left > 0; left = kept) {
+            kept = 0;
+            for (int j = 0; j < left; j++) {
+                int i = going[j];
+                int node = child(nodes[i], batch.lonsE7[i], batch.latsE7[i]);
+                nodes[i] = node;
+                going[kept] = i;
+                kept += ~node >>> 31;
+            }
+        }
+    }
+
+    /** The leaf that {@link #locate} found for one of the places. */
+    public Leaf<T> at(Batch batch, int index) {
+        return leaves.get(~batch.nodes[index]);
+    }
+
+    /** Objects come in no order of place, so the way down is computed: a branch would be guessed wrong half the time. */
+    private int child(int fork, int lonE7, int latE7) {
+        long coordinate = latE7 + forks[fork] * ((long) lonE7 - latE7);
+        return forks[fork + 3 + (int) ((coordinate - forks[fork + 1]) >> 63)];
     }
 
     /** Whether the test holds for each leaf whose cell is touched. It stops at the first for which it does not. */
@@ -102,6 +131,25 @@ public final class BoxTree<T> {
 
     private record Line(int firstHigh, int cost) {
         static final Line NONE = new Line(0, Integer.MAX_VALUE);
+    }
+
+    /** Room for places that are looked up together. */
+    public static final class Batch {
+        public static final int PLACES = 128;
+
+        private final int[] lonsE7 = new int[PLACES];
+        private final int[] latsE7 = new int[PLACES];
+        private final int[] nodes = new int[PLACES];
+        private final int[] going = new int[PLACES];
+
+        public void set(int index, int lonE7, int latE7) {
+            lonsE7[index] = lonE7;
+            latsE7[index] = latE7;
+        }
+
+        public int lonE7(int index) {
+            return lonsE7[index];
+        }
     }
 
     /** A cell that no box edge crosses, and the items that cover it. */

@@ -12,13 +12,13 @@ import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.feed.Subscription.Target;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
-import io.starling.model.ObjectState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the subscriptions of region hosts from this node's copies. */
@@ -42,6 +42,10 @@ public final class FeedPublisher implements ShardWatcher {
     private final Env env;
     private final @Nullable ShardFeed[] feeds = new ShardFeed[Shards.COUNT];
     private final Map<Address, Subscription> subscriptions = new LinkedHashMap<>();
+    private final List<List<Subscription>> subscribersByShard = Stream.<List<Subscription>>generate(ArrayList::new)
+            .limit(Shards.COUNT)
+            .toList();
+    private final BoxTree.Batch batch = new BoxTree.Batch();
     private final TreeSet<Long> newSnapshots = new TreeSet<>();
     private final List<Target> loading = new ArrayList<>();
     private @Nullable BoxTree<Target> tree;
@@ -82,49 +86,43 @@ public final class FeedPublisher implements ShardWatcher {
     }
 
     @Override
-    public void placed(
-            long snapshot, ObjectState now, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
-        historyOf(now.key % Shards.COUNT)
-                .placed(
-                        snapshot,
-                        now,
-                        Objects.requireNonNull(now.labels),
-                        labelsChanged,
-                        wasPresent,
-                        oldLonE7,
-                        oldLatE7);
+    public void placed(int key, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
+        int flags = (wasPresent ? History.HAD_PLACE | History.WAS_PRESENT : 0)
+                | (labelsChanged ? History.LABELS_CHANGED : 0);
+        feedOf(key % Shards.COUNT).history.add(key / Shards.COUNT, flags, oldLonE7, oldLatE7);
     }
 
     @Override
-    public void removed(long snapshot, int key, int oldLonE7, int oldLatE7) {
-        historyOf(key % Shards.COUNT).removed(snapshot, key, oldLonE7, oldLatE7);
+    public void removed(int key, int oldLonE7, int oldLatE7) {
+        feedOf(key % Shards.COUNT).history.add(key / Shards.COUNT, History.HAD_PLACE, oldLonE7, oldLatE7);
     }
 
+    /** Routes at once: the table will not stay at this snapshot, and the changed records are still in the cache. */
     @Override
     public void reached(int shard, long snapshot) {
-        History history = historyOf(shard);
+        History history = feedOf(shard).history;
         if (Snapshots.isFed(history.reached(), snapshot, feedMicros)) {
             newSnapshots.add(snapshot);
         }
         history.reach(snapshot);
+        route(shard);
+        history.trim(MORE_FEEDS_KEPT * feedMicros);
     }
 
     @Override
     public void flush() {
         if (feedMicros == 0 || !newSnapshots.isEmpty()) {
-            route();
+            reviewLoading();
             sendAll();
         }
     }
 
-    private void route() {
+    private void route(int shard) {
         BoxTree<Target> targets = tree == null ? indexTargets() : tree;
-        for (ShardFeed feed : feeds) {
-            if (feed != null) {
-                feed.routeChanges(subscriptions.values(), targets);
-                feed.history.trim(MORE_FEEDS_KEPT * feedMicros);
-            }
-        }
+        feedOf(shard).routeChanges(subscribersByShard.get(shard), targets, batch);
+    }
+
+    private void reviewLoading() {
         loading.removeIf(target -> (target.subscription().shards & ~target.loaded) == 0);
         if (!loading.isEmpty()) {
             scheduleStep();
@@ -143,7 +141,12 @@ public final class FeedPublisher implements ShardWatcher {
 
     private BoxTree<Target> indexTargets() {
         loading.clear();
-        subscriptions.values().forEach(subscription -> loading.addAll(subscription.targets));
+        subscribersByShard.forEach(List::clear);
+        for (Subscription subscription : subscriptions.values()) {
+            loading.addAll(subscription.targets);
+            Masks.forEach(
+                    subscription.shards, shard -> subscribersByShard.get(shard).add(subscription));
+        }
         tree = new BoxTree<>(loading, target -> target.box);
         return tree;
     }
@@ -157,7 +160,12 @@ public final class FeedPublisher implements ShardWatcher {
 
     /** Resumes new sessions, and sends a bounded amount of contents. */
     private void step() {
-        route();
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            if (feeds[shard] != null) {
+                route(shard);
+            }
+        }
+        reviewLoading();
         if (feedMicros == 0) {
             sendAll();
         }
@@ -187,7 +195,7 @@ public final class FeedPublisher implements ShardWatcher {
             return 0;
         }
         takers.forEach(Target::sealChanges);
-        int slots = feed.scan(new BoxTree<>(takers, target -> target.box));
+        int slots = feed.scan(new BoxTree<>(takers, target -> target.box), batch);
         for (Target target : takers) {
             Subscription subscription = target.subscription();
             long pauseNanos = NANOS_PER_CONTENTS_BYTE * target.sealContents(shard, feed.history.reached());
@@ -204,7 +212,7 @@ public final class FeedPublisher implements ShardWatcher {
         }
     }
 
-    private History historyOf(int shard) {
-        return Objects.requireNonNull(feeds[shard], "The ledger changed a copy that it has not opened").history;
+    private ShardFeed feedOf(int shard) {
+        return Objects.requireNonNull(feeds[shard], "The ledger changed a copy that it has not opened");
     }
 }

@@ -56,6 +56,10 @@ public final class FeedReader {
     private final long[] through = new long[Shards.COUNT];
     private final NavigableSet<Long> known = new TreeSet<>();
     private long position;
+
+    /** The regions cannot be made exact for the snapshots between their position and this one. */
+    private long skipTo;
+
     private long lastSession;
     private boolean regionsChanged;
     private boolean reviewing;
@@ -91,6 +95,10 @@ public final class FeedReader {
             return;
         }
         session.heardNanos = env.nanos();
+        if (data.getSkipTo() > skipTo) {
+            skipTo = data.getSkipTo();
+            known.headSet(skipTo).clear();
+        }
         for (FeedRows rows : data.getRowsList()) {
             RegionQueue region = regions.get(rows.getRegion());
             if (region != null) {
@@ -165,7 +173,7 @@ public final class FeedReader {
     }
 
     private void learn(long snapshot) {
-        if (snapshot > position && known.add(snapshot) && known.size() > MAX_KNOWN_SNAPSHOTS) {
+        if (snapshot > position && snapshot >= skipTo && known.add(snapshot) && known.size() > MAX_KNOWN_SNAPSHOTS) {
             known.pollFirst();
         }
     }

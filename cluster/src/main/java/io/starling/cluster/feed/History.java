@@ -1,39 +1,43 @@
 package io.starling.cluster.feed;
 
-import com.google.protobuf.ByteString;
-import io.starling.model.ObjectState;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
 
 /**
- * One shard's changes of the last two seconds, so that a host can resume at any copy after a failover.
+ * Which of one shard's objects changed in the last two seconds, and where they were before, so that a host can resume at
+ * any copy. What they became is in the table.
  *
- * <p>Changes are packed into pages that are used again, because a heap object for each would live just long enough to
- * be copied by every collection.
+ * <p>Changes are numbered from 0, and lie in a ring of three ints each, so that the collector has nothing to copy.
  */
 final class History {
+    /** The regions of the old place may hold the object. */
+    static final int HAD_PLACE = 1;
+
+    /** They do hold it, and so know its id. */
+    static final int WAS_PRESENT = 2;
+
+    static final int LABELS_CHANGED = 4;
+
+    private static final int FLAG_BITS = 3;
+    private static final int CHANGE_INTS = 3;
+    private static final int LEAST_CHANGES = 16;
     private static final long KEPT_MICROS = 2_000_000;
 
     /** A pause between cuts ages the history by this much at most, since no host could move on during it. */
     private static final long LONGEST_STEP_MICROS = 200_000;
 
-    private static final int SMALLEST_PAGE_BYTES = 1024;
-    private static final int LARGEST_PAGE_BYTES = 64 * 1024;
-    private static final int MAX_CHANGE_BYTES = 16 + Rows.MAX_BYTES;
-    private static final int WAS_PRESENT = 1;
-    private static final int LABELS_CHANGED = 2;
-    private static final int REMOVED = 4;
-
     private final ArrayDeque<Run> runs = new ArrayDeque<>();
-    private Page page = new Page(0);
-    private @Nullable Page spare;
-    private @Nullable Run open;
+    private int[] ring = new int[LEAST_CHANGES * CHANGE_INTS];
+    private int ringEnd;
+    private long first;
+    private long end;
+    private long reachedEnd;
     private long start;
     private long reached;
     private long ageMicros;
+
+    /** The changes of one snapshot, which begin with the number {@code from}. */
+    private record Run(long snapshot, long from, long bornMicros) {}
 
     History(long snapshot) {
         start = snapshot;
@@ -50,192 +54,96 @@ final class History {
         return reached;
     }
 
-    /** Whether the shard's table is exactly that of {@link #reached}, with no later change applied. */
-    boolean atRest() {
-        return open == null || open.snapshot <= reached;
+    /** The number that the next change will get. */
+    long end() {
+        return end;
     }
 
-    void placed(long snapshot, ObjectState now, ByteString labels, boolean relabelled, boolean was, int lon, int lat) {
-        Run run = begin(snapshot, (was ? WAS_PRESENT : 0) | (relabelled ? LABELS_CHANGED : 0), now.key, lon, lat);
-        ByteBuffer out = page.bytes;
-        out.putShort(page.numberOf(labels));
-        int lengthAt = out.position();
-        out.position(lengthAt + 1);
-        Rows.putBody(out, now, snapshot);
-        out.put(lengthAt, (byte) (out.position() - lengthAt - 1));
-        run.to = out.position();
+    /** The newest snapshot that has changes. There must be one. */
+    long lastChanged() {
+        return runs.getLast().snapshot;
     }
 
-    void removed(long snapshot, int key, int oldLonE7, int oldLatE7) {
-        Run run = begin(snapshot, WAS_PRESENT | REMOVED, key, oldLonE7, oldLatE7);
-        run.to = page.bytes.position();
-    }
-
-    void reach(long snapshot) {
-        if (snapshot <= reached) {
-            return;
+    void add(int slot, int flags, int oldLonE7, int oldLatE7) {
+        if ((end - first) * CHANGE_INTS == ring.length) {
+            resize();
         }
+        int at = ringEnd;
+        ring[at] = slot << FLAG_BITS | flags;
+        ring[at + 1] = oldLonE7;
+        ring[at + 2] = oldLatE7;
+        ringEnd = at + CHANGE_INTS == ring.length ? 0 : at + CHANGE_INTS;
+        end++;
+    }
+
+    /** The changes that were added since the last call applied at this snapshot, which is a later one. */
+    void reach(long snapshot) {
         ageMicros += Math.min(snapshot - reached, LONGEST_STEP_MICROS);
         reached = snapshot;
-    }
-
-    /** Forgets old changes. Call it only when subscribers have been given all that is reached. */
-    void trim(long moreMicros) {
-        while (runs.size() > 1 && ageMicros - runs.getFirst().bornMicros > KEPT_MICROS + moreMicros) {
-            if (runs.getFirst().snapshot > reached) {
-                return;
-            }
-            Run dropped = runs.removeFirst();
-            start = dropped.snapshot;
-            if (dropped.page != runs.getFirst().page) {
-                spare = dropped.page;
-            }
+        if (end > reachedEnd) {
+            runs.addLast(new Run(snapshot, reachedEnd, ageMicros));
+            reachedEnd = end;
         }
     }
 
-    /** Shows the visitor each change after {@code since} and up to {@link #reached}, in order. */
-    void replay(long since, Change change, Runnable visitor) {
-        List<Run> newestFirst = new ArrayList<>();
-        for (var older = runs.descendingIterator(); older.hasNext(); ) {
+    /** Forgets old changes. */
+    void trim(long moreMicros) {
+        while (!runs.isEmpty() && ageMicros - runs.getFirst().bornMicros > KEPT_MICROS + moreMicros) {
+            start = runs.removeFirst().snapshot;
+            first = runs.isEmpty() ? reachedEnd : runs.getFirst().from;
+        }
+        if (ring.length / CHANGE_INTS > 4 * (end - first + LEAST_CHANGES)) {
+            resize();
+        }
+    }
+
+    /** The number of the first change after this snapshot, or {@link #end}. */
+    long firstAfter(long snapshot) {
+        long number = end;
+        for (Iterator<Run> older = runs.descendingIterator(); older.hasNext(); ) {
             Run run = older.next();
-            if (run.snapshot <= since) {
+            if (run.snapshot <= snapshot) {
                 break;
             }
-            if (run.snapshot <= reached) {
-                newestFirst.add(run);
-            }
+            number = run.from;
         }
-        for (int i = newestFirst.size() - 1; i >= 0; i--) {
-            Run run = newestFirst.get(i);
-            change.snapshot = run.snapshot;
-            change.page = run.page;
-            for (int at = run.from; at < run.to; ) {
-                at = change.read(at);
-                visitor.run();
-            }
-        }
+        return number;
     }
 
-    private Run begin(long snapshot, int flags, int key, int oldLonE7, int oldLatE7) {
-        Run run = open;
-        if (page.bytes.remaining() < MAX_CHANGE_BYTES) {
-            page = nextPage();
-            run = null;
-        }
-        if (run == null || run.snapshot != snapshot) {
-            run = new Run(snapshot, page, ageMicros);
-            runs.addLast(run);
-            open = run;
-        }
-        page.bytes.put((byte) flags).putInt(key).putInt(oldLonE7).putInt(oldLatE7);
-        return run;
+    /** Whether the changes from this number on belong to more than one snapshot. */
+    boolean spansSnapshots(long number) {
+        return number < end && number < runs.getLast().from;
     }
 
-    /** Pages grow while the history needs more of them, so a quiet shard stays small. */
-    private Page nextPage() {
-        Page used = spare;
-        spare = null;
-        if (used != null && used.bytes.capacity() >= page.bytes.capacity()) {
-            used.clear();
-            return used;
-        }
-        return new Page(Math.min(Math.max(2 * page.bytes.capacity(), SMALLEST_PAGE_BYTES), LARGEST_PAGE_BYTES));
+    int slot(long number) {
+        return ring[at(number)] >>> FLAG_BITS;
     }
 
-    /** A view of one change, which {@link #replay} moves along. */
-    static final class Change {
-        long snapshot;
-        int key;
-        int oldLonE7;
-        int oldLatE7;
-        int lonE7;
-        int latE7;
-
-        private Page page = new Page(0);
-        private int flags;
-        private int labelsNumber;
-        private int bodyAt;
-        private int bodyLength;
-
-        boolean wasPresent() {
-            return (flags & WAS_PRESENT) != 0;
-        }
-
-        boolean removed() {
-            return (flags & REMOVED) != 0;
-        }
-
-        boolean labelsChanged() {
-            return (flags & LABELS_CHANGED) != 0;
-        }
-
-        ByteString labels() {
-            return page.labels.get(labelsNumber);
-        }
-
-        void copyBody(ByteBuffer out) {
-            out.put(page.array, bodyAt, bodyLength);
-        }
-
-        private int read(int at) {
-            ByteBuffer in = page.bytes;
-            flags = in.get(at);
-            key = in.getInt(at + 1);
-            oldLonE7 = in.getInt(at + 5);
-            oldLatE7 = in.getInt(at + 9);
-            if (removed()) {
-                return at + 13;
-            }
-            labelsNumber = in.getShort(at + 13);
-            bodyLength = in.get(at + 15);
-            bodyAt = at + 16;
-            lonE7 = in.getInt(bodyAt);
-            latE7 = in.getInt(bodyAt + 4);
-            return bodyAt + bodyLength;
-        }
+    boolean has(long number, int flag) {
+        return (ring[at(number)] & flag) != 0;
     }
 
-    /** The changes of one snapshot within one page. */
-    private static final class Run {
-        final long snapshot;
-        final Page page;
-        final long bornMicros;
-        final int from;
-        int to;
-
-        Run(long snapshot, Page page, long bornMicros) {
-            this.snapshot = snapshot;
-            this.page = page;
-            this.bornMicros = bornMicros;
-            this.from = page.bytes.position();
-        }
+    int oldLonE7(long number) {
+        return ring[at(number) + 1];
     }
 
-    private static final class Page {
-        final byte[] array;
-        final ByteBuffer bytes;
-        final List<ByteString> labels = new ArrayList<>();
+    int oldLatE7(long number) {
+        return ring[at(number) + 2];
+    }
 
-        /** By hash, where a label set was last put in the list. Most fleets have a handful. */
-        private final short[] recent = new short[32];
+    private int at(long number) {
+        int at = ringEnd - (int) (end - number) * CHANGE_INTS;
+        return at < 0 ? at + ring.length : at;
+    }
 
-        Page(int capacity) {
-            array = new byte[capacity];
-            bytes = Rows.wrap(array);
-        }
-
-        short numberOf(ByteString set) {
-            int bucket = set.hashCode() & (recent.length - 1);
-            if (recent[bucket] >= labels.size() || !labels.get(recent[bucket]).equals(set)) {
-                recent[bucket] = (short) labels.size();
-                labels.add(set);
-            }
-            return recent[bucket];
-        }
-
-        void clear() {
-            bytes.clear();
-            labels.clear();
-        }
+    private void resize() {
+        int held = (int) (end - first);
+        int[] resized = new int[(held + held / 4 + LEAST_CHANGES) * CHANGE_INTS];
+        int from = at(first);
+        int beforeWrap = Math.min(held * CHANGE_INTS, ring.length - from);
+        System.arraycopy(ring, from, resized, 0, beforeWrap);
+        System.arraycopy(ring, 0, resized, beforeWrap, held * CHANGE_INTS - beforeWrap);
+        ring = resized;
+        ringEnd = held * CHANGE_INTS;
     }
 }

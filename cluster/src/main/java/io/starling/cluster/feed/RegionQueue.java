@@ -3,8 +3,6 @@ package io.starling.cluster.feed;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,14 +24,12 @@ final class RegionQueue {
     RegionQueue(Box box, RegionSink sink) {
         this.box = box;
         this.sink = sink;
-        scratch.idBytes = new byte[255];
     }
 
     void add(FeedRows rows) {
-        ByteBuffer buffer = rows.getRows().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-        pieces.add(new Piece(rows.getSnapshot(), rows.getContentsOf(), buffer));
+        pieces.add(new Piece(rows));
         loaded |= rows.getContentsOf();
-        bytes += buffer.remaining();
+        bytes += rows.getRows().size();
     }
 
     long bytes() {
@@ -54,20 +50,15 @@ final class RegionQueue {
             return true;
         }
         sink.begin();
-        long budget = contentsBytes;
+        int budget = contentsBytes;
         boolean finished = true;
         int kept = 0;
         for (Piece piece : pieces) {
             if (finished && piece.snapshot <= snapshot) {
-                ByteBuffer in = piece.rows;
-                int from = in.position();
-                long stop = piece.contentsOf == 0 ? in.limit() : Math.min(in.limit(), from + budget);
-                while (in.position() < stop) {
-                    Rows.apply(in, piece.snapshot, scratch, sink);
-                }
-                bytes -= in.position() - from;
-                budget -= piece.contentsOf == 0 ? 0 : in.position() - from;
-                finished = !in.hasRemaining();
+                int done = apply(piece, piece.contentsOf == 0 ? Integer.MAX_VALUE : budget);
+                bytes -= done;
+                budget -= piece.contentsOf == 0 ? 0 : done;
+                finished = piece.at == piece.rows.length;
                 if (finished) {
                     applied |= piece.contentsOf;
                     continue;
@@ -80,5 +71,28 @@ final class RegionQueue {
         return finished;
     }
 
-    private record Piece(long snapshot, long contentsOf, ByteBuffer rows) {}
+    /** Applies rows until it has had enough bytes, and returns how many. */
+    private int apply(Piece piece, int enoughBytes) {
+        int from = piece.at;
+        int stop = from + Math.min(piece.rows.length - from, enoughBytes);
+        int at = from;
+        while (at < stop) {
+            at = Rows.apply(piece.rows, at, piece.snapshot, scratch, sink);
+        }
+        piece.at = at;
+        return at - from;
+    }
+
+    private static final class Piece {
+        final long snapshot;
+        final long contentsOf;
+        final byte[] rows;
+        int at;
+
+        Piece(FeedRows from) {
+            snapshot = from.getSnapshot();
+            contentsOf = from.getContentsOf();
+            rows = from.getRows().toByteArray();
+        }
+    }
 }

@@ -2,102 +2,159 @@ package io.starling.cluster.feed;
 
 import com.google.protobuf.ByteString;
 import io.starling.model.ObjectState;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
- * The layout of one object's change, which is the same in a shard's history and on the wire, so that routing a change
- * is one copy.
+ * Gathers the rows that go to one region, and reads them there.
  *
- * <p>A row is a flag byte and the key. Unless the object left, the body follows: place, speed and heading as four ints,
- * then varints for epoch, seq, the report's age at the snapshot, and its time to live or 0. The id and the labels come
- * last, each behind its length, when their flags are set.
+ * <p>A row is a flag byte and the key. Unless the object left, place, speed and heading follow as four ints, and seq and
+ * expiry as two longs. Then come those whose flags are set: the epoch, the report's snapshot if it is not the rows' own,
+ * the id behind a byte with its length, and the labels behind an int with theirs.
  */
 final class Rows {
-    static final int LEFT = 1;
-    static final int HAS_ID = 2;
-    static final int HAS_LABELS = 4;
+    static final int HAS_ID = 1;
+    static final int HAS_LABELS = 2;
 
-    /** Room for all of a row but its labels. */
-    static final int MAX_BYTES = 1 + 4 + 16 + 4 * 10 + 1 + 255 + 5;
+    private static final int LEFT = 4;
+    private static final int HAS_EPOCH = 8;
+    private static final int HAS_REPORTED = 16;
 
-    private Rows() {}
+    private static final int KEY = 1;
+    private static final int LON = 5;
+    private static final int LAT = 9;
+    private static final int SPEED = 13;
+    private static final int HEADING = 17;
+    private static final int SEQ = 21;
+    private static final int EXPIRES = 29;
+    private static final int EXTRAS = 37;
 
-    static ByteBuffer allocate(int bytes) {
-        return wrap(new byte[bytes]);
+    private static final int KEPT_BUFFER_BYTES = 64 << 10;
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private byte[] bytes = new byte[0];
+    private int size;
+
+    boolean isEmpty() {
+        return size == 0;
     }
 
-    static ByteBuffer wrap(byte[] array) {
-        return ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN);
+    void addLeave(int key) {
+        int at = reserve(LON);
+        bytes[at] = LEFT;
+        INT.set(bytes, at + KEY, key);
     }
 
-    static void putBody(ByteBuffer out, ObjectState object, long snapshot) {
-        out.putInt(object.lonE7).putInt(object.latE7).putInt(object.speedMicros).putInt(object.headingE7);
-        putVarint(out, object.epoch);
-        putVarint(out, object.seq);
-        putVarint(out, snapshot - object.reported);
-        putVarint(out, object.expires == ObjectState.NEVER ? 0 : object.expires - object.reported + 1);
+    /** @param names which of {@link #HAS_ID} and {@link #HAS_LABELS} the row is to have */
+    void add(ObjectState object, long snapshot, int names) {
+        int flags = names | (object.epoch != 0 ? HAS_EPOCH : 0) | (object.reported != snapshot ? HAS_REPORTED : 0);
+        int at = reserve(EXTRAS);
+        byte[] out = bytes;
+        out[at] = (byte) flags;
+        INT.set(out, at + KEY, object.key);
+        INT.set(out, at + LON, object.lonE7);
+        INT.set(out, at + LAT, object.latE7);
+        INT.set(out, at + SPEED, object.speedMicros);
+        INT.set(out, at + HEADING, object.headingE7);
+        LONG.set(out, at + SEQ, object.seq);
+        LONG.set(out, at + EXPIRES, object.expires);
+        if (flags != 0) {
+            addExtras(object, flags);
+        }
     }
 
-    static void putId(ByteBuffer out, ObjectState object) {
-        out.put((byte) object.idLength).put(object.idBytes, object.idOffset, object.idLength);
+    /** Returns the rows, and starts anew. */
+    ByteString take() {
+        ByteString taken = ByteString.copyFrom(bytes, 0, size);
+        if (bytes.length > KEPT_BUFFER_BYTES && size < bytes.length / 4) {
+            bytes = new byte[KEPT_BUFFER_BYTES];
+        }
+        size = 0;
+        return taken;
     }
 
-    static void putLabels(ByteBuffer out, ByteString labels) {
-        putVarint(out, labels.size());
-        labels.copyTo(out);
-    }
-
-    /** Gives the next row to the sink. {@code scratch} has room for any id. */
-    static void apply(ByteBuffer in, long snapshot, ObjectState scratch, RegionSink sink) {
-        int flags = in.get();
-        scratch.key = in.getInt();
+    /** Gives the row at this offset to the sink, and returns where the next one starts. */
+    static int apply(byte[] in, int at, long snapshot, ObjectState scratch, RegionSink sink) {
+        int flags = in[at];
+        scratch.key = (int) INT.get(in, at + KEY);
         if ((flags & LEFT) != 0) {
             sink.remove(scratch.key);
-            return;
+            return at + LON;
         }
-        scratch.lonE7 = in.getInt();
-        scratch.latE7 = in.getInt();
-        scratch.speedMicros = in.getInt();
-        scratch.headingE7 = in.getInt();
-        scratch.epoch = varint(in);
-        scratch.seq = varint(in);
-        scratch.reported = snapshot - varint(in);
-        long life = varint(in);
-        scratch.expires = life == 0 ? ObjectState.NEVER : scratch.reported + life - 1;
+        scratch.lonE7 = (int) INT.get(in, at + LON);
+        scratch.latE7 = (int) INT.get(in, at + LAT);
+        scratch.speedMicros = (int) INT.get(in, at + SPEED);
+        scratch.headingE7 = (int) INT.get(in, at + HEADING);
+        scratch.seq = (long) LONG.get(in, at + SEQ);
+        scratch.expires = (long) LONG.get(in, at + EXPIRES);
+        scratch.epoch = 0;
+        scratch.reported = snapshot;
         scratch.idLength = 0;
-        if ((flags & HAS_ID) != 0) {
-            scratch.idLength = Byte.toUnsignedInt(in.get());
-            in.get(scratch.idBytes, 0, scratch.idLength);
-        }
-        scratch.labels = (flags & HAS_LABELS) == 0 ? null : labels(in);
+        scratch.labels = null;
+        int next = flags == 0 ? at + EXTRAS : readExtras(in, at + EXTRAS, flags, scratch);
         sink.put(scratch);
+        return next;
     }
 
-    private static ByteString labels(ByteBuffer in) {
-        long size = varint(in);
-        if (size < 0 || size > in.remaining()) {
-            throw new IllegalArgumentException("A feed row claims " + size + " bytes of labels past its end");
+    private void addExtras(ObjectState object, int flags) {
+        if ((flags & HAS_EPOCH) != 0) {
+            addLong(object.epoch);
         }
-        return ByteString.copyFrom(in, (int) size);
+        if ((flags & HAS_REPORTED) != 0) {
+            addLong(object.reported);
+        }
+        if ((flags & HAS_ID) != 0) {
+            int at = reserve(1 + object.idLength);
+            bytes[at] = (byte) object.idLength;
+            System.arraycopy(object.idBytes, object.idOffset, bytes, at + 1, object.idLength);
+        }
+        if ((flags & HAS_LABELS) != 0) {
+            ByteString labels = Objects.requireNonNull(object.labels);
+            int at = reserve(Integer.BYTES + labels.size());
+            INT.set(bytes, at, labels.size());
+            labels.copyTo(bytes, at + Integer.BYTES);
+        }
     }
 
-    private static void putVarint(ByteBuffer out, long value) {
-        long rest = value;
-        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            out.put((byte) (rest | 0x80));
+    private static int readExtras(byte[] in, int from, int flags, ObjectState into) {
+        int at = from;
+        if ((flags & HAS_EPOCH) != 0) {
+            into.epoch = (long) LONG.get(in, at);
+            at += Long.BYTES;
         }
-        out.put((byte) rest);
+        if ((flags & HAS_REPORTED) != 0) {
+            into.reported = (long) LONG.get(in, at);
+            at += Long.BYTES;
+        }
+        if ((flags & HAS_ID) != 0) {
+            into.idBytes = in;
+            into.idLength = Byte.toUnsignedInt(in[at]);
+            into.idOffset = at + 1;
+            at += 1 + into.idLength;
+        }
+        if ((flags & HAS_LABELS) != 0) {
+            int length = (int) INT.get(in, at);
+            into.labels = ByteString.copyFrom(in, at + Integer.BYTES, length);
+            at += Integer.BYTES + length;
+        }
+        return at;
     }
 
-    private static long varint(ByteBuffer in) {
-        long value = 0;
-        for (int shift = 0; ; shift += 7) {
-            byte next = in.get();
-            value |= (long) (next & 0x7F) << shift;
-            if (next >= 0) {
-                return value;
-            }
+    private void addLong(long value) {
+        int at = reserve(Long.BYTES);
+        LONG.set(bytes, at, value);
+    }
+
+    /** Returns where the room starts. */
+    private int reserve(int count) {
+        if (count > bytes.length - size) {
+            bytes = Arrays.copyOf(bytes, 2 * bytes.length + count);
         }
+        size += count;
+        return size - count;
     }
 }

@@ -1,23 +1,23 @@
 package io.starling.cluster.feed;
 
-import com.google.protobuf.ByteString;
 import io.starling.cluster.env.BoxTree;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.ShardWatcher.Contents;
 import io.starling.cluster.feed.Subscription.Target;
 import io.starling.model.ObjectState;
-import java.nio.ByteBuffer;
-import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 
-/** Turns one copy's table and history into rows for the regions that they concern. */
+/**
+ * Turns one copy's table and history into rows for the regions that they concern.
+ *
+ * <p>A row always has the object's present state. So a subscriber that is several snapshots behind gets their changes as
+ * one, and is told to pass over those snapshots.
+ */
 final class ShardFeed {
     final History history;
 
     private final int shard;
     private final Contents contents;
-    private final History.Change change = new History.Change();
     private final ObjectState stored = new ObjectState();
 
     ShardFeed(int shard, Contents contents, long snapshot) {
@@ -26,28 +26,31 @@ final class ShardFeed {
         history = new History(snapshot);
     }
 
-    /** Brings every subscriber up to the reached snapshot, in one pass however many of them are behind. */
-    void routeChanges(Collection<Subscription> subscriptions, BoxTree<Target> targets) {
+    /** Brings the subscribers up to the reached snapshot, in one pass however many of them are behind. */
+    void routeChanges(List<Subscription> subscribers, BoxTree<Target> targets, BoxTree.Batch batch) {
         long reached = history.reached();
-        long since = reached;
-        for (Subscription subscription : subscriptions) {
+        long from = history.end();
+        for (Subscription subscription : subscribers) {
             long through = subscription.through[shard];
+            subscription.nextChange = history.end();
             if (!subscription.wants(shard) || through >= reached) {
                 continue;
             }
-            if (through >= history.start()) {
-                since = Math.min(since, through);
-            } else if (subscription.follows(shard)) {
+            if (subscription.follows(shard) && through < history.start()) {
                 subscription.giveUp(shard);
+                continue;
             }
-        }
-        if (since < reached) {
-            history.replay(since, change, () -> route(targets));
-        }
-        for (Subscription subscription : subscriptions) {
-            if (subscription.wants(shard) && subscription.through[shard] < reached) {
-                subscription.advance(shard, reached);
+            if (subscription.follows(shard)) {
+                subscription.nextChange = history.firstAfter(through);
+                from = Math.min(from, subscription.nextChange);
             }
+            if (history.spansSnapshots(subscription.nextChange)) {
+                subscription.skipTo(history.lastChanged());
+            }
+            subscription.advance(shard, reached);
+        }
+        for (; from < history.end(); from += BoxTree.Batch.PLACES) {
+            route(from, (int) Math.min(BoxTree.Batch.PLACES, history.end() - from), targets, batch);
         }
     }
 
@@ -55,74 +58,79 @@ final class ShardFeed {
     boolean canLoad(Target target) {
         return Masks.has(target.subscription().shards & ~target.loaded, shard)
                 && history.reached() != 0
-                && history.atRest()
                 && target.subscription().through[shard] == history.reached();
     }
 
     /** Puts the table's present objects into the targets that hold their places, and returns the slots read. */
-    int scan(BoxTree<Target> targets) {
+    int scan(BoxTree<Target> targets, BoxTree.Batch batch) {
         long snapshot = history.reached();
         int slots = contents.slots();
-        for (int slot = 0; slot < slots; slot++) {
-            if (!contents.readPlace(slot, stored) || stored.expires <= snapshot) {
-                continue;
+        for (int first = 0; first < slots; first += BoxTree.Batch.PLACES) {
+            int count = Math.min(BoxTree.Batch.PLACES, slots - first);
+            for (int i = 0; i < count; i++) {
+                batch.set(i, contents.lonE7(first + i, snapshot), contents.latE7(first + i));
             }
-            List<Target> holders = targets.at(stored.lonE7, stored.latE7).items();
-            for (int i = 0; i < holders.size(); i++) {
-                contents.read(slot, stored);
-                ByteString labels = Objects.requireNonNull(stored.labels);
-                ByteBuffer out = holders.get(i).row(snapshot, Rows.HAS_ID | Rows.HAS_LABELS, stored.key, labels.size());
-                Rows.putBody(out, stored, snapshot);
-                Rows.putId(out, stored);
-                Rows.putLabels(out, labels);
+            targets.locate(batch, count);
+            for (int i = 0; i < count; i++) {
+                List<Target> holders = targets.at(batch, i).items();
+                for (int j = 0; j < holders.size() && batch.lonE7(i) != Contents.ABSENT; j++) {
+                    contents.readReport(first + i, stored);
+                    contents.readIdAndLabels(first + i, stored);
+                    holders.get(j).rows(snapshot).add(stored, snapshot, Rows.HAS_ID | Rows.HAS_LABELS);
+                }
             }
         }
         return slots;
     }
 
-    private void route(BoxTree<Target> targets) {
-        if (change.removed()) {
-            cross(targets.at(change.oldLonE7, change.oldLatE7).items(), List.of());
-            return;
+    private void route(long from, int count, BoxTree<Target> targets, BoxTree.Batch batch) {
+        long snapshot = history.lastChanged();
+        for (int i = 0; i < count; i++) {
+            int slot = history.slot(from + i);
+            batch.set(i, contents.lonE7(slot, snapshot), contents.latE7(slot));
         }
-        BoxTree.Leaf<Target> after = targets.at(change.lonE7, change.latE7);
-        if (!change.wasPresent()) {
-            cross(List.of(), after.items());
-        } else if (!after.cell().contains(change.oldLonE7, change.oldLatE7)) {
-            cross(targets.at(change.oldLonE7, change.oldLatE7).items(), after.items());
-        } else {
-            for (int i = 0; i < after.items().size(); i++) {
-                put(after.items().get(i), false);
+        targets.locate(batch, count);
+        for (int i = 0; i < count; i++) {
+            long change = from + i;
+            BoxTree.Leaf<Target> leaf = targets.at(batch, i);
+            boolean present = batch.lonE7(i) != Contents.ABSENT;
+            if (present
+                    && history.has(change, History.WAS_PRESENT)
+                    && leaf.cell().contains(history.oldLonE7(change), history.oldLatE7(change))) {
+                for (int j = 0; j < leaf.items().size(); j++) {
+                    put(leaf.items().get(j), change, snapshot, false);
+                }
+            } else {
+                cross(change, snapshot, targets, present ? leaf.items() : List.of());
             }
         }
     }
 
-    private void cross(List<Target> before, List<Target> after) {
+    private void cross(long change, long snapshot, BoxTree<Target> targets, List<Target> after) {
+        List<Target> before = history.has(change, History.HAD_PLACE)
+                ? targets.at(history.oldLonE7(change), history.oldLatE7(change)).items()
+                : List.of();
         for (Target target : before) {
-            if (target.needs(shard, change.snapshot) && !after.contains(target)) {
-                target.row(change.snapshot, Rows.LEFT, change.key, 0);
+            if (target.needs(shard, change) && !after.contains(target)) {
+                target.rows(snapshot).addLeave(history.slot(change) * Shards.COUNT + shard);
             }
         }
-        after.forEach(target -> put(target, !before.contains(target)));
+        for (Target target : after) {
+            put(target, change, snapshot, !history.has(change, History.WAS_PRESENT) || !before.contains(target));
+        }
     }
 
-    private void put(Target target, boolean entering) {
-        if (!target.needs(shard, change.snapshot)) {
+    private void put(Target target, long change, long snapshot, boolean entering) {
+        if (!target.needs(shard, change)) {
             return;
         }
-        if (!entering && !change.labelsChanged()) {
-            change.copyBody(target.row(change.snapshot, 0, change.key, 0));
-            return;
+        int slot = history.slot(change);
+        int names = 0;
+        contents.readReport(slot, stored);
+        if (entering || history.has(change, History.LABELS_CHANGED)) {
+            names = Rows.HAS_LABELS | (entering ? Rows.HAS_ID : 0);
+            contents.readIdAndLabels(slot, stored);
         }
-        ByteString labels = change.labels();
-        int flags = Rows.HAS_LABELS | (entering ? Rows.HAS_ID : 0);
-        ByteBuffer out = target.row(change.snapshot, flags, change.key, labels.size());
-        change.copyBody(out);
-        if (entering) {
-            // A slot keeps its id for far longer than the history keeps a change.
-            contents.read(change.key / Shards.COUNT, stored);
-            Rows.putId(out, stored);
-        }
-        Rows.putLabels(out, labels);
+        target.rows(snapshot).add(stored, snapshot, names);
     }
 }

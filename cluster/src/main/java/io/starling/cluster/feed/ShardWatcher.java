@@ -10,16 +10,19 @@ public interface ShardWatcher {
     void closed(int shard);
 
     /**
-     * An object is present after a write: it got a report, or new labels while it was present. Id and labels are set.
+     * An object is present after a write: it got a report, or new labels while it was present.
      *
-     * @param wasPresent whether it had a place just before, which had not expired at this snapshot
+     * @param wasPresent whether it had a place just before, which had not expired at the write's snapshot
      */
-    void placed(long snapshot, ObjectState now, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7);
+    void placed(int key, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7);
 
     /** An object that had a place, expired or not, was removed. */
-    void removed(long snapshot, int key, int oldLonE7, int oldLatE7);
+    void removed(int key, int oldLonE7, int oldLatE7);
 
-    /** Every change of the shard up to this committed snapshot has been told. */
+    /**
+     * The shard's table is exactly that of this committed snapshot. Any changes told since the last call applied at this
+     * very snapshot.
+     */
     void reached(int shard, long snapshot);
 
     /** The ledger has applied what it can for now. It calls this after each cut at least. */
@@ -27,13 +30,20 @@ public interface ShardWatcher {
 
     /** A shard's table, as of its last applied change. */
     interface Contents {
+        /** No place has this longitude. */
+        int ABSENT = Integer.MIN_VALUE;
+
         /** One more than the highest slot in use. */
         int slots();
 
-        /** Fills in the key, the place and the expiry alone, and returns false if the slot has no place. */
-        boolean readPlace(int slot, ObjectState into);
+        /** The longitude of the slot's object, or {@link #ABSENT} if it is not present at this snapshot. */
+        int lonE7(int slot, long snapshot);
 
-        /** Fills in everything for a slot that has a place, and at least the id for one that had a place lately. */
-        void read(int slot, ObjectState into);
+        int latE7(int slot);
+
+        /** Fills in all but the id and the labels, for a slot that has a place. */
+        void readReport(int slot, ObjectState into);
+
+        void readIdAndLabels(int slot, ObjectState into);
     }
 }

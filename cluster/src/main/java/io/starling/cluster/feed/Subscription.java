@@ -11,7 +11,6 @@ import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.FeedRegion;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.model.geo.Box;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,7 +33,12 @@ final class Subscription {
     /** Contents are paced, so that they do not bury the changes that the host's other regions wait for. */
     long nextContentsNanos;
 
+    /** While a shard's changes are routed, the number of the first that the host needs. */
+    long nextChange;
+
     private final List<FeedRows> rows = new ArrayList<>();
+    private long followed;
+    private long skipTo;
     private long advanced;
     private long gone;
     private long sent;
@@ -51,6 +55,7 @@ final class Subscription {
         }
         for (FeedRegion region : message.getSubscribe().getRegionsList()) {
             targets.add(new Target(region));
+            followed |= region.getLoaded();
         }
     }
 
@@ -60,12 +65,17 @@ final class Subscription {
 
     /** Whether any region has the shard's contents, and so needs every later change. */
     boolean follows(int shard) {
-        return targets.stream().anyMatch(target -> Masks.has(target.loaded, shard));
+        return Masks.has(followed, shard);
     }
 
     void advance(int shard, long snapshot) {
         through[shard] = snapshot;
         advanced |= Masks.of(shard);
+    }
+
+    /** The rows that follow hold the changes of earlier snapshots as if they were this one's. */
+    void skipTo(long snapshot) {
+        skipTo = Math.max(skipTo, snapshot);
     }
 
     void giveUp(int shard) {
@@ -87,10 +97,12 @@ final class Subscription {
                 .addAllRows(rows)
                 .addAllThrough(Masks.group(advanced, through))
                 .addAllSnapshots(snapshots)
+                .setSkipTo(skipTo)
                 .setGone(gone);
         rows.clear();
         advanced = 0;
         gone = 0;
+        skipTo = 0;
         return Envelope.newBuilder()
                 .setFeed(FeedMessage.newBuilder()
                         .setIncarnation(incarnation)
@@ -101,15 +113,13 @@ final class Subscription {
 
     /** One of the host's regions. */
     final class Target {
-        private static final int KEPT_BUFFER_BYTES = 256 * 1024;
-
         final Box box;
 
         /** The shards whose contents it has been sent. */
         long loaded;
 
         private final long region;
-        private ByteBuffer buffer = Rows.allocate(0);
+        private final Rows gathered = new Rows();
         private long snapshot;
 
         private Target(FeedRegion wanted) {
@@ -122,48 +132,43 @@ final class Subscription {
             return Subscription.this;
         }
 
-        boolean needs(int shard, long changeSnapshot) {
-            return Masks.has(loaded & shards, shard) && changeSnapshot > through[shard];
+        boolean needs(int shard, long change) {
+            return Masks.has(loaded & shards, shard) && change >= nextChange;
         }
 
-        /** Starts a row, and returns where to put its rest. */
-        ByteBuffer row(long rowSnapshot, int flags, int key, int labelBytes) {
-            if (rowSnapshot != snapshot) {
-                seal(0);
-                snapshot = rowSnapshot;
+        /** Where the rows of this snapshot go. */
+        Rows rows(long rowsSnapshot) {
+            if (rowsSnapshot != snapshot) {
+                sealChanges();
+                snapshot = rowsSnapshot;
             }
-            int room = Rows.MAX_BYTES + labelBytes;
-            if (buffer.remaining() < room) {
-                buffer = Rows.allocate(2 * buffer.capacity() + room).put(buffer.flip());
-            }
-            return buffer.put((byte) flags).putInt(key);
+            return gathered;
         }
 
         /** Must come before any contents are put, since gathered changes may be waiting for the next feed. */
         void sealChanges() {
-            seal(0);
+            if (!gathered.isEmpty()) {
+                seal(0);
+            }
         }
 
-        /** Marks the rows since the last {@link #seal} as the shard's contents, and returns their size. */
+        /** Marks the rows that are not sealed yet as the shard's contents, and returns their size. */
         int sealContents(int shard, long contentsSnapshot) {
-            int bytes = buffer.position();
             snapshot = contentsSnapshot;
             loaded |= Masks.of(shard);
-            seal(Masks.of(shard));
-            return bytes;
+            followed |= Masks.of(shard);
+            return seal(Masks.of(shard));
         }
 
-        private void seal(long contentsOf) {
-            if (buffer.position() == 0 && contentsOf == 0) {
-                return;
-            }
+        private int seal(long contentsOf) {
+            ByteString taken = gathered.take();
             rows.add(FeedRows.newBuilder()
                     .setRegion(region)
                     .setSnapshot(snapshot)
-                    .setRows(ByteString.copyFrom(buffer.flip()))
+                    .setRows(taken)
                     .setContentsOf(contentsOf)
                     .build());
-            buffer = buffer.capacity() > KEPT_BUFFER_BYTES ? Rows.allocate(KEPT_BUFFER_BYTES) : buffer.clear();
+            return taken.size();
         }
     }
 }

@@ -49,20 +49,18 @@ final class FakeShards {
     }
 
     private void change(long snapshot, int key) {
-        Row old = rows.getOrDefault(key, new Row(key, 0, 0, 0, 0, 0, ByteString.EMPTY, false));
+        Row old = rowOf(key);
         if (old.placed && random.nextInt(10) == 0) {
             rows.put(key, new Row(key, 0, 0, old.seq + 1, snapshot, 0, ByteString.EMPTY, false));
-            watchers.forEach(watcher -> watcher.removed(snapshot, key, old.lon, old.lat));
+            watchers.forEach(watcher -> watcher.removed(key, old.lon, old.lat));
             return;
         }
         ByteString labels = random.nextInt(4) == 0 ? ByteString.copyFromUtf8("tag" + random.nextInt(100)) : old.labels;
         long expires = random.nextBoolean() ? ObjectState.NEVER : snapshot + random.nextLong(1, 300_000);
         Row row = new Row(key, random.nextInt(10), random.nextInt(10), old.seq + 1, snapshot, expires, labels, true);
         rows.put(key, row);
-        ObjectState state = new ObjectState();
-        fill(row, state);
-        watchers.forEach(watcher ->
-                watcher.placed(snapshot, state, !labels.equals(old.labels), old.presentAt(snapshot), old.lon, old.lat));
+        watchers.forEach(
+                watcher -> watcher.placed(key, !labels.equals(old.labels), old.presentAt(snapshot), old.lon, old.lat));
     }
 
     private ShardWatcher.Contents contentsOf(int shard) {
@@ -73,30 +71,40 @@ final class FakeShards {
             }
 
             @Override
-            public boolean readPlace(int slot, ObjectState into) {
-                Row row = rows.get(slot * Shards.COUNT + shard);
-                if (row != null) {
-                    fill(row, into);
-                }
-                return row != null && row.placed;
+            public int lonE7(int slot, long snapshot) {
+                return row(slot).presentAt(snapshot) ? row(slot).lon : ABSENT;
             }
 
             @Override
-            public void read(int slot, ObjectState into) {
-                fill(rows.get(slot * Shards.COUNT + shard), into);
+            public int latE7(int slot) {
+                return row(slot).lat;
+            }
+
+            @Override
+            public void readReport(int slot, ObjectState into) {
+                Row row = row(slot);
+                into.key = row.key;
+                into.lonE7 = row.lon;
+                into.latE7 = row.lat;
+                into.seq = row.seq;
+                into.reported = row.reported;
+                into.expires = row.expires;
+            }
+
+            @Override
+            public void readIdAndLabels(int slot, ObjectState into) {
+                into.idBytes = ByteString.copyFromUtf8("id-" + row(slot).key).toByteArray();
+                into.idLength = into.idBytes.length;
+                into.labels = row(slot).labels;
+            }
+
+            private Row row(int slot) {
+                return rowOf(slot * Shards.COUNT + shard);
             }
         };
     }
 
-    private static void fill(Row row, ObjectState into) {
-        into.key = row.key;
-        into.idBytes = ByteString.copyFromUtf8("id-" + row.key).toByteArray();
-        into.idLength = into.idBytes.length;
-        into.lonE7 = row.lon;
-        into.latE7 = row.lat;
-        into.seq = row.seq;
-        into.reported = row.reported;
-        into.expires = row.expires;
-        into.labels = row.labels;
+    private Row rowOf(int key) {
+        return rows.getOrDefault(key, new Row(key, 0, 0, 0, 0, 0, ByteString.EMPTY, false));
     }
 }

@@ -194,10 +194,13 @@ final class LedgerCluster {
     /** Checks that all copies apply each report at one snapshot and in one slot, and none behind what they reached. */
     private final class Recorder implements ShardWatcher {
         private final Map<Integer, Long> reached = new HashMap<>();
+        private final Map<Integer, Contents> tables = new HashMap<>();
+        private final List<ObjectState> told = new ArrayList<>();
 
         @Override
         public void opened(int shard, Contents contents, long snapshot) {
             reached.put(shard, snapshot);
+            tables.put(shard, contents);
         }
 
         @Override
@@ -206,23 +209,29 @@ final class LedgerCluster {
         }
 
         @Override
-        public void placed(
-                long snapshot, ObjectState now, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
-            assertThat(snapshot > reached.get(now.key % 64)).isTrue();
-            var report =
-                    new Report(new String(now.idBytes, now.idOffset, now.idLength, StandardCharsets.UTF_8), now.seq);
-            var at = new Applied(snapshot, now.key);
+        public void placed(int key, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
+            var now = new ObjectState();
+            tables.get(key % 64).readReport(key / 64, now);
+            tables.get(key % 64).readIdAndLabels(key / 64, now);
             if (!labelsChanged) {
-                assertThat(applied.computeIfAbsent(report, first -> at)).isEqualTo(at);
+                told.add(now);
             }
         }
 
         @Override
-        public void removed(long snapshot, int key, int oldLonE7, int oldLatE7) {}
+        public void removed(int key, int oldLonE7, int oldLatE7) {}
 
         @Override
         public void reached(int shard, long snapshot) {
             assertThat(snapshot > reached.put(shard, snapshot)).isTrue();
+            for (ObjectState now : told) {
+                assertThat(now.key % 64 == shard && now.reported == snapshot).isTrue();
+                var report = new Report(
+                        new String(now.idBytes, now.idOffset, now.idLength, StandardCharsets.UTF_8), now.seq);
+                var at = new Applied(snapshot, now.key);
+                assertThat(applied.computeIfAbsent(report, first -> at)).isEqualTo(at);
+            }
+            told.clear();
         }
 
         @Override

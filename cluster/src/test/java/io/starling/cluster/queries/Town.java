@@ -66,7 +66,7 @@ final class Town {
                     random.nextInt(5) == 0 ? tag() : old.tag,
                     random.nextInt(-1_800_000_000, 1_800_000_000));
             rows[row.key] = row;
-            watcher.placed(snapshot, fill(row, new ObjectState()), !row.tag.equals(old.tag), true, old.lon, old.lat);
+            watcher.placed(row.key, !row.tag.equals(old.tag), true, old.lon, old.lat);
         }
         history.put(snapshot, rows.clone());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -188,19 +188,28 @@ final class Town {
             }
 
             @Override
-            public boolean readPlace(int slot, ObjectState into) {
-                read(slot, into);
-                return true;
+            public int lonE7(int slot, long snapshot) {
+                return rows[slot * Shards.COUNT + shard].lon;
             }
 
             @Override
-            public void read(int slot, ObjectState into) {
+            public int latE7(int slot) {
+                return rows[slot * Shards.COUNT + shard].lat;
+            }
+
+            @Override
+            public void readReport(int slot, ObjectState into) {
                 fill(rows[slot * Shards.COUNT + shard], into);
+            }
+
+            @Override
+            public void readIdAndLabels(int slot, ObjectState into) {
+                readReport(slot, into);
             }
         };
     }
 
-    private static ObjectState fill(Row row, ObjectState into) {
+    private static void fill(Row row, ObjectState into) {
         into.key = row.key;
         into.idBytes = ByteString.copyFromUtf8("id-" + row.key).toByteArray();
         into.idOffset = 0;
@@ -213,6 +222,5 @@ final class Town {
         into.reported = row.reported;
         into.expires = ObjectState.NEVER;
         into.labels = Member.newBuilder().addTags(row.tag).build().toByteString();
-        return into;
     }
 }

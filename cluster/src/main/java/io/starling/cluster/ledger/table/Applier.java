@@ -39,7 +39,6 @@ public final class Applier {
     private final Row[] rows = new Row[GROUP_ROWS];
     private final int[] hashes = new int[GROUP_ROWS];
     private final byte[] buffer = new byte[KEPT_BUFFER_BYTES];
-    private final ObjectState state = new ObjectState();
     private final List<RowResult> exceptions = new ArrayList<>();
     private int rowNumber;
 
@@ -146,10 +145,9 @@ public final class Applier {
             return;
         }
         if (expires > table.snapshot) {
-            table.read(slot, state);
-            watcher.placed(table.snapshot, state, labelsChanged, wasPresent, oldLonE7, oldLatE7);
+            watcher.placed(table.key(slot), labelsChanged, wasPresent, oldLonE7, oldLatE7);
         } else if (wasPresent) {
-            watcher.removed(table.snapshot, table.key(slot), oldLonE7, oldLatE7);
+            watcher.removed(table.key(slot), oldLonE7, oldLatE7);
         }
     }
 
@@ -167,8 +165,7 @@ public final class Applier {
         setOrder(pages, slot, row, reported);
         pages.setState(slot, Pages.REMOVED);
         if (wasPlaced && watcher != null) {
-            watcher.removed(
-                    table.snapshot, table.key(slot), pages.getInt(slot, Pages.LON), pages.getInt(slot, Pages.LAT));
+            watcher.removed(table.key(slot), pages.getInt(slot, Pages.LON), pages.getInt(slot, Pages.LAT));
         }
     }
 
@@ -202,8 +199,7 @@ public final class Applier {
         int slot = slotFor(table, found, row);
         boolean changed = table.setLabels(slot, Labels.encode(before.getTagsList(), marks));
         if (changed && watcher != null && table.pages.isPresent(slot, table.snapshot)) {
-            table.read(slot, state);
-            watcher.placed(table.snapshot, state, true, true, state.lonE7, state.latE7);
+            watcher.placed(table.key(slot), true, true, table.lonE7(slot, table.snapshot), table.latE7(slot));
         }
         return Outcome.APPLIED;
     }

@@ -137,6 +137,19 @@ final class Pages implements IdIndex.Names {
         return state(slot) == PLACED && getLong(slot, EXPIRES) > snapshot;
     }
 
+    void readReport(int slot, ObjectState into) {
+        byte[] page = page(slot);
+        int at = at(slot);
+        into.seq = (long) LONG.get(page, at + SEQ);
+        into.epoch = (long) LONG.get(page, at + EPOCH);
+        into.reported = (long) LONG.get(page, at + REPORTED);
+        into.expires = (long) LONG.get(page, at + EXPIRES);
+        into.lonE7 = (int) INT.get(page, at + LON);
+        into.latE7 = (int) INT.get(page, at + LAT);
+        into.speedMicros = (int) INT.get(page, at + SPEED);
+        into.headingE7 = (int) INT.get(page, at + HEADING);
+    }
+
     /** Reads from each cache line of the record. */
     int touch(int slot) {
         byte[] page = page(slot);

@@ -85,28 +85,26 @@ public final class Table implements ShardWatcher.Contents {
     }
 
     @Override
-    public boolean readPlace(int slot, ObjectState into) {
-        if (pages.state(slot) != Pages.PLACED) {
-            return false;
-        }
-        into.key = key(slot);
-        into.lonE7 = pages.getInt(slot, Pages.LON);
-        into.latE7 = pages.getInt(slot, Pages.LAT);
-        into.expires = pages.getLong(slot, Pages.EXPIRES);
-        return true;
+    public int lonE7(int slot, long atSnapshot) {
+        return pages.isPresent(slot, atSnapshot) ? pages.getInt(slot, Pages.LON) : ABSENT;
     }
 
     @Override
-    public void read(int slot, ObjectState into) {
-        readPlace(slot, into);
+    public int latE7(int slot) {
+        return pages.getInt(slot, Pages.LAT);
+    }
+
+    @Override
+    public void readReport(int slot, ObjectState into) {
+        into.key = key(slot);
+        pages.readReport(slot, into);
+    }
+
+    @Override
+    public void readIdAndLabels(int slot, ObjectState into) {
         into.idBytes = pages.idBytes(slot);
         into.idOffset = pages.idOffset(slot);
         into.idLength = pages.idLength(slot);
-        into.speedMicros = pages.getInt(slot, Pages.SPEED);
-        into.headingE7 = pages.getInt(slot, Pages.HEADING);
-        into.epoch = pages.getLong(slot, Pages.EPOCH);
-        into.seq = pages.getLong(slot, Pages.SEQ);
-        into.reported = pages.getLong(slot, Pages.REPORTED);
         into.labels = labels(slot);
     }
 
