@@ -10,6 +10,9 @@ public interface Platform {
      */
     <A extends Actor> A spawn(int slot, Function<Env, A> constructor);
 
+    /** The most that the process's heap can hold. */
+    long heapBytes();
+
     /** May be called from any thread. */
     Usage usage();
 

@@ -33,7 +33,8 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
             return new Node(startAgent(settings, platform), Optional.empty());
         }
         WriteRouter writes = platform.spawn(Address.WRITES, WriteRouter::new);
-        QueryGateway queries = Relayed.spawn(platform, Address.QUERIES, QueryGateway::new);
+        QueryGateway queries =
+                Relayed.spawn(platform, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes()));
         AdminPort admin = startAgent(settings, platform);
         return new Node(admin, Optional.of(new Ports(writes, queries, admin)));
     }

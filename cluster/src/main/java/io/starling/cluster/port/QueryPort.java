@@ -1,19 +1,14 @@
 package io.starling.cluster.port;
 
 import com.google.protobuf.ByteString;
-import io.starling.api.v1.Answer;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchRequest;
-import java.util.Iterator;
 import java.util.Optional;
 
 /** A gateway's way to the regions. */
 public interface QueryPort {
-    /**
-     * Answers a valid query once, in one part or more, each decoded on the thread that asks for it. A nearest query has
-     * one part, in rank order. The members of a circle or an area come in no order.
-     */
-    void query(Query query, Reply<Iterator<Answer>> reply);
+    /** Answers a valid query once. */
+    void query(Query query, Reply<Answers> reply);
 
     Stream open(Subscriber subscriber);
 
@@ -31,7 +26,7 @@ public interface QueryPort {
 
     /** The far end of a stream. It is called on the gateway's thread, so it must not block or work for long. */
     interface Subscriber {
-        /** Takes an encoded {@code WatchFrame}. */
+        /** Takes an encoded {@code WatchFrame}, whose bytes the gateway overwrites after the call. */
         void frame(ByteString frame);
 
         /** The bytes of frames that have not left yet. While they are many, changes merge instead of queueing. */

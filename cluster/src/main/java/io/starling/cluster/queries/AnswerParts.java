@@ -1,42 +1,65 @@
 package io.starling.cluster.queries;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.starling.api.Members;
+import io.starling.api.Bytes;
 import io.starling.api.v1.Answer;
-import io.starling.api.v1.Change;
-import io.starling.api.v1.Member;
+import io.starling.cluster.port.Answers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
 
 /**
- * Decodes a one-shot query's answer on its caller's thread, some thousand members at a time. Each region's changes are
- * read newest first, so a member's fate is known by the time that it enters, and no result is ever held decoded.
+ * Splices a one-shot query's answer from its regions' changes, part by part. Each region's changes are read newest
+ * first, so a member's fate is known by the time that it enters, and no member is ever decoded.
  */
-final class AnswerParts implements Iterator<Answer> {
-    private static final int MEMBERS_PER_PART = 4096;
+final class AnswerParts implements Answers {
+    private static final int PART_BYTES = 256 << 10;
+
+    /** A member's newest fields, with its id field among them or else apart. */
+    private record Found(Bytes fields, double meters, Bytes id, boolean idApart) implements Comparable<Found> {
+        @Override
+        public int compareTo(Found other) {
+            if (meters != other.meters) {
+                return Double.compare(meters, other.meters);
+            }
+            return Arrays.compareUnsigned(
+                    id.array(),
+                    id.from() + ChangeReader.ID_HEADER_BYTES,
+                    id.to(),
+                    other.id.array(),
+                    other.id.from() + ChangeReader.ID_HEADER_BYTES,
+                    other.id.to());
+        }
+
+        int size() {
+            return fields.size() + (idApart ? id.size() : 0);
+        }
+    }
 
     /** For each region that has any left, its changes, newest first. */
-    private final ArrayDeque<ArrayDeque<ByteString>> regions = new ArrayDeque<>();
+    private final ArrayDeque<ArrayDeque<Bytes>> regions = new ArrayDeque<>(2);
 
+    private final ChangeReader reader = new ChangeReader();
     private final IntOpenHashSet leftLater = new IntOpenHashSet(0);
-    private final Int2ObjectOpenHashMap<Member> movedLater = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectOpenHashMap<Found> movedLater = new Int2ObjectOpenHashMap<>(0);
+    /** Members that have been read. Those before {@link #given} are in earlier parts. */
+    private final List<Found> found = new ArrayList<>();
+
     private final int k;
-    private final long snapshot;
-    private final boolean stale;
+    private final ByteString head;
+    private int given;
 
     /** Every part has a piece up to the snapshot. {@code k} is 0 for a circle or an area. */
     AnswerParts(List<OneShot.Part> parts, int k, long snapshot, boolean stale) {
         this.k = k;
-        this.snapshot = snapshot;
-        this.stale = stale;
+        head = Answer.newBuilder().setSnapshot(snapshot).setStale(stale).build().toByteString();
         for (OneShot.Part part : parts) {
-            ArrayDeque<ByteString> changes = new ArrayDeque<>(part.pieces().size());
+            ArrayDeque<Bytes> changes = new ArrayDeque<>(part.pieces().size());
             for (OneShot.Piece piece : part.pieces()) {
                 if (piece.snapshot() <= snapshot) {
                     changes.addFirst(piece.change());
@@ -48,17 +71,41 @@ final class AnswerParts implements Iterator<Answer> {
 
     @Override
     public boolean hasNext() {
-        return !regions.isEmpty();
+        return given < found.size() || !regions.isEmpty();
     }
 
     @Override
-    public Answer next() {
+    public ByteString nextEncoded() {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        List<Member> members = new ArrayList<>();
-        while (hasNext() && (k > 0 || members.size() < MEMBERS_PER_PART)) {
-            collect(parse(regions.getFirst().removeFirst()), members);
+        if (given == found.size()) {
+            findMore();
+        }
+        int end = given;
+        int bytes = head.size();
+        while (end < found.size() && bytes < PART_BYTES) {
+            bytes += ProtoBuffer.fieldBytes(found.get(end++).size());
+        }
+        ProtoBuffer part = new ProtoBuffer(bytes);
+        part.append(head);
+        for (; given < end; given++) {
+            Found member = found.get(given);
+            part.beginField(Answer.MEMBERS_FIELD_NUMBER, member.size());
+            part.append(member.fields);
+            if (member.idApart) {
+                part.append(member.id);
+            }
+        }
+        return part.view();
+    }
+
+    /** Reads an area until it has some members, and a nearest query whole. */
+    private void findMore() {
+        found.clear();
+        given = 0;
+        while (!regions.isEmpty() && (k > 0 || found.isEmpty())) {
+            read(regions.getFirst().removeFirst());
             if (regions.getFirst().isEmpty()) {
                 regions.removeFirst();
                 leftLater.clear();
@@ -66,36 +113,35 @@ final class AnswerParts implements Iterator<Answer> {
             }
         }
         if (k > 0) {
-            members.sort(Members.RANK);
+            Collections.sort(found);
+            found.subList(Math.min(k, found.size()), found.size()).clear();
         }
-        return Answer.newBuilder()
-                .setSnapshot(snapshot)
-                .setStale(stale)
-                .addAllMembers(k > 0 && members.size() > k ? members.subList(0, k) : members)
-                .build();
     }
 
-    private void collect(Change change, List<Member> members) {
-        for (Member entered : change.getEnteredList()) {
-            if (!leftLater.contains(entered.getKey())) {
-                Member moved = movedLater.get(entered.getKey());
-                members.add(
-                        moved == null
-                                ? entered
-                                : moved.toBuilder()
-                                        .setIdBytes(entered.getIdBytes())
-                                        .build());
+    /** A key occurs once at most in a change, so what is noted here bears only on earlier changes. */
+    private void read(Bytes change) {
+        reader.open(change.array(), change.from(), change.size());
+        while (reader.next()) {
+            switch (reader.step) {
+                case RESET -> {}
+                case LEFT -> leftLater.add(reader.key);
+                case MOVED -> movedLater.putIfAbsent(reader.key, member());
+                case ENTERED -> {
+                    if (!leftLater.contains(reader.key)) {
+                        Found entered = member();
+                        Found moved = movedLater.get(reader.key);
+                        found.add(moved == null ? entered : new Found(moved.fields, moved.meters, entered.id, true));
+                    }
+                }
             }
         }
-        change.getMovedList().forEach(moved -> movedLater.putIfAbsent(moved.getKey(), moved));
-        leftLater.addAll(change.getLeftList());
     }
 
-    private static Change parse(ByteString change) {
-        try {
-            return Change.parseFrom(change);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A region sent a broken change", e);
-        }
+    private Found member() {
+        return new Found(
+                new Bytes(reader.bytes(), reader.start, reader.end),
+                reader.meters,
+                new Bytes(reader.bytes(), reader.idStart, reader.idEnd),
+                false);
     }
 }

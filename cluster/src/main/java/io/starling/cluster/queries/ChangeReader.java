@@ -1,14 +1,16 @@
 package io.starling.cluster.queries;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.starling.api.Cursor;
+import io.starling.api.Fields;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /** A cursor over an encoded {@code Change}, which finds each member's key, distance and bytes without copying. */
 final class ChangeReader {
+    /** An id is at most 64 bytes, so its tag and its length take a byte each. */
+    static final int ID_HEADER_BYTES = 2;
+
     enum Step {
         RESET,
         LEFT,
@@ -19,8 +21,6 @@ final class ChangeReader {
     Step step = Step.RESET;
     int key;
     double meters;
-    byte[] bytes = new byte[0];
-
     /** The member is the range from {@code start} to {@code end}. Its id field, which may be empty, lies within. */
     int start;
 
@@ -28,87 +28,75 @@ final class ChangeReader {
     int idEnd;
     int end;
 
-    private CodedInputStream input = CodedInputStream.newInstance(bytes);
-    private int base;
-    private int packedEnd;
+    private final Fields change = new Fields();
+    private final Fields member = new Fields();
+    private final Cursor packedKeys = new Cursor();
 
     void open(byte[] source, int offset, int length) {
-        bytes = source;
-        input = CodedInputStream.newInstance(source, offset, length);
-        base = offset;
-        packedEnd = offset;
+        change.open(source, offset, offset + length);
+    }
+
+    byte[] bytes() {
+        return change.bytes();
     }
 
     /** A reset comes before the members, as in every encoding that writes fields in order. */
     boolean next() {
-        try {
-            while (position() >= packedEnd) {
-                int tag = input.readTag();
-                if (tag == 0) {
-                    return false;
-                }
-                if (readField(tag)) {
-                    return true;
-                }
+        while (!packedKeys.hasMore()) {
+            if (!change.next()) {
+                return false;
             }
-            return readLeft();
-        } catch (IOException e) {
-            throw new UncheckedIOException("A region sent a broken change", e);
+            if (readField()) {
+                return true;
+            }
         }
+        return left(packedKeys.varint());
     }
 
-    private boolean readField(int tag) throws IOException {
-        switch (WireFormat.getTagFieldNumber(tag)) {
+    private boolean readField() {
+        switch (change.number()) {
             case Change.RESET_FIELD_NUMBER -> {
                 step = Step.RESET;
-                return input.readBool();
+                return change.value() != 0;
             }
             case Change.LEFT_FIELD_NUMBER -> {
-                if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT) {
-                    return readLeft();
+                if (change.type() == WireFormat.WIRETYPE_VARINT) {
+                    return left(change.value());
                 }
-                int length = input.readRawVarint32();
-                packedEnd = position() + length;
+                packedKeys.open(change.bytes(), change.start(), change.end());
                 return false;
             }
             case Change.ENTERED_FIELD_NUMBER -> step = Step.ENTERED;
             case Change.MOVED_FIELD_NUMBER -> step = Step.MOVED;
-            default -> throw new IOException("Unknown tag " + tag);
+            default -> throw new Cursor.Broken("a region's change has a field " + change.number());
         }
         readMember();
         return true;
     }
 
-    private boolean readLeft() throws IOException {
+    private boolean left(long leaver) {
         step = Step.LEFT;
-        key = input.readUInt32();
+        key = (int) leaver;
         return true;
     }
 
-    private void readMember() throws IOException {
-        int length = input.readRawVarint32();
-        start = position();
-        end = start + length;
+    private void readMember() {
+        start = change.start();
+        end = change.end();
         idStart = start;
         idEnd = start;
         key = 0;
         meters = 0;
-        for (int at = start; at < end; at = position()) {
-            int tag = input.readTag();
-            switch (WireFormat.getTagFieldNumber(tag)) {
-                case Member.KEY_FIELD_NUMBER -> key = input.readUInt32();
-                case Member.METERS_FIELD_NUMBER -> meters = input.readDouble();
+        for (change.inside(member); member.next(); ) {
+            switch (member.number()) {
+                case Member.KEY_FIELD_NUMBER -> key = (int) member.value();
+                case Member.METERS_FIELD_NUMBER -> meters = member.doubleValue();
                 case Member.ID_FIELD_NUMBER -> {
-                    input.skipField(tag);
-                    idStart = at;
-                    idEnd = position();
+                    idStart = member.fieldStart();
+                    idEnd = member.end();
                 }
-                default -> input.skipField(tag);
+                default -> {}
             }
         }
-    }
-
-    private int position() {
-        return base + input.getTotalBytesRead();
     }
 }

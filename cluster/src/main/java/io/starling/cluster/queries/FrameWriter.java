@@ -1,10 +1,10 @@
 package io.starling.cluster.queries;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
 import io.starling.api.v1.WatchFrame;
+import io.starling.cluster.port.QueryPort.Subscriber;
 
 /** Builds one stream's next {@code WatchFrame} around changes that are already encoded. */
 final class FrameWriter {
@@ -38,11 +38,10 @@ final class FrameWriter {
     }
 
     /** @param rest the frame's other fields, which join the receipts and results by being appended */
-    ByteString finish(WatchFrame rest, int keptBytes) {
+    void send(WatchFrame rest, Subscriber subscriber, int keptBytes) {
         buffer.append(rest.toByteString());
-        ByteString frame = ByteString.copyFrom(buffer.array(), 0, buffer.size());
+        subscriber.frame(buffer.view());
         buffer.clear(keptBytes);
         hasResults = false;
-        return frame;
     }
 }

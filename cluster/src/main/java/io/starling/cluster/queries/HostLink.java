@@ -20,7 +20,6 @@ import java.util.function.Consumer;
 final class HostLink {
     private static final int ORDERS_BYTES = 1 << 20;
     private static final int KEPT_SNAPSHOTS = 1024;
-    private static final long MOST_QUEUED_BYTES = 48L << 20;
     private static final long ACKNOWLEDGED_BYTES = 8L << 20;
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
 
@@ -165,8 +164,8 @@ final class HostLink {
         return true;
     }
 
-    boolean overflowing() {
-        return queuedBytes > MOST_QUEUED_BYTES || queue.size() > 8 * KEPT_SNAPSHOTS;
+    boolean overflowing(long mostBytes) {
+        return queuedBytes > mostBytes || queue.size() > 8 * KEPT_SNAPSHOTS;
     }
 
     /** Starts a new session with the next orders. The caller has ended every part of the present one. */
@@ -217,7 +216,12 @@ final class HostLink {
         return heardNanos;
     }
 
-    /** Hands over the standing parts' entries up to a snapshot that the host has reported. */
+    /** The snapshot of the oldest waiting frame, or the greatest value if there is none. */
+    long oldestQueued() {
+        return queue.isEmpty() ? Long.MAX_VALUE : queue.getFirst().snapshot;
+    }
+
+    /** Hands over the standing parts' entries up to a snapshot. */
     void apply(long snapshot, Consumer<ByteString> consumer) {
         while (!queue.isEmpty() && queue.getFirst().snapshot <= snapshot) {
             ByteString entries = queue.removeFirst().entries;

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds subscribers' checked operations, and lets the streams take turns to have them applied. */
 final class Inbox {
-    private static final long MOST_BYTES = 384L << 20;
-
     /** A stream with no more than this waiting is not ended because other callers have filled the memory. */
     private static final long MODEST_BYTES = 256 << 10;
 
@@ -24,10 +22,12 @@ final class Inbox {
     private final Env env;
     private final Door door;
     private final Streams streams;
+    private final long mostBytes;
     private final AtomicLong waitingBytes = new AtomicLong();
     private final Set<Handle> waiting = new LinkedHashSet<>();
 
-    Inbox(Env env, Door door, Streams streams) {
+    Inbox(Env env, Door door, Streams streams, long mostBytes) {
+        this.mostBytes = mostBytes;
         this.door = door;
         this.env = env;
         this.streams = streams;
@@ -73,7 +73,7 @@ final class Inbox {
         }
 
         boolean hold(long bytes) {
-            boolean nodeHasRoom = waitingBytes.addAndGet(bytes) <= MOST_BYTES;
+            boolean nodeHasRoom = waitingBytes.addAndGet(bytes) <= mostBytes;
             boolean isModest = ownBytes.addAndGet(bytes) <= MODEST_BYTES;
             return (subscriber.hold(bytes) || isModest) && nodeHasRoom;
         }

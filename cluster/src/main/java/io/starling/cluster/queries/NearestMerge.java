@@ -10,9 +10,6 @@ import java.util.Arrays;
  * stay encoded, in slots of one array: the id field, then the other fields.
  */
 final class NearestMerge {
-    /** An id is at most 64 bytes, so its tag and its length take a byte each. */
-    private static final int ID_HEADER_BYTES = 2;
-
     private static final int USUAL_SLOTS = 16;
     private static final int INTS_PER_CACHE_LINE = 16;
 
@@ -124,7 +121,7 @@ final class NearestMerge {
         rows[row + PART] = part;
         rows[row + ID_BYTES] = member.idEnd - member.idStart;
         rows[row + STATE] = UNSENT;
-        System.arraycopy(member.bytes, member.idStart, encoded, slot * slotBytes, rows[row + ID_BYTES]);
+        System.arraycopy(member.bytes(), member.idStart, encoded, slot * slotBytes, rows[row + ID_BYTES]);
         store(size - 1, member);
     }
 
@@ -152,8 +149,8 @@ final class NearestMerge {
         int idBytes = rows[slot * COLUMNS + ID_BYTES];
         int head = member.idStart - member.start;
         int tail = member.end - member.idEnd;
-        System.arraycopy(member.bytes, member.start, encoded, slot * slotBytes + idBytes, head);
-        System.arraycopy(member.bytes, member.idEnd, encoded, slot * slotBytes + idBytes + head, tail);
+        System.arraycopy(member.bytes(), member.start, encoded, slot * slotBytes + idBytes, head);
+        System.arraycopy(member.bytes(), member.idEnd, encoded, slot * slotBytes + idBytes + head, tail);
         rows[slot * COLUMNS + BYTES] = idBytes + head + tail;
         meters[slot] = member.meters;
         for (; rank > 0 && precedes(slot, order[rank - 1]); rank--) {
@@ -171,10 +168,10 @@ final class NearestMerge {
         }
         return Arrays.compareUnsigned(
                         encoded,
-                        slot * slotBytes + ID_HEADER_BYTES,
+                        slot * slotBytes + ChangeReader.ID_HEADER_BYTES,
                         slot * slotBytes + rows[slot * COLUMNS + ID_BYTES],
                         encoded,
-                        other * slotBytes + ID_HEADER_BYTES,
+                        other * slotBytes + ChangeReader.ID_HEADER_BYTES,
                         other * slotBytes + rows[other * COLUMNS + ID_BYTES])
                 < 0;
     }

@@ -1,16 +1,15 @@
 package io.starling.cluster.queries;
 
-import com.google.protobuf.ByteString;
-import io.starling.api.v1.Answer;
+import io.starling.api.Bytes;
+import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.model.geo.Footprint;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One query that is answered once. Its parts run until their hosts have reported one and the same snapshot. */
 final class OneShot {
-    record Piece(long snapshot, int count, double lastMeters, boolean complete, ByteString change) {}
+    record Piece(long snapshot, int count, double lastMeters, boolean complete, Bytes change) {}
 
     record Part(OneShot shot, long id, Route route, List<Piece> pieces) {
         /** The newest piece up to the snapshot. */
@@ -27,7 +26,7 @@ final class OneShot {
 
     final Search search;
     final Footprint footprint;
-    final Reply<Iterator<Answer>> reply;
+    final Reply<Answers> reply;
     final long arrivedNanos;
 
     List<Part> parts = List.of();
@@ -39,7 +38,7 @@ final class OneShot {
     int blindPlans;
     long heldBytes;
 
-    OneShot(Search search, Footprint footprint, Reply<Iterator<Answer>> reply, long nowNanos) {
+    OneShot(Search search, Footprint footprint, Reply<Answers> reply, long nowNanos) {
         arrivedNanos = nowNanos;
         advancedNanos = nowNanos;
         this.search = search;

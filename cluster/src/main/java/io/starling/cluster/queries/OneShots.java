@@ -1,6 +1,7 @@
 package io.starling.cluster.queries;
 
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
+import io.starling.api.Bytes;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.region.PartialEntries;
 import io.starling.cluster.wire.Install;
@@ -20,13 +21,13 @@ import java.util.function.Predicate;
 /** Answers one-shot queries as their own hosts' frames arrive, whatever the frontier waits for. */
 final class OneShots {
     private static final int MOST_PENDING = 20_000;
-    private static final long MOST_HELD_BYTES = 512L << 20;
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Env env;
     private final Hosts hosts;
     private final Freshness freshness;
     private final Reach reach;
+    private final long mostHeldBytes;
     private final DoubleConsumer seconds;
     private final DoubleConsumer failures;
     private final Set<OneShot> pending = new LinkedHashSet<>();
@@ -36,7 +37,8 @@ final class OneShots {
     private long partsMade;
     private long heldBytes;
 
-    OneShots(Env env, Hosts hosts, Freshness freshness, Reach reach) {
+    OneShots(Env env, Hosts hosts, Freshness freshness, Reach reach, long mostHeldBytes) {
+        this.mostHeldBytes = mostHeldBytes;
         this.env = env;
         this.hosts = hosts;
         this.freshness = freshness;
@@ -57,12 +59,12 @@ final class OneShots {
         Optional<String> refusal = freshness.lease.refusal(env.nanos());
         if (refusal.isPresent()) {
             fail(shot, refusal.get());
-        } else if (pending.size() >= MOST_PENDING || heldBytes > MOST_HELD_BYTES) {
+        } else if (pending.size() >= MOST_PENDING || heldBytes > mostHeldBytes) {
             fail(shot, "The node has " + pending.size() + " queries under way, which is its limit. Try again soon.");
         } else {
             pending.add(shot);
             awaitingBarrier.add(shot);
-            hold(shot, shot.search.encoded().size());
+            hold(shot, shot.search.encodedBytes());
         }
     }
 
@@ -104,8 +106,10 @@ final class OneShots {
                                 entry.count(),
                                 entry.lastMeters(),
                                 entry.complete(),
-                                UnsafeByteOperations.unsafeWrap(
-                                        entry.bytes(), entry.changeOffset(), entry.changeLength())));
+                                new Bytes(
+                                        entry.bytes(),
+                                        entry.changeOffset(),
+                                        entry.changeOffset() + entry.changeLength())));
                 hold(part.shot(), entry.changeLength());
                 if (!entry.complete()) {
                     part.shot().advancedNanos = env.nanos();
@@ -116,8 +120,8 @@ final class OneShots {
             long snapshot = shot.commonSnapshot();
             if (snapshot != 0) {
                 conclude(shot, snapshot);
-            } else if (heldBytes > MOST_HELD_BYTES && shot.heldBytes > heldBytes / (2L * pending.size())) {
-                fail(shot, "The answers under way exceed " + (MOST_HELD_BYTES >> 20) + " MiB. Ask for less at once.");
+            } else if (heldBytes > mostHeldBytes && shot.heldBytes > heldBytes / (2L * pending.size())) {
+                fail(shot, "The answers under way exceed " + (mostHeldBytes >> 20) + " MiB. Ask for less at once.");
             }
         }
     }
@@ -140,6 +144,7 @@ final class OneShots {
         boolean onePart = routes.size() == 1;
         Install.Kind kind = onePart ? Install.Kind.ONCE : Install.Kind.ONE_SHOT;
         shot.parts = new ArrayList<>(routes.size());
+        ByteString query = shot.search.encoded();
         for (Route route : routes) {
             long id = PartTable.ID_LIMIT | (partsMade++ & (PartTable.ID_LIMIT - 1));
             OneShot.Part part = new OneShot.Part(shot, id, route, new ArrayList<>(1));
@@ -148,7 +153,7 @@ final class OneShots {
             route.link.oneShots.add(shot);
             // With moves, since the places in the answer must be those of its snapshot.
             route.link.install(
-                    shot.search.install(id, route, onePart, shot.reachMeters, true, kind), freshness.floor());
+                    Search.install(query, id, route, onePart, shot.reachMeters, true, kind), freshness.floor());
         }
     }
 

@@ -147,7 +147,6 @@ final class Outlet {
             rest.setProgress(progress);
         }
         // A busy stream keeps its buffer, and thousands of quiet ones keep little.
-        subscriber.frame(
-                writer.finish(rest.build(), (int) Math.min(4 * FRAME_BYTES, 4096 + limitBytes - BASE_BACKLOG_BYTES)));
+        writer.send(rest.build(), subscriber, (int) Math.min(4 * FRAME_BYTES, 4096 + limitBytes - BASE_BACKLOG_BYTES));
     }
 }

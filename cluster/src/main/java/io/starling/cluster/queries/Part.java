@@ -3,12 +3,11 @@ package io.starling.cluster.queries;
 /** One standing query in one region. */
 final class Part {
     final Plan plan;
-    final Route route;
-
     /** Its place among the plan's parts. */
     final int index;
 
     long id;
+    Route route;
 
     /** The region has sent some of the result, and all of it. */
     boolean begun;
@@ -27,5 +26,14 @@ final class Part {
         this.plan = plan;
         this.route = route;
         this.index = index;
+    }
+
+    void begin(Route in) {
+        route = in;
+        begun = false;
+        complete = false;
+        published = false;
+        count = 0;
+        lastMeters = 0;
     }
 }

@@ -1,6 +1,6 @@
 package io.starling.cluster.queries;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,8 +20,8 @@ final class PartTable {
     /** Beside the parts, so that a search by region reads one array and a few routes. */
     private final List<@Nullable Route> routes = new ArrayList<>();
 
-    private final IntArrayList uses = new IntArrayList();
-    private final IntArrayList free = new IntArrayList();
+    /** The next id of each free slot. */
+    private final LongArrayList free = new LongArrayList();
 
     int size() {
         return parts.size() - free.size();
@@ -31,38 +31,57 @@ final class PartTable {
         return parts.size();
     }
 
+    static int slotOf(long id) {
+        return (int) id & SLOT_MASK;
+    }
+
+    static int useOf(long id) {
+        return (int) (id >>> SLOT_BITS);
+    }
+
+    /** Gives the part a slot, which it keeps while its plan ends and begins again. */
     void add(Part part) {
         if (free.isEmpty()) {
             free.add(parts.size());
             parts.add(null);
             routes.add(null);
-            uses.add(0);
         }
-        int slot = free.popInt();
-        uses.set(slot, uses.getInt(slot) + 1);
-        part.id = ((long) uses.getInt(slot) << SLOT_BITS | slot) & (ID_LIMIT - 1);
-        parts.set(slot, part);
-        routes.set(slot, part.route);
+        part.id = free.popLong();
+        parts.set(slotOf(part.id), part);
     }
 
+    /** The part has begun, perhaps in another region than before. */
+    @SuppressWarnings("ReferenceEquality") // Storing the same route again would still make work for the collector.
+    void onBegun(Part part) {
+        if (routes.get(slotOf(part.id)) != part.route) {
+            routes.set(slotOf(part.id), part.route);
+        }
+    }
+
+    /** Gives the part an id that no host knows yet. */
+    void onEnded(Part part) {
+        part.id = (part.id + (1L << SLOT_BITS)) & (ID_LIMIT - 1);
+    }
+
+    /** The part has ended. */
     void remove(Part part) {
-        int slot = (int) part.id & SLOT_MASK;
-        parts.set(slot, null);
-        routes.set(slot, null);
-        free.add(slot);
+        parts.set(slotOf(part.id), null);
+        routes.set(slotOf(part.id), null);
+        free.add(part.id);
     }
 
     @Nullable
     Part find(long id) {
-        Part part = parts.get((int) id & SLOT_MASK);
+        Part part = parts.get(slotOf(id));
         return part != null && part.id == id ? part : null;
     }
 
-    /** Returns the part in the slot, if there is one and its route passes the test. */
+    /** Returns the part in the slot, if there is one that has not ended and its route passes the test. */
     @Nullable
     Part at(int slot, Predicate<Route> test) {
         Route route = routes.get(slot);
-        return route != null && test.test(route) ? parts.get(slot) : null;
+        Part part = route != null && test.test(route) ? parts.get(slot) : null;
+        return part == null || part.plan.ended ? null : part;
     }
 
     /** The action may add and remove parts. */

@@ -1,18 +1,23 @@
 package io.starling.cluster.queries;
 
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One way to answer a standing query: parts in regions that hold each place of its footprint exactly once. */
+/**
+ * One way to answer a standing query: parts in regions that hold each place of its footprint exactly once. A query that
+ * moves begins its plan again. New objects would live for seconds, which is the age that costs the collector most.
+ */
 final class Plan {
     final StandingQuery query;
     final Part[] parts;
-    final long madeNanos;
-
     /** Copied from the query, which publishing a change then need not touch. */
     final WatchStream stream;
 
     final int number;
-    final int k;
+
+    int k;
+    long madeNanos;
 
     /** Only a nearest query with several parts keeps members. */
     @Nullable
@@ -22,7 +27,7 @@ final class Plan {
     double reachMeters;
 
     /** While the k-th distance lies between these, the plan needs no thought. */
-    double leastMeters = Double.POSITIVE_INFINITY;
+    double leastMeters;
 
     double mostMeters;
 
@@ -37,13 +42,26 @@ final class Plan {
     boolean touched;
     boolean ended;
 
-    Plan(StandingQuery query, int parts, double reachMeters, long madeNanos) {
+    Plan(StandingQuery query, List<Route> routes) {
         this.query = query;
-        this.parts = new Part[parts];
-        this.reachMeters = reachMeters;
-        this.madeNanos = madeNanos;
         stream = query.stream;
         number = query.number;
+        parts = new Part[routes.size()];
+        Arrays.setAll(parts, index -> new Part(this, routes.get(index), index));
+    }
+
+    /** There is one route for each part. */
+    void begin(List<Route> routes, long nowNanos) {
         k = query.search.k();
+        madeNanos = nowNanos;
+        reachMeters = query.reachMeters;
+        leastMeters = Double.POSITIVE_INFINITY;
+        mostMeters = 0;
+        published = false;
+        current = false;
+        ended = false;
+        for (Part part : parts) {
+            part.begin(routes.get(part.index));
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Install;
 import java.util.ArrayDeque;
@@ -17,12 +18,14 @@ final class Plans {
     private static final int SPARE_MERGE_BYTES = 8192;
 
     final PartTable parts = new PartTable();
+    final Shortcuts shortcuts = new Shortcuts();
     final Pieces pieces = new Pieces();
     final Reach reach;
 
     private final Env env;
     private final Hosts hosts;
     private final Freshness freshness;
+    private final QueryMemory memory;
     private final DoubleConsumer planCounter;
 
     /** A merge lives as long as its query stays put, which is long enough for the collector to copy it many times. */
@@ -30,7 +33,8 @@ final class Plans {
 
     private int borderPlans;
 
-    Plans(Env env, Hosts hosts, Freshness freshness, Reach reach) {
+    Plans(Env env, Hosts hosts, Freshness freshness, Reach reach, QueryMemory memory) {
+        this.memory = memory;
         this.env = env;
         this.hosts = hosts;
         this.freshness = freshness;
@@ -60,28 +64,38 @@ final class Plans {
         if (routes.isEmpty() || parts.size() > MOST_PARTS) {
             return 0;
         }
-        Plan plan = new Plan(query, routes.size(), query.reachMeters, env.nanos());
+        Plan plan = planFor(query, routes);
+        plan.begin(routes, env.nanos());
         boolean onePart = routes.size() == 1;
-        for (int index = 0; index < routes.size(); index++) {
-            Route route = routes.get(index);
-            Part part = new Part(plan, route, index);
-            plan.parts[index] = part;
-            parts.add(part);
-            route.link.standingParts++;
-            route.link.install(
-                    search.install(part.id, route, onePart, plan.reachMeters, query.moves, Install.Kind.STANDING),
+        ByteString encoded = search.encoded();
+        for (Part part : plan.parts) {
+            parts.onBegun(part);
+            part.route.link.standingParts++;
+            part.route.link.install(
+                    Search.install(
+                            encoded,
+                            part.id,
+                            part.route,
+                            onePart,
+                            plan.reachMeters,
+                            query.moves,
+                            Install.Kind.STANDING),
                     freshness.floor());
         }
         if (!onePart) {
             borderPlans++;
-            if (search.nearest()) {
-                plan.merge = spareMerges.isEmpty() ? new NearestMerge() : spareMerges.removeLast();
-            }
+            memory.addParts(query, routes.size() - 1);
+        }
+        if (onePart || !search.nearest()) {
+            dropMerge(plan);
+        } else if (plan.merge == null) {
+            plan.merge = spareMerges.isEmpty() ? new NearestMerge() : spareMerges.removeLast();
         }
         query.next = plan;
         return routes.size();
     }
 
+    /** The plan becomes its query's spare. */
     void end(@Nullable Plan plan) {
         if (plan == null) {
             return;
@@ -90,33 +104,49 @@ final class Plans {
         for (Part part : plan.parts) {
             HostLink link = part.route.link;
             pieces.release(part);
-            parts.remove(part);
+            shortcuts.close(part);
             if (part.route.state != Route.State.CLOSED) {
                 link.drop(part.id);
             }
+            parts.onEnded(part);
             if (--link.standingParts == 0) {
                 link.onLastStandingPartEnded();
             }
         }
+        StandingQuery query = plan.query;
         if (plan.parts.length > 1) {
             borderPlans--;
+            memory.addParts(query, 1 - plan.parts.length);
         }
-        NearestMerge merge = plan.merge;
-        if (merge != null && merge.capacityBytes() <= SPARE_MERGE_BYTES && spareMerges.size() < SPARE_MERGES) {
-            merge.clear();
-            spareMerges.add(merge);
+        if (plan.merge != null) {
+            plan.merge.clear();
+            if (plan.merge.capacityBytes() > SPARE_MERGE_BYTES) {
+                plan.merge = null;
+            }
         }
-        plan.merge = null;
         if (plan.published) {
-            plan.query.active = null;
+            query.active = null;
         } else {
-            plan.query.next = null;
+            query.next = null;
         }
+        dropSpare(query);
+        query.spare = plan;
     }
 
     void endBoth(StandingQuery query) {
-        end(query.active);
         end(query.next);
+        end(query.active);
+    }
+
+    void dropSpare(StandingQuery query) {
+        Plan spare = query.spare;
+        if (spare != null) {
+            query.spare = null;
+            dropMerge(spare);
+            for (Part part : spare.parts) {
+                parts.remove(part);
+            }
+        }
     }
 
     /** Ends a plan that cannot go on, and sees to it that another follows. */
@@ -133,5 +163,27 @@ final class Plans {
 
     void abandonAll(Predicate<Route> broken) {
         parts.forEach(broken, part -> abandon(part.plan));
+    }
+
+    private Plan planFor(StandingQuery query, List<Route> routes) {
+        Plan spare = query.spare;
+        if (spare != null && spare.parts.length == routes.size()) {
+            query.spare = null;
+            return spare;
+        }
+        dropSpare(query);
+        Plan plan = new Plan(query, routes);
+        for (Part part : plan.parts) {
+            parts.add(part);
+            shortcuts.add(part);
+        }
+        return plan;
+    }
+
+    private void dropMerge(Plan plan) {
+        if (plan.merge != null && spareMerges.size() < SPARE_MERGES) {
+            spareMerges.add(plan.merge);
+        }
+        plan.merge = null;
     }
 }

@@ -1,6 +1,7 @@
 package io.starling.cluster.queries;
 
 import io.starling.cluster.region.PartialEntries;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Pulls into the cache what a frame's next entries will need. Each entry leads through several objects that are far
@@ -8,7 +9,7 @@ import io.starling.cluster.region.PartialEntries;
  * Each loop looks the parts up again: storing a reference would cost a memory fence under G1, which ends the overlap.
  */
 final class Prefetcher {
-    private static final int BATCH = 64;
+    static final int BATCH = 64;
 
     private final PartTable table;
     private final long[] ids = new long[BATCH];
@@ -20,11 +21,13 @@ final class Prefetcher {
         this.table = table;
     }
 
-    /** Moves the cursor over some entries, and returns how many. */
-    int fetch(PartialEntries.Reader ahead) {
-        int count = 0;
-        while (count < BATCH && ahead.next()) {
-            ids[count++] = ahead.part();
+    /** Fetches for a batch of the entries at the given positions. It moves the cursor. */
+    void fetch(PartialEntries.Reader entry, IntArrayList positions, int first) {
+        int count = Math.min(BATCH, positions.size() - first);
+        for (int i = 0; i < count; i++) {
+            entry.seek(positions.getInt(first + i));
+            entry.next();
+            ids[i] = entry.part();
         }
         long read = 0;
         for (int i = 0; i < count; i++) {
@@ -54,6 +57,5 @@ final class Prefetcher {
             }
         }
         sum += read;
-        return count;
     }
 }

@@ -2,7 +2,9 @@ package io.starling.cluster.queries;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.starling.api.Bytes;
 import io.starling.api.Varints;
 import java.util.Arrays;
 
@@ -13,6 +15,12 @@ final class ProtoBuffer {
 
     private byte[] bytes = EMPTY;
     private int size;
+
+    ProtoBuffer() {}
+
+    ProtoBuffer(int expectedBytes) {
+        bytes = new byte[expectedBytes + MOST_HEADER_BYTES];
+    }
 
     /** The bytes that a field of this length takes. */
     static int fieldBytes(int length) {
@@ -25,6 +33,11 @@ final class ProtoBuffer {
 
     int size() {
         return size;
+    }
+
+    /** The content without a copy, so it is valid only until the buffer changes. */
+    ByteString view() {
+        return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
     }
 
     void varintField(int field, int value) {
@@ -40,6 +53,10 @@ final class ProtoBuffer {
         reserve(length);
         System.arraycopy(source, offset, bytes, size, length);
         size += length;
+    }
+
+    void append(Bytes source) {
+        append(source.array(), source.from(), source.size());
     }
 
     void append(ByteString source) {

@@ -5,6 +5,7 @@ import io.starling.api.v1.Change;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.region.PartialEntries;
 import io.starling.model.geo.Footprint;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,16 +26,22 @@ final class Publisher {
 
     private final Env env;
     private final Plans plans;
+    private final Streams streams;
+    private final Shortcuts shortcuts;
     private final Pieces pieces;
     private final NetChange netChange;
     private final Prefetcher prefetcher;
     private final ChangeReader reader = new ChangeReader();
     private final ProtoBuffer change = new ProtoBuffer();
 
+    /** Where the entries of one frame start that took no shortcut. */
+    private final IntArrayList detours = new IntArrayList();
     /** New for each step, because G1 makes a store into an old array far dearer. */
     private List<Plan> touched = new ArrayList<>();
 
-    Publisher(Env env, Plans plans) {
+    Publisher(Env env, Plans plans, Streams streams) {
+        this.streams = streams;
+        shortcuts = plans.shortcuts;
         this.env = env;
         this.plans = plans;
         pieces = plans.pieces;
@@ -54,11 +61,25 @@ final class Publisher {
             if (link.applied != 0 && link.applied != before) {
                 changed.add(link);
             }
-            link.apply(frontier, this::apply);
         }
+        // A shortcut does not fold changes, so a backlog goes out snapshot by snapshot.
+        long snapshot;
+        do {
+            snapshot = frontier;
+            for (HostLink link : due) {
+                snapshot = Math.min(snapshot, Math.max(before, link.oldestQueued()));
+            }
+            streams.standAt(snapshot);
+            for (HostLink link : due) {
+                link.apply(snapshot, this::apply);
+            }
+        } while (snapshot < frontier);
         if (!changed.isEmpty()) {
             changed.forEach(link -> link.marked = true);
-            plans.parts.forEach(route -> route.link.marked, part -> touch(part.plan));
+            plans.parts.forEach(route -> route.link.marked, part -> {
+                shortcuts.close(part);
+                touch(part.plan);
+            });
             changed.forEach(link -> link.marked = false);
         }
         for (Plan plan : touched) {
@@ -71,13 +92,22 @@ final class Publisher {
 
     private void apply(ByteString entries) {
         PartialEntries.Reader entry = new PartialEntries.Reader(entries);
-        PartialEntries.Reader ahead = entry.twin();
-        for (int batch = prefetcher.fetch(ahead); batch > 0; batch = prefetcher.fetch(ahead)) {
-            for (int i = 0; i < batch && entry.next(); i++) {
-                Part part = plans.parts.find(entry.part());
-                if (part != null) {
-                    apply(part, entry);
-                }
+        shortcuts.fetch(entry);
+        detours.clear();
+        for (int position = entry.position(); entry.next(); position = entry.position()) {
+            if (!shortcuts.forward(entry)) {
+                detours.add(position);
+            }
+        }
+        for (int i = 0; i < detours.size(); i++) {
+            if (i % Prefetcher.BATCH == 0) {
+                prefetcher.fetch(entry, detours, i);
+            }
+            entry.seek(detours.getInt(i));
+            entry.next();
+            Part part = plans.parts.find(entry.part());
+            if (part != null) {
+                apply(part, entry);
             }
         }
     }
@@ -206,6 +236,9 @@ final class Publisher {
         if (!plan.current) {
             takeOver(plan, more);
         }
+        if (plan.current && plan.parts.length == 1) {
+            shortcuts.open(plan);
+        }
     }
 
     /** Returns the part whose one held piece is the plan's whole change as it stands, if there is one. */
@@ -237,6 +270,7 @@ final class Publisher {
         StandingQuery query = plan.query;
         if (!plan.published) {
             plans.end(query.active);
+            plans.dropSpare(query);
             query.active = plan;
             query.next = null;
             plan.published = true;

@@ -1,11 +1,11 @@
 package io.starling.cluster.queries;
 
-import io.starling.api.v1.Answer;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.Query;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.wire.Cut;
@@ -16,7 +16,6 @@ import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +33,14 @@ public final class QueryGateway implements Actor, QueryPort {
     /** The rest after a full turn of planning, which keeps a flood of watches from swamping the hosts. */
     private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    private static final int HEAP_PARTS_FOR_STANDING = 5;
+    private static final int HEAP_PARTS_FOR_ONE_SHOTS = 6;
+    private static final int HEAP_PARTS_FOR_OPERATIONS = 8;
+    private static final int HEAP_PARTS_FOR_A_HOSTS_FRAMES = 32;
+    private static final long MOST_QUEUED_BYTES = 48L << 20;
+
     private final Env env;
+    private final long mostQueuedBytes;
     private final Freshness freshness = new Freshness();
     private final Hosts hosts;
     private final Frontier frontier;
@@ -58,25 +64,28 @@ public final class QueryGateway implements Actor, QueryPort {
     private boolean cutArrived;
     private long reportedNanos;
 
-    public QueryGateway(Env env) {
+    /** @param heapBytes the most that the node's heap can hold, of which queries get a share */
+    public QueryGateway(Env env, long heapBytes) {
         this.env = env;
+        mostQueuedBytes = Math.min(MOST_QUEUED_BYTES, heapBytes / HEAP_PARTS_FOR_A_HOSTS_FRAMES);
+        QueryMemory memory = new QueryMemory(heapBytes / HEAP_PARTS_FOR_STANDING);
         Reach reach = new Reach();
         hosts = new Hosts(env);
         frontier = new Frontier(env);
-        plans = new Plans(env, hosts, freshness, reach);
-        publisher = new Publisher(env, plans);
+        plans = new Plans(env, hosts, freshness, reach, memory);
         migration = new Migration(hosts, plans);
-        streams = new Streams(env, plans, freshness);
+        streams = new Streams(env, plans, freshness, memory);
+        publisher = new Publisher(env, plans, streams);
         door = new Door(env);
-        inbox = new Inbox(env, door, streams);
-        oneShots = new OneShots(env, hosts, freshness, reach);
+        inbox = new Inbox(env, door, streams, heapBytes / HEAP_PARTS_FOR_OPERATIONS);
+        oneShots = new OneShots(env, hosts, freshness, reach, heapBytes / HEAP_PARTS_FOR_ONE_SHOTS);
         meters = new GatewayMeters(env.meters());
         reportedNanos = env.nanos();
         env.repeat(REPORT_NANOS, this::report);
     }
 
     @Override
-    public void query(Query query, Reply<Iterator<Answer>> reply) {
+    public void query(Query query, Reply<Answers> reply) {
         OneShot shot = new OneShot(Search.of(query), Footprint.of(query), reply, env.nanos());
         door.post(() -> oneShots.add(shot));
     }
@@ -164,7 +173,7 @@ public final class QueryGateway implements Actor, QueryPort {
             reset(link, message.getRefusal());
         } else if (!link.onFrame(message.getNumber(), message.getFrame())) {
             reset(link, "a message from the host was lost");
-        } else if (link.overflowing()) {
+        } else if (link.overflowing(mostQueuedBytes)) {
             reset(link, "it has been out of step with the other hosts for too long");
         } else {
             onFrame(link, message.getFrame());
@@ -204,17 +213,12 @@ public final class QueryGateway implements Actor, QueryPort {
             return;
         }
         ticked = false;
-        Outlet.Moment moment = streams.moment;
-        moment.snapshot = frontier.snapshot();
-        moment.nowNanos = env.nanos();
-        moment.ageNanos = freshness.ageNanos(moment.snapshot, moment.nowNanos);
-        moment.stale = freshness.stale(moment.ageNanos, moment.nowNanos);
-        publisher.step(before, moment.snapshot, due, leftBehind);
+        publisher.step(before, frontier.snapshot(), due, leftBehind);
         due.clear();
         leftBehind.clear();
         streams.sendProgress();
         if (moved && !streams.isEmpty()) {
-            meters.freshnessSeconds.accept(moment.ageNanos / 1e9);
+            meters.freshnessSeconds.accept(streams.ageNanos() / 1e9);
         }
     }
 

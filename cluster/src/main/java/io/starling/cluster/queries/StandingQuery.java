@@ -7,7 +7,7 @@ final class StandingQuery {
     final WatchStream stream;
     final int number;
 
-    Search search;
+    final Search search;
     long version;
     boolean moves;
     long arrivedNanos;
@@ -28,11 +28,14 @@ final class StandingQuery {
     /** The plan that takes over with its first certified result. */
     @Nullable
     Plan next;
+    /** A plan that has ended, and may begin again. */
+    @Nullable
+    Plan spare;
 
     StandingQuery(WatchStream stream, int number, Search search) {
         this.stream = stream;
         this.number = number;
-        this.search = search;
+        this.search = search.copy();
     }
 
     /** Spreads queries over mirrors. */

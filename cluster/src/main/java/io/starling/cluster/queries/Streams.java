@@ -5,6 +5,8 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.port.QueryPort.Subscriber;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,18 +30,19 @@ final class Streams {
     private static final long PROGRESS_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(50);
 
     private static final long MOST_BARRIER_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final int PARTS_PER_TURN = 400;
+    private static final int PARTS_PER_TURN = 1000;
 
     /** A polygon with many corners costs a host as much as many ordinary parts. */
     private static final int QUERY_BYTES_PER_PART = 1024;
 
     private static final int RELEASES_PER_TURN = 2000;
 
-    final Outlet.Moment moment = new Outlet.Moment();
+    private final Outlet.Moment moment = new Outlet.Moment();
 
     private final Env env;
     private final Plans plans;
     private final WatchOps ops;
+    private final QueryMemory memory;
     private final Freshness freshness;
     private final List<WatchStream> open = new ArrayList<>();
     private final Set<WatchStream> awaitingBarrier = new LinkedHashSet<>();
@@ -47,11 +50,12 @@ final class Streams {
     private final ArrayDeque<WatchStream> closing = new ArrayDeque<>();
     private int opened;
 
-    Streams(Env env, Plans plans, Freshness freshness) {
+    Streams(Env env, Plans plans, Freshness freshness, QueryMemory memory) {
+        this.memory = memory;
         this.env = env;
         this.plans = plans;
         this.freshness = freshness;
-        ops = new WatchOps(plans);
+        ops = new WatchOps(plans, memory);
     }
 
     boolean isEmpty() {
@@ -59,7 +63,9 @@ final class Streams {
     }
 
     WatchStream open(Subscriber subscriber, long now) {
-        WatchStream stream = new WatchStream(++opened, new Outlet(subscriber, moment, now), now, wantingPlans::add);
+        Outlet outlet = new Outlet(subscriber, moment, now);
+        WatchStream stream =
+                plans.shortcuts.add(slot -> new WatchStream(++opened, slot, outlet, now, wantingPlans::add));
         open.add(stream);
         awaitingBarrier.add(stream);
         return stream;
@@ -77,6 +83,7 @@ final class Streams {
     void close(WatchStream stream) {
         if (!stream.closed) {
             stream.closed = true;
+            memory.onClosed(stream);
             open.remove(stream);
             awaitingBarrier.remove(stream);
             closing.add(stream);
@@ -112,7 +119,7 @@ final class Streams {
         for (int i = 0; i < RELEASES_PER_TURN && !closing.isEmpty(); i++) {
             StandingQuery query = closing.getFirst().takeAny();
             if (query == null) {
-                closing.removeFirst();
+                plans.shortcuts.remove(closing.removeFirst());
             } else {
                 ops.release(query);
             }
@@ -129,6 +136,21 @@ final class Streams {
             }
         }
         return budget > 0 && closing.isEmpty();
+    }
+
+    /** Results from now on hold at this snapshot. Those of an earlier one leave first, since a frame names only one. */
+    void standAt(long snapshot) {
+        if (snapshot != moment.snapshot) {
+            open.forEach(stream -> stream.outlet.flushResults());
+        }
+        moment.snapshot = snapshot;
+        moment.nowNanos = env.nanos();
+        moment.ageNanos = freshness.ageNanos(snapshot, moment.nowNanos);
+        moment.stale = freshness.stale(moment.ageNanos, moment.nowNanos);
+    }
+
+    long ageNanos() {
+        return moment.ageNanos;
     }
 
     /** Sends a frame to each stream that has news or has waited long enough. */
@@ -186,7 +208,10 @@ final class Streams {
             if (parts == 0) {
                 stream.awaitMap(query);
             }
-            spent += Math.max(1, parts) * (1 + query.search.encoded().size() / QUERY_BYTES_PER_PART);
+            spent += Math.max(1, parts) * (1 + query.search.encodedBytes() / QUERY_BYTES_PER_PART);
+            while (memory.overdrawn()) {
+                end(Collections.max(open, Comparator.comparingLong(each -> each.chargedBytes)), memory.refusal());
+            }
         }
         return spent;
     }

@@ -10,10 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a subscriber's operations to its stream. */
 final class WatchOps {
-    /** One gateway's standing queries, which take about 500 bytes each beside their own encoding. */
+    /** Leaves each query room for several parts among those that ids can tell apart. */
     private static final int MOST_QUERIES = 2 * Limits.WATCHES_PER_STREAM;
-
-    private static final long MOST_QUERY_BYTES = 512L << 20;
 
     /** An operation that has been checked. A watch has a search or an error, and no other operation has either. */
     record Checked(
@@ -44,15 +42,16 @@ final class WatchOps {
         }
 
         long heapBytes() {
-            return 200L + name.length() + (search == null ? 0 : search.encoded().size());
+            return 200L + name.length() + (search == null ? 0 : search.encodedBytes());
         }
     }
 
     private final Plans plans;
+    private final QueryMemory memory;
     private int queries;
-    private long queryBytes;
 
-    WatchOps(Plans plans) {
+    WatchOps(Plans plans, QueryMemory memory) {
+        this.memory = memory;
         this.plans = plans;
     }
 
@@ -77,8 +76,9 @@ final class WatchOps {
 
     void release(StandingQuery query) {
         plans.endBoth(query);
+        plans.dropSpare(query);
+        memory.remove(query);
         queries--;
-        queryBytes -= query.search.encoded().size();
     }
 
     private void watch(WatchStream stream, Checked op) {
@@ -90,12 +90,13 @@ final class WatchOps {
         if (search != null && error.isEmpty()) {
             if (query == null) {
                 query = stream.add(op.name, search);
+                queries++;
             } else {
-                release(query);
+                plans.endBoth(query);
+                memory.remove(query);
+                query.search.become(search);
             }
-            queries++;
-            queryBytes += search.encoded().size();
-            query.search = search;
+            memory.add(query);
             query.version = op.number;
             query.moves = op.moves;
             stream.restart(query, op.arrivedNanos);
@@ -112,12 +113,9 @@ final class WatchOps {
         if (present == null && stream.queries() >= Limits.WATCHES_PER_STREAM) {
             return "The stream has reached its limit of " + Limits.WATCHES_PER_STREAM + " watches. Open another.";
         }
-        int replacedBytes = present == null ? 0 : present.search.encoded().size();
-        if ((present == null && queries >= MOST_QUERIES)
-                || queryBytes - replacedBytes + search.encoded().size() > MOST_QUERY_BYTES) {
-            return "The node has reached its limit of " + MOST_QUERIES + " watches or " + (MOST_QUERY_BYTES >> 20)
-                    + " MiB of them. Use another node.";
+        if (present == null && queries >= MOST_QUERIES) {
+            return "The node has reached its limit of " + MOST_QUERIES + " watches. Use another node.";
         }
-        return "";
+        return memory.fits(search, present) ? "" : memory.refusal();
     }
 }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WatchStream {
     final int id;
+    /** Names the stream in {@link Shortcuts}. */
+    final int slot;
+
     final Outlet outlet;
     final long openedNanos;
 
@@ -24,6 +27,9 @@ final class WatchStream {
 
     /** The snapshot of the last progress. */
     long progress;
+
+    /** Its share of {@link QueryMemory}. */
+    long chargedBytes;
 
     boolean closed;
 
@@ -37,8 +43,9 @@ final class WatchStream {
     private final IntLinkedOpenHashSet late = new IntLinkedOpenHashSet(0);
     private boolean lateChanged;
 
-    WatchStream(int id, Outlet outlet, long openedNanos, Consumer<WatchStream> onWantsPlans) {
+    WatchStream(int id, int slot, Outlet outlet, long openedNanos, Consumer<WatchStream> onWantsPlans) {
         this.id = id;
+        this.slot = slot;
         this.outlet = outlet;
         this.openedNanos = openedNanos;
         this.onWantsPlans = onWantsPlans;

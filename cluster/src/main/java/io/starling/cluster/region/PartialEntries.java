@@ -1,6 +1,7 @@
 package io.starling.cluster.region;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -52,17 +53,20 @@ public final class PartialEntries {
         private int next;
 
         public Reader(ByteString entries) {
-            this(entries.toByteArray());
+            Bytes shared = Bytes.of(entries);
+            bytes = shared.array();
+            buffer = ByteBuffer.wrap(bytes, 0, shared.to()).order(ByteOrder.LITTLE_ENDIAN);
+            next = shared.from();
         }
 
-        private Reader(byte[] bytes) {
-            this.bytes = bytes;
-            buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        /** Where the next entry starts. */
+        public int position() {
+            return next;
         }
 
-        /** Another cursor, before the first of the same entries. */
-        public Reader twin() {
-            return new Reader(bytes);
+        /** Moves before the entry at a position that {@link #position} has given. */
+        public void seek(int position) {
+            next = position;
         }
 
         public boolean next() {

@@ -9,10 +9,10 @@ import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchOp;
+import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.model.geo.Degrees;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -188,6 +188,49 @@ final class QueryGatewayTest {
         assertThat(subscriber.errors).hasSize(2).first().asString().contains("version 4");
     }
 
+    @Test
+    void aSmallHeapRefusesWatchesUntilOthersHaveGone() {
+        Rig rig = new Rig(8, OBJECTS, 16 << 20);
+        CheckingSubscriber first = new CheckingSubscriber(rig);
+        for (int i = 0; i < 20; i++) {
+            first.watch("q" + i, nearest(0, 1000, 1), false, 0);
+        }
+        assertThat(rig.world.runUntil(first::allFresh, millis(200))).isTrue();
+        assertThat(first.errors).hasSizeBetween(1, 15).allMatch(error -> error.contains("limit of 3 MiB"));
+
+        first.errors.clear();
+        first.watch("q0", nearest(Town.STEP_E7, 1000, 1), false, 0);
+        assertThat(rig.world.runUntil(first::allFresh, millis(200))).isTrue();
+        assertThat(first.errors).as("a move needs no more room").isEmpty();
+
+        first.stream.close();
+        CheckingSubscriber second = new CheckingSubscriber(rig);
+        second.watch("q", nearest(0, 1000, 1), false, 0);
+        assertThat(rig.world.runUntil(second::allFresh, millis(200))).isTrue();
+        assertThat(second.errors).isEmpty();
+    }
+
+    @Test
+    void queriesThatOutgrowTheHeapEndTheLargestStream() {
+        Rig rig = new Rig(9, OBJECTS, 16 << 20);
+        CheckingSubscriber modest = new CheckingSubscriber(rig);
+        modest.watch("q", nearest(0, 3), false, 0);
+        CheckingSubscriber greedy = new CheckingSubscriber(rig);
+        for (int i = 0; i < 10; i++) {
+            greedy.watch("q" + i, nearest(0, 1000), false, 0); // Each comes to need all four regions.
+        }
+        rig.world.runFor(millis(500));
+        assertThat(greedy.ending).contains("limit of 3 MiB");
+        assertThat(modest.ending).isEmpty();
+        assertThat(modest.allFresh()).isTrue();
+    }
+
+    private static Query nearest(int placeE7, int k, double maxMeters) {
+        Query.Builder query = nearest(placeE7, k).toBuilder();
+        query.getNearestBuilder().setMaxMeters(maxMeters);
+        return query.build();
+    }
+
     private static Query nearest(int placeE7, int k) {
         double degrees = Degrees.fromE7(placeE7);
         return Query.newBuilder()
@@ -221,9 +264,12 @@ final class QueryGatewayTest {
         asked++;
         rig.gateway.query(query, new Reply<>() {
             @Override
-            public void done(Iterator<Answer> parts) {
+            public void done(Answers parts) {
                 Answer.Builder whole = Answer.newBuilder();
-                parts.forEachRemaining(whole::mergeFrom);
+                parts.forEachRemaining(part -> {
+                    assertThat(part.getSerializedSize()).isLessThan(300_000);
+                    whole.mergeFrom(part);
+                });
                 List<Member> members = new ArrayList<>(whole.getMembersList());
                 if (!query.hasNearest()) {
                     members.sort(Members.RANK);

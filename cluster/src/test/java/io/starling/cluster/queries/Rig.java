@@ -54,6 +54,10 @@ final class Rig {
 
     /** Starts with four regions that meet in the middle of the town, one on each host. */
     Rig(long seed, int objects) {
+        this(seed, objects, 4L << 30);
+    }
+
+    Rig(long seed, int objects, long heapBytes) {
         world = new World(seed);
         random = world.random();
         town = new Town(random, objects, snapshot);
@@ -63,7 +67,7 @@ final class Rig {
             return (from, message) -> publisher[0].onMessage(from, message.getFeed());
         });
         town.open(publisher[0], snapshot);
-        gateway = boot(GATEWAY).spawn(Address.QUERIES, QueryGateway::new);
+        gateway = boot(GATEWAY).spawn(Address.QUERIES, env -> new QueryGateway(env, heapBytes));
         int middle = Town.STEP_E7 * Town.STEPS / 2;
         for (int i = 0; i < HOSTS.size(); i++) {
             boot(HOSTS.get(i)).spawn(Address.FIRST_HOST, RegionHost::new);

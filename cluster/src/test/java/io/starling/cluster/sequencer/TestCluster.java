@@ -11,6 +11,7 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
+import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
@@ -96,7 +97,7 @@ final class TestCluster {
         List<Iterator<Answer>> answers = new ArrayList<>();
         nodes.get(name(0)).ports().orElseThrow().queries().query(query, new Reply<>() {
             @Override
-            public void done(Iterator<Answer> parts) {
+            public void done(Answers parts) {
                 answers.add(parts);
             }
 

@@ -111,6 +111,11 @@ public final class SimNode implements Platform {
     }
 
     @Override
+    public long heapBytes() {
+        return 4L << 30;
+    }
+
+    @Override
     public Usage usage() {
         return new Usage(0, 0, running().messagesSent);
     }

@@ -2,6 +2,7 @@ package io.starling.server.api;
 
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -80,6 +81,9 @@ public final class ApiServer implements AutoCloseable {
                 .bossEventLoopGroup(group)
                 .workerEventLoopGroup(group)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
+                // gRPC's own pool frees a chunk whenever it is empty, and would map a new one for nearly every large
+                // frame.
+                .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
                 .protocolNegotiator(port)
                 // To gRPC, an HTTP connection is one whose handshake never ends. The shared port times out silence.
                 .handshakeTimeout(Long.MAX_VALUE, TimeUnit.MILLISECONDS)

@@ -64,6 +64,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public Usage usage() {
         return new Usage(process.cpuMicros(), process.residentBytes(), transport.messagesSent());
     }

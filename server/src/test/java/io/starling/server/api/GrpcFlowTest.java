@@ -24,7 +24,7 @@ class GrpcFlowTest {
     private final ScriptedPorts cluster = new ScriptedPorts();
 
     @Test
-    void aLargeAnswerComesWholeInPartsThatADefaultClientTakes() throws Exception {
+    void aLargeAnswerComesWhole() throws Exception {
         Answer.Builder answer = Answer.newBuilder().setSnapshot(9);
         for (int i = 0; i < 100_000; i++) {
             answer.addMembers(Member.newBuilder().setId("x".repeat(50) + i));

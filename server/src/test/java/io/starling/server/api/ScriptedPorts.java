@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
@@ -11,13 +12,12 @@ import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.AdminPort;
+import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -69,9 +69,30 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     }
 
     @Override
-    public void query(Query query, Reply<Iterator<Answer>> reply) {
-        outage.ifPresentOrElse(
-                reply::unavailable, () -> reply.done(List.of(answer).iterator()));
+    public void query(Query query, Reply<Answers> reply) {
+        outage.ifPresentOrElse(reply::unavailable, () -> reply.done(inParts(answer)));
+    }
+
+    private static Answers inParts(Answer whole) {
+        return new Answers() {
+            private int given = -1;
+
+            @Override
+            public boolean hasNext() {
+                return given < whole.getMembersCount();
+            }
+
+            @Override
+            public ByteString nextEncoded() {
+                int from = Math.max(0, given);
+                given = Math.min(from + 4000, whole.getMembersCount());
+                return whole.toBuilder()
+                        .clearMembers()
+                        .addAllMembers(whole.getMembersList().subList(from, given))
+                        .build()
+                        .toByteString();
+            }
+        };
     }
 
     @Override

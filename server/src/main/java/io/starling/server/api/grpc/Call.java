@@ -60,6 +60,7 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
         send(message.toByteString());
     }
 
+    /** Takes a copy, so the bytes may change afterwards. */
     final synchronized void send(ByteString message) {
         if (closed) {
             return;
@@ -72,7 +73,7 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
             call.sendMessage(message);
             return;
         }
-        waiting.add(message);
+        waiting.add(ByteString.copyFrom(message.asReadOnlyByteBuffer()));
         long bytes = message.size() + (long) OVERHEAD_BYTES;
         waitingBytes += bytes;
         if (!memory.add(bytes) && waitingBytes > TRANSPORT_BYTES) {

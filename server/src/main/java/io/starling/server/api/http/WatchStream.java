@@ -126,7 +126,7 @@ final class WatchStream implements QueryPort.Subscriber {
     @Override
     public void frame(ByteString frame) {
         backlogBytes.addAndGet(frame.size());
-        frames.add(frame);
+        frames.add(ByteString.copyFrom(frame.asReadOnlyByteBuffer()));
         schedule();
     }
 

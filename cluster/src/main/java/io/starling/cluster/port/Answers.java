@@ -1,0 +1,24 @@
+package io.starling.cluster.port;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.v1.Answer;
+import java.util.Iterator;
+
+/**
+ * The parts of a one-shot query's answer, each assembled on the thread that asks for it. There is at least one. A nearest
+ * query's members come in rank order, and those of a circle or an area in no order.
+ */
+public interface Answers extends Iterator<Answer> {
+    /** The next part as an encoded {@link Answer}, small enough for any client's default message size. */
+    ByteString nextEncoded();
+
+    @Override
+    default Answer next() {
+        try {
+            return Answer.parseFrom(nextEncoded());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A region sent a broken member", e);
+        }
+    }
+}
