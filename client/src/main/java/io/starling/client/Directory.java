@@ -205,14 +205,14 @@ final class Directory {
         known.values().forEach(gateway -> gateway.advertised = false);
         for (NodeStatus node : cluster.getNodesList()) {
             Gateway gateway = known.get(node.getApi());
-            if (gateway == null && !pinned && isAddress(node.getApi())) {
+            if (gateway == null && !pinned && !node.getStandby() && isAddress(node.getApi())) {
                 gateway = new Gateway(node.getApi(), false);
                 known.put(gateway.address, gateway);
                 ask(gateway);
             }
             if (gateway != null) {
                 gateway.advertised = true;
-                gateway.draining = node.getDraining();
+                gateway.draining = node.getDraining() || node.getStandby();
             }
         }
         for (Gateway gone : where(gateway -> !gateway.advertised && !gateway.given)) {

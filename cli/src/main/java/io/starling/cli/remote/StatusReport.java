@@ -46,7 +46,7 @@ final class StatusReport {
         table(
                 "gateways",
                 "GATEWAY|STREAMS|SLOW|QUERIES|ON BORDERS|LATE|AGE",
-                cluster.getNodesList().stream().filter(node -> !node.getApi().isEmpty()),
+                cluster.getNodesList().stream().filter(StatusReport::isGatewayInUse),
                 StatusReport::gatewayRow);
         table(
                 "regions",
@@ -89,6 +89,11 @@ final class StatusReport {
         findings("Subscribers: ", theirs, "all keep up");
     }
 
+    private static boolean isGatewayInUse(NodeStatus node) {
+        return !node.getApi().isEmpty()
+                && (!node.getStandby() || node.getGateway().getStreams() > 0);
+    }
+
     private void findings(String heading, List<String> findings, String allWell) {
         text.append(heading).append(findings.isEmpty() ? allWell : "TROUBLE").append('\n');
         findings.stream().limit(mostRows).forEach(finding -> text.append("  - " + finding + "\n"));
@@ -126,7 +131,7 @@ final class StatusReport {
             roles.add(node.getName().equals(cluster.getLeader()) ? "leader" : "voter");
         }
         if (!node.getApi().isEmpty()) {
-            roles.add("gateway");
+            roles.add(node.getStandby() ? "standby" : "gateway");
         }
         return List.of(
                 node.getName(),

@@ -2,6 +2,7 @@ package io.starling.cluster.agent;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
@@ -33,6 +34,9 @@ public final class Agent implements Actor {
     private static final int LOST_PERIODS = 5;
     private static final long DEPOSED_NANOS = MILLISECONDS.toNanos(300);
     private static final long USAGE_NANOS = MILLISECONDS.toNanos(200);
+
+    /** Often enough that the transport keeps the connections. A new leader would else make two for every member. */
+    private static final long KNOCK_NANOS = SECONDS.toNanos(20);
 
     private final Env env;
     private final NodeSettings settings;
@@ -78,6 +82,7 @@ public final class Agent implements Actor {
         sentNanos = env.nanos();
         leaderNanos = env.nanos() - LOST_NANOS;
         env.execute(() -> tick(env.nanos()));
+        env.repeat(KNOCK_NANOS, this::knock);
     }
 
     public AdminPort admin() {
@@ -98,7 +103,7 @@ public final class Agent implements Actor {
             case SEEK -> onSeek(from);
             case LEADER -> onHint(body.getLeader());
             case FOREIGN -> onForeign(from.node(), body.getForeign());
-            case HEARTBEAT, CALL, BODY_NOT_SET -> {}
+            case HEARTBEAT, CALL, KNOCK, BODY_NOT_SET -> {}
         }
     }
 
@@ -210,6 +215,11 @@ public final class Agent implements Actor {
         }
         long nextNanos = env.nanos() + periodNanos;
         env.schedule(periodNanos, () -> tick(nextNanos));
+    }
+
+    private void knock() {
+        Envelope knock = wrap(SequencerMessage.newBuilder().setKnock(true));
+        voters.forEach(voter -> env.send(new Address(voter, Address.SEQUENCER), knock));
     }
 
     private boolean isLost() {

@@ -7,7 +7,8 @@ public record Address(String node, int slot) {
     public static final int LEDGER = 2;
     public static final int WRITES = 3;
     public static final int QUERIES = 4;
+    public static final int RELAY = 5;
 
     /** Region host {@code i} of a node has the slot {@code FIRST_HOST + i}. */
-    public static final int FIRST_HOST = 5;
+    public static final int FIRST_HOST = 6;
 }

@@ -12,10 +12,12 @@ public final class Lease {
 
     private volatile long askedNanos;
     private volatile boolean confirmed;
+    private volatile String standby = "";
     private volatile String outage = "The node has not joined its cluster yet.";
 
     public void onView(View view) {
         outage = view.getOutage();
+        standby = view.getStandby();
     }
 
     public void onCut(Cut cut) {
@@ -27,6 +29,10 @@ public final class Lease {
 
     /** Why the gateway must refuse now, or empty if it may serve. May be called from any thread. */
     public Optional<String> refusal(long nowNanos) {
+        String elsewhere = standby;
+        if (!elsewhere.isEmpty()) {
+            return Optional.of(elsewhere);
+        }
         if (!confirmed) {
             return Optional.of("The node has not reached a majority of its cluster yet.");
         }

@@ -9,6 +9,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.queries.QueryGateway;
 import io.starling.cluster.region.RegionHost;
+import io.starling.cluster.relay.Forwarder;
 import io.starling.cluster.relay.Relayed;
 import io.starling.cluster.sequencer.Sequencer;
 import io.starling.cluster.writes.WriteRouter;
@@ -29,6 +30,9 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
         for (int host = 0; host < settings.regionHosts(); host++) {
             Relayed.spawn(platform, Address.FIRST_HOST + host, RegionHost::new);
         }
+        if (settings.regionHosts() > 0) {
+            platform.spawn(Address.RELAY, Forwarder::new);
+        }
         if (!settings.gateway()) {
             return new Node(startAgent(settings, platform), Optional.empty());
         }
@@ -40,7 +44,7 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
     }
 
     private static AdminPort startAgent(NodeSettings settings, Platform platform) {
-        return Relayed.spawn(platform, Address.AGENT, env -> new Agent(env, settings, platform))
+        return platform.spawn(Address.AGENT, env -> new Agent(env, settings, platform))
                 .admin();
     }
 }

@@ -23,9 +23,6 @@ final class Hosts {
     /** What a view or a closed region means for the plans. */
     record MapChange(boolean closed, boolean moved, boolean opened) {}
 
-    /** Above this many hosts, packets cost more than a few milliseconds of waiting. */
-    private static final int MANY_HOSTS = 48;
-
     private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Env env;
@@ -36,6 +33,9 @@ final class Hosts {
     private long linksMade;
     private long feedMicros;
     private long flushedCut;
+
+    /** With so many hosts that they have relays, packets cost more than a few milliseconds of waiting. */
+    private boolean relayed;
 
     Hosts(Env env) {
         this.env = env;
@@ -66,6 +66,7 @@ final class Hosts {
     }
 
     MapChange onView(View view) {
+        relayed = view.getRelaysCount() > 0;
         Long2ObjectLinkedOpenHashMap<Route> before = routes;
         Map<Address, HostLink> linksBefore = links;
         routes = new Long2ObjectLinkedOpenHashMap<>();
@@ -125,7 +126,7 @@ final class Hosts {
     void flush(boolean beat, long newestCut) {
         if (feedMicros != 0) {
             flushWithFeed(newestCut);
-        } else if (links.size() <= MANY_HOSTS) {
+        } else if (!relayed) {
             unsent.removeIf(link -> link.flush(0));
         } else if (beat) {
             unsent.removeIf(link -> link.flush(newestCut));
@@ -149,7 +150,7 @@ final class Hosts {
 
     private void tickLinks() {
         long now = env.nanos();
-        links.values().forEach(link -> link.tick(now, links.size() > MANY_HOSTS ? LINGER_NANOS : 0));
+        links.values().forEach(link -> link.tick(now, relayed ? LINGER_NANOS : 0));
     }
 
     private Route newRoute(Region region, Map<Address, HostLink> linksBefore) {

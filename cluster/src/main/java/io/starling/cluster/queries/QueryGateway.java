@@ -249,6 +249,7 @@ public final class QueryGateway implements Actor, QueryPort {
         long now = env.nanos();
         long ageNanos = freshness.ageNanos(frontier.snapshot(), now);
         GatewayStatus status = streams.status()
+                .setBusy(env.busy())
                 .setAgeMs((int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, ageNanos)))
                 .build();
         meters.record(status, freshness.stale(ageNanos, now), (now - reportedNanos) / 1e9);

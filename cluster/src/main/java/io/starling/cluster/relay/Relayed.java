@@ -1,43 +1,36 @@
 package io.starling.cluster.relay;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import com.google.protobuf.CodedInputStream;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Platform;
-import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.Parcel;
 import io.starling.cluster.wire.Relay;
+import java.io.IOException;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
 /**
- * Wraps an actor so that its traffic with region hosts goes through each crowded machine's relay, which is the agent of
- * one node there.
+ * Wraps a ledger, a query gateway or a region host, so that what it sends for each cut goes through the host's relay.
  *
- * <p>When a machine's relay changes, a message may overtake an earlier one. Only feeds and region sessions are relayed,
- * and both number their messages and treat that as a gap.
+ * <p>When a group's relay changes, messages may be lost or overtake earlier ones. Feeds and region sessions both number
+ * their messages, and treat either as a gap.
  */
 public final class Relayed<A extends Actor> implements Actor {
-    /** How long a relay waits for the other hosts of its machine, which all get their feeds at the same moment. */
-    private static final long GATHER_NANOS = MILLISECONDS.toNanos(6);
-
-    private static final int BUNDLE_BYTES = 1 << 20;
-
     private final Env env;
     private final A actor;
-    private final Map<Address, Load> prompt = new LinkedHashMap<>();
-    private final Map<Address, Load> gathering = new LinkedHashMap<>();
+    private final Bundles bundles;
     private final Map<String, Address> relayByNode = new HashMap<>();
-    private List<Relay> relays = List.of();
+    private List<Relay> groups = List.of();
 
     private Relayed(Env env, Function<Env, A> constructor) {
         this.env = env;
+        bundles = new Bundles(env);
         actor = constructor.apply(new DivertedEnv(env, this::send));
     }
 
@@ -48,15 +41,17 @@ public final class Relayed<A extends Actor> implements Actor {
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.hasBundle()) {
-            message.getBundle().getParcelsList().forEach(this::onParcel);
+            for (Parcel parcel : message.getBundle().getParcelsList()) {
+                actor.onMessage(new Address(parcel.getFromNode(), parcel.getFromSlot()), open(parcel));
+            }
             return;
         }
-        if (message.hasView() && !message.getView().getRelaysList().equals(relays)) {
-            relays = message.getView().getRelaysList();
+        if (message.hasView() && !message.getView().getRelaysList().equals(groups)) {
+            groups = message.getView().getRelaysList();
             relayByNode.clear();
-            for (Relay relay : relays) {
-                Address agent = new Address(relay.getNodes(0), Address.AGENT);
-                relay.getNodesList().forEach(node -> relayByNode.put(node, agent));
+            for (Relay group : groups) {
+                Address relay = new Address(group.getNodes(0), Address.RELAY);
+                group.getNodesList().forEach(node -> relayByNode.put(node, relay));
             }
         }
         actor.onMessage(from, message);
@@ -65,12 +60,13 @@ public final class Relayed<A extends Actor> implements Actor {
     @Override
     public void onIdle() {
         actor.onIdle();
-        post(prompt);
+        bundles.send();
     }
 
     private void send(Address to, Envelope message) {
         Address relay = null;
-        if (message.hasRegion() || message.getFeed().hasData()) {
+        // A subscription goes directly: it is rare, and a host would wait long for one that a dead relay had taken.
+        if (message.hasRegion() || (message.hasFeed() && !message.getFeed().hasSubscribe())) {
             Address host = env.self().slot() >= Address.FIRST_HOST ? env.self() : to;
             relay = relayByNode.get(host.node());
         }
@@ -83,46 +79,26 @@ public final class Relayed<A extends Actor> implements Actor {
                 .setFromSlot(env.self().slot())
                 .setToNode(to.node())
                 .setToSlot(to.slot())
-                .setMessage(message)
+                .setEnvelope(message.toByteString())
                 .build();
-        add(prompt, relay, parcel);
+        bundles.add(relay, parcel, snapshotOf(message));
     }
 
-    private void onParcel(Parcel parcel) {
-        Address to = new Address(parcel.getToNode(), parcel.getToSlot());
-        if (to.equals(env.self())) {
-            actor.onMessage(new Address(parcel.getFromNode(), parcel.getFromSlot()), parcel.getMessage());
-        } else if (to.slot() >= Address.FIRST_HOST) {
-            add(prompt, to, parcel);
-        } else {
-            if (gathering.isEmpty()) {
-                env.schedule(GATHER_NANOS, () -> post(gathering));
-            }
-            add(gathering, to, parcel);
+    private static long snapshotOf(Envelope message) {
+        long snapshot = message.getRegion().getFrame().getSnapshot();
+        for (FeedProgress progress : message.getFeed().getData().getThroughList()) {
+            snapshot = Math.max(snapshot, progress.getSnapshot());
         }
+        return snapshot;
     }
 
-    private void add(Map<Address, Load> loads, Address next, Parcel parcel) {
-        Load load = loads.computeIfAbsent(next, unused -> new Load());
-        load.bundle.addParcels(parcel);
-        load.bytes += parcel.getSerializedSize();
-        if (load.bytes > BUNDLE_BYTES) {
-            loads.remove(next);
-            post(next, load);
+    private static Envelope open(Parcel parcel) {
+        CodedInputStream in = parcel.getEnvelope().newCodedInput();
+        in.enableAliasing(true);
+        try {
+            return Envelope.parseFrom(in);
+        } catch (IOException e) {
+            throw new IllegalStateException("A relay passed on a broken message from " + parcel.getFromNode(), e);
         }
-    }
-
-    private void post(Map<Address, Load> loads) {
-        loads.forEach(this::post);
-        loads.clear();
-    }
-
-    private void post(Address next, Load load) {
-        env.send(next, Envelope.newBuilder().setBundle(load.bundle).build());
-    }
-
-    private static final class Load {
-        final Bundle.Builder bundle = Bundle.newBuilder();
-        int bytes;
     }
 }

@@ -1,4 +1,7 @@
-/** Bundles the feeds and results of all the nodes on one machine, so that a ledger node or gateway sends one message to each machine for each cut. */
+/**
+ * Carries the feeds, orders and results of a large cluster through relays, so that for each cut a ledger node or gateway
+ * exchanges one message with each group of region hosts, and a host one with its relay. Keeps no state that matters.
+ */
 @NullMarked
 package io.starling.cluster.relay;
 

@@ -47,6 +47,7 @@ final class Balancer {
     private static final double SMALL_WEIGHT = 3_000;
 
     private static final double LEAST_WEIGHT_TO_SPLIT = 16;
+    private static final int LEAST_OBJECTS_EACH = 16;
     private static final int LEAST_QUERIES_TO_MIRROR = 200;
     private static final int SAMPLES_TO_SPLIT = 1;
     private static final int SAMPLES_TO_MOVE = 10;
@@ -91,6 +92,7 @@ final class Balancer {
         dearestFirst.forEach(this::evacuate);
         dearestFirst.forEach(this::divide);
         dearestFirst.forEach(this::merge);
+        supply(dearestFirst);
         level();
     }
 
@@ -153,6 +155,43 @@ final class Balancer {
                     Boxes.of(low.get(0).getRegion().getBounds()),
                     Boxes.of(high.get(0).getRegion().getBounds()));
             replace(both, List.of(new Part(parent, box, null)), "Merging");
+        }
+    }
+
+    /**
+     * Finds objects for each host that has none, which no threshold on shares ensures among hundreds of small regions.
+     * It takes a region from a host that has another, or else half of the dearest one.
+     */
+    private void supply(List<List<RegionRecord>> dearestFirst) {
+        List<Host> idle = draft.hosts.stream()
+                .filter(host -> host.peopled == 0 && host.changing == 0)
+                .toList();
+        if (idle.isEmpty() || loads.totalObjects() < LEAST_OBJECTS_EACH * draft.hosts.size()) {
+            return;
+        }
+        for (Host host : idle) {
+            List<RegionRecord> givers = dearestFirst.stream()
+                    .filter(cell -> cell.size() == 1 && mayChange(cell, SAMPLES_TO_SPLIT))
+                    .map(cell -> cell.get(0))
+                    .filter(record -> loads.of(record).objects >= LEAST_OBJECTS_EACH / 4)
+                    .filter(record -> draft.hostOf(record).changing == 0)
+                    .toList();
+            givers.stream()
+                    .filter(record -> draft.hostOf(record).peopled > 1)
+                    .max(Comparator.comparingDouble(record -> draft.hostOf(record).share))
+                    .ifPresentOrElse(
+                            spare -> replace(List.of(spare), List.of(Part.like(spare, host)), "Moving"),
+                            () -> splitFirst(givers));
+        }
+    }
+
+    private void splitFirst(List<RegionRecord> records) {
+        for (RegionRecord record : records) {
+            List<Part> halves = halves(record, loads.of(record).report);
+            if (!halves.isEmpty() && loads.share(record) > MERGE_BELOW * limit) {
+                replace(List.of(record), halves, "Splitting");
+                return;
+            }
         }
     }
 

@@ -12,9 +12,11 @@ import io.starling.cluster.wire.StateImage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What the Raft log has decided so far: the members, the shards with their committed lengths, and the regions. */
@@ -124,6 +126,14 @@ final class ClusterState {
     /** Whether the member should hand over what it leads or owns. */
     boolean isResting(NodeRecord member) {
         return member.getDrain() != NodeRecord.Drain.NONE || member.getSlowUntil() > snapshot;
+    }
+
+    /** The voters, gateways and ledger nodes, which all the others wait for. */
+    Set<String> centralNodes(List<String> voters) {
+        Set<String> central = new HashSet<>(voters);
+        shards.forEach(shard -> central.addAll(shard.getShard().getReplicasList()));
+        members.values().stream().filter(Gateways::serves).map(Spread::name).forEach(central::add);
+        return central;
     }
 
     NavigableMap<String, NodeRecord> members() {

@@ -62,7 +62,7 @@ final class LedgerNodes {
                     able,
                     count,
                     Comparator.<NodeRecord, Boolean>comparing(node -> !choosy && !chosen.contains(Spread.name(node)))
-                            .thenComparing(node -> !node.getApi().isEmpty())
+                            .thenComparing(Gateways::serves)
                             .thenComparingInt(node -> -node.getHosts())
                             .thenComparing(node -> !chosen.contains(Spread.name(node)))
                             .thenComparing(state::isResting));

@@ -11,10 +11,10 @@ final class Pace {
     private static final long QUICKEST_NANOS = MILLISECONDS.toNanos(10);
 
     /**
-     * Each cut costs every ledger node and gateway one message for each host. Past this many hosts, the time between
+     * Each cut costs every ledger node and gateway work for each host. Past this many hosts, the time between
      * cuts grows with the square root of their number, so that delay and messages share the growth.
      */
-    private static final double HOSTS_AT_QUICKEST = 24;
+    private static final double HOSTS_AT_QUICKEST = 96;
 
     private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
     private static final double SATURATED_BUSY = 0.7;

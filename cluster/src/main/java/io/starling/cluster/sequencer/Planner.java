@@ -30,6 +30,7 @@ final class Planner {
     private final Primaries primaries;
     private final RegionLifecycle regions;
     private final Stragglers stragglers;
+    private final Gateways gateways;
     private long repairedNanos;
     private long balancedNanos;
     private long repairedVersion;
@@ -51,6 +52,7 @@ final class Planner {
         primaries = new Primaries(state, roster, commits, nowNanos);
         regions = new RegionLifecycle(state, loads);
         stragglers = new Stragglers(state);
+        gateways = new Gateways(state, roster, nowNanos);
         voters = new Voters(state, roster, consensus);
         repairedNanos = nowNanos;
         balancedNanos = nowNanos - BALANCE_NANOS;
@@ -60,6 +62,8 @@ final class Planner {
     Reconfiguration plan(long nowNanos) {
         Reconfiguration.Builder change = Reconfiguration.newBuilder();
         roster.plan(change, nowNanos);
+        gateways.admit(change);
+        Relays.admit(state, change);
         // In a large cluster changes are gathered, since each sends every gateway the whole map.
         int extraPeriods = roster.patience().extraPeriods();
         boolean due = (extraPeriods == 0 && state.version() != repairedVersion)
@@ -92,8 +96,9 @@ final class Planner {
         List<Presence> present = roster.present();
         pace.review(present);
         if (!roster.patience().crowded()) {
-            stragglers.plan(present, change);
+            stragglers.plan(present, new Relays(state, consensus.voters()), change);
         }
+        gateways.plan(change, consensus.voters(), nowNanos);
         voters.steer(settings.name(), nowNanos);
         if (change.getShardsCount() == 0) {
             primaries.balance(change, replicas.plan(change, nowNanos), nowNanos);

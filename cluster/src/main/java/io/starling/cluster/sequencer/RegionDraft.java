@@ -67,7 +67,7 @@ final class RegionDraft {
             }
         }
         loads.total(future, hosts.size());
-        future.forEach(record -> hostOf(record).add(loads.share(record), 1));
+        future.forEach(record -> hostOf(record).add(record, loads, 1));
     }
 
     /** The regions that are being built. */
@@ -90,7 +90,7 @@ final class RegionDraft {
     void start(List<Part> parts, List<RegionRecord> costOf, boolean replacing) {
         List<Host> taken = new ArrayList<>();
         for (RegionRecord old : costOf) {
-            hostOf(old).add(-loads.share(old), -1);
+            hostOf(old).add(old, loads, -1);
             hostOf(old).changing++;
         }
         long group = lastRegion + 1;
@@ -109,7 +109,7 @@ final class RegionDraft {
                 costOf.forEach(old -> record.addReplaces(old.getRegion().getId()));
             }
             loads.estimate(lastRegion, costOf, 1.0 / parts.size());
-            host.add(loads.share(record.build()), 1);
+            host.add(record.build(), loads, 1);
             host.changing++;
             changing++;
             change.addRegions(record).setLastRegion(lastRegion);
@@ -122,8 +122,9 @@ final class RegionDraft {
         return Collections.min(
                 hosts,
                 Comparator.<Host, Boolean>comparing(taken::contains)
-                        .thenComparingDouble(
-                                host -> host.regions == 0 ? -1 : host.share + loadingShare * host.changing));
+                        .thenComparingDouble(host -> host.peopled == 0 && host.changing == 0
+                                ? -1
+                                : host.share + loadingShare * host.changing));
     }
 
     private List<NodeRecord> owners(List<String> voters) {
@@ -135,10 +136,9 @@ final class RegionDraft {
         if (fit.size() < MEMBERS_TO_SPECIALIZE) {
             return fit.isEmpty() ? able : fit;
         }
-        Set<String> occupied = new HashSet<>(voters);
-        state.shards().forEach(shard -> occupied.addAll(shard.getShard().getReplicasList()));
+        Set<String> occupied = state.centralNodes(voters);
         List<NodeRecord> free = fit.stream()
-                .filter(node -> node.getApi().isEmpty() && !occupied.contains(Spread.name(node)))
+                .filter(node -> !occupied.contains(Spread.name(node)))
                 .toList();
         return 3 * free.size() >= 2 * fit.size() ? free : fit;
     }
@@ -159,7 +159,9 @@ final class RegionDraft {
         final boolean fit;
 
         double share;
-        int regions;
+
+        /** Its regions that hold objects. */
+        int peopled;
 
         /** Its regions that are building, being replaced or retiring. */
         int changing;
@@ -170,9 +172,9 @@ final class RegionDraft {
             this.fit = fit;
         }
 
-        private void add(double moreShare, int moreRegions) {
-            share += moreShare;
-            regions += moreRegions;
+        private void add(RegionRecord record, RegionLoads loads, int sign) {
+            share += sign * loads.share(record);
+            peopled += loads.of(record).objects > 0 ? sign : 0;
         }
     }
 }

@@ -30,6 +30,7 @@ final class RegionLoads {
     private final Map<Long, Load> loads = new HashMap<>();
     private double totalBusy;
     private double totalWeight;
+    private double totalObjects;
     private double trust;
 
     RegionLoads(ClusterState state, Roster roster) {
@@ -64,10 +65,12 @@ final class RegionLoads {
     void total(Collection<RegionRecord> regions, int hosts) {
         totalBusy = 0;
         totalWeight = 0;
+        totalObjects = 0;
         for (RegionRecord record : regions) {
             Load load = of(record);
             totalBusy += load.busy;
             totalWeight += load.weight;
+            totalObjects += load.objects;
         }
         double clarity = (totalBusy / Math.max(1, hosts) - NOISY_BUSY) / (CLEAR_BUSY - NOISY_BUSY);
         trust = crowded() ? 0 : Math.max(0, Math.min(MOST_TRUST, clarity));
@@ -98,12 +101,17 @@ final class RegionLoads {
         return totalWeight;
     }
 
+    double totalObjects() {
+        return totalObjects;
+    }
+
     /** Gives a new region a part of its forerunners' cost, until it has shown its own. */
     void estimate(long region, Collection<RegionRecord> forerunners, double part) {
         Load load = new Load();
         for (RegionRecord forerunner : forerunners) {
             load.busy += part * of(forerunner).busy;
             load.weight += part * of(forerunner).weight;
+            load.objects += part * of(forerunner).objects;
         }
         loads.put(region, load);
     }
@@ -121,6 +129,7 @@ final class RegionLoads {
         long reportNanos;
         long phaseNanos;
         double busy;
+        double objects;
 
         /** Objects, with each query counted as several. */
         double weight;
@@ -138,6 +147,7 @@ final class RegionLoads {
                 samples++;
                 // The first reports still count the time that loading took.
                 busy += (next.getBusy() - busy) * (busy == 0 ? 1 : samples > 2 ? SMOOTHING : 0);
+                objects = next.getObjects();
                 weight = next.getObjects() + OBJECTS_PER_QUERY * next.getQueries();
             }
         }

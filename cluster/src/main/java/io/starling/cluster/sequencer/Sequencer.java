@@ -53,6 +53,8 @@ public final class Sequencer implements Actor {
             if (leader == null && from.node().equals(consensus.leader())) {
                 past = new Past(from.node(), false, past.lastCut());
             }
+        } else if (body.hasKnock()) {
+            sendToAgent(env, from.node(), body.toBuilder());
         } else if (leader != null && body.hasHeartbeat()) {
             leader.onHeartbeat(from.node(), body.getHeartbeat());
         } else if (leader != null && body.hasCall()) {

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 /**
  * Works out up to which snapshot all writes that reached gateways have had their outcome.
  *
- * <p>Each gateway vouches for its own writes. One that was removed or has restarted no longer does, and its writes may
+ * <p>Each gateway vouches for its own writes. One that was removed, has restarted or stands by no longer does, and its writes may
  * still wait in a log. So nothing more counts as settled until each primary knows that the gateway is gone, and all
  * that it had appended by then is committed or void.
  */
@@ -30,10 +30,11 @@ final class Settlement {
     }
 
     void onReconfigured() {
-        if (!gateways.stream().allMatch(state::isMember)) {
+        List<Peer> next = Views.gateways(state);
+        if (!next.containsAll(gateways)) {
             fence();
         }
-        gateways = Views.gateways(state);
+        gateways = next;
     }
 
     /** Returns 0 while nothing can be said. */

@@ -123,6 +123,7 @@ final class StatusReport {
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setName(name)
                 .setApi(member.getApi())
+                .setStandby(member.getDuty() != NodeRecord.Duty.LISTED)
                 .setMachine(member.getMachine())
                 .setZone(member.getZone())
                 .setVoter(voters.contains(name))

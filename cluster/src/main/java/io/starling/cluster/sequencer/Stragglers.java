@@ -36,7 +36,7 @@ final class Stragglers {
         this.state = state;
     }
 
-    void plan(List<Presence> present, Reconfiguration.Builder change) {
+    void plan(List<Presence> present, Relays relays, Reconfiguration.Builder change) {
         if (present.size() < LEAST_MEMBERS) {
             return;
         }
@@ -52,10 +52,11 @@ final class Stragglers {
             boolean warm =
                     state.snapshot() - firstSeen.computeIfAbsent(presence.record.getPeer(), peer -> state.snapshot())
                             > WARM_UP_MICROS;
-            boolean late = warm && (presence.vitals.getLateNanos() > timerLimit || lagNanos(presence) > lagLimit);
+            NodeRecord member = Objects.requireNonNull(state.members().get(name));
+            boolean lags = lagNanos(presence) > lagLimit && !hasSuspectRelay(member, relays);
+            boolean late = warm && (presence.vitals.getLateNanos() > timerLimit || lags);
             int count = Math.max(0, strikes.getOrDefault(name, 0) + (late ? 2 : -1));
             strikes.put(name, Math.min(count, 2 * STRIKES));
-            NodeRecord member = Objects.requireNonNull(state.members().get(name));
             boolean known = member.getSlowUntil() > state.snapshot();
             boolean due = member.getSlowUntil() < state.snapshot() + REST_MICROS / 2;
             if (count >= 2 * STRIKES && due && (known || resting++ < present.size() / LEAST_MEMBERS)) {
@@ -67,6 +68,13 @@ final class Stragglers {
                 change.addJoined(member.toBuilder().setSlowUntil(state.snapshot() + REST_MICROS));
             }
         }
+    }
+
+    /** A slow relay makes its whole group lag. */
+    private boolean hasSuspectRelay(NodeRecord member, Relays relays) {
+        return relays.of(member).stream()
+                .map(group -> group.getNodes(0))
+                .anyMatch(relay -> !relay.equals(Spread.name(member)) && strikes.getOrDefault(relay, 0) > 0);
     }
 
     /** The lag of its quickest host. One late host among several has a hot region, which is the balancer's to cure. */

@@ -42,7 +42,7 @@ final class Views {
 
     static List<Peer> gateways(ClusterState state) {
         return state.members().values().stream()
-                .filter(node -> !node.getApi().isEmpty())
+                .filter(Gateways::serves)
                 .map(NodeRecord::getPeer)
                 .toList();
     }
@@ -81,16 +81,19 @@ final class Views {
                 .map(gateway -> state.members().get(gateway.getNode()))
                 .toList();
         Patience patience = roster.patience();
-        Relays relays = new Relays(state);
+        Relays relays = new Relays(state, consensus.voters());
+        String standby = standbyNotice(gateways);
         state.members().forEach((name, member) -> {
-            boolean central = !member.getApi().isEmpty() || ledgerNodes.contains(name);
+            boolean gateway = Gateways.serves(member);
+            boolean central = gateway || ledgerNodes.contains(name);
             Content content = new Content(
                     member.getPeer(),
                     shards,
-                    member.getApi().isEmpty() ? regionsByOwner.getOrDefault(name, List.of()) : regions,
+                    gateway ? regions : regionsByOwner.getOrDefault(name, List.of()),
                     gateways,
                     central ? relays.all() : relays.of(member),
                     state.outage(),
+                    member.getDuty() == NodeRecord.Duty.STANDBY ? standby : "",
                     member.getDrain() != NodeRecord.Drain.NONE,
                     patience.extraPeriods());
             Addressee before = addressees.get(name);
@@ -138,6 +141,13 @@ final class Views {
         });
     }
 
+    private static String standbyNotice(List<NodeRecord> gateways) {
+        return gateways.stream()
+                .filter(node -> node.getDuty() == NodeRecord.Duty.LISTED)
+                .map(NodeRecord::getApi)
+                .collect(Collectors.joining(", ", "This node is not a gateway for now. Use one of these: ", "."));
+    }
+
     private Lead.Builder lead() {
         return Lead.newBuilder()
                 .setCluster(state.cluster())
@@ -158,6 +168,7 @@ final class Views {
             List<NodeRecord> gateways,
             List<Relay> relays,
             String outage,
+            String standby,
             boolean draining,
             int extraPeriods) {
         View view(long version) {
@@ -170,6 +181,7 @@ final class Views {
                             gateways.stream().map(NodeRecord::getAdmission).toList())
                     .addAllRelays(relays)
                     .setOutage(outage)
+                    .setStandby(standby)
                     .setDraining(draining)
                     .setExtraPeriods(extraPeriods)
                     .build();

@@ -52,7 +52,7 @@ final class Voters {
                 .forEach(voter -> roster.expectedBack(voter, nowNanos).ifPresent(candidates::add));
         Comparator<NodeRecord> preference = Comparator.<NodeRecord, Boolean>comparing(
                         node -> !voters.contains(Spread.name(node)))
-                .thenComparing(node -> !node.getApi().isEmpty());
+                .thenComparing(Gateways::serves);
         // With two machines to choose from, the third vote stays where it is rather than move beside another.
         int count = Spread.machines(candidates) == 2 ? 2 : candidates.size() >= MEMBERS_FOR_FIVE ? 5 : 3;
         Set<String> wanted = new TreeSet<>(Spread.names(Spread.pick(candidates, count, preference)));

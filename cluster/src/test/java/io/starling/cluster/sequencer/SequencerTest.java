@@ -9,15 +9,12 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
-import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -252,35 +249,6 @@ class SequencerTest {
         cluster.world.network().heal();
         cluster.await(s -> s.getProblemsCount() == 0);
         assertThat(cluster.place(2000, 11)).containsOnly(Outcome.APPLIED);
-    }
-
-    @Test
-    void crowdedMachinesAreReachedThroughRelaysThatMayFail() {
-        var cluster = new TestCluster(27, node -> "machine" + node / 3, node -> "");
-        cluster.place(1500, 10);
-        cluster.await(s -> s.getRegionsCount() >= 27);
-        Set<String> relays = new TreeSet<>();
-        cluster.world.network().tap((from, to, message) -> {
-            if (message.hasBundle() && to.slot() == Address.AGENT) {
-                relays.add(to.node());
-            }
-            return message;
-        });
-        assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(1L);
-        assertThat(relays)
-                .as("one on each machine but that of the three gateways")
-                .hasSize(8);
-
-        cluster.world
-                .node(relays.stream()
-                        .filter(node -> node.length() > 2)
-                        .findFirst()
-                        .orElseThrow())
-                .crash();
-        cluster.await(s -> s.getNodesCount() == 26);
-        assertThat(cluster.place(1500, 10)).containsOnly(Outcome.APPLIED);
-
-        assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(2L);
     }
 
     @Test

@@ -34,6 +34,7 @@ final class TestCluster {
     private final IntFunction<String> zoneOf;
     private final List<String> seeds;
     private final long feedMicros;
+    private final int publicNodes;
     private long seq;
 
     TestCluster(int size, IntFunction<String> machineOf, IntFunction<String> zoneOf) {
@@ -41,6 +42,11 @@ final class TestCluster {
     }
 
     TestCluster(int size, IntFunction<String> machineOf, IntFunction<String> zoneOf, long feedMicros) {
+        this(size, machineOf, zoneOf, feedMicros, 3);
+    }
+
+    TestCluster(int size, IntFunction<String> machineOf, IntFunction<String> zoneOf, long feedMicros, int publicNodes) {
+        this.publicNodes = publicNodes;
         this.feedMicros = feedMicros;
         this.machineOf = machineOf;
         this.zoneOf = zoneOf;
@@ -63,7 +69,7 @@ final class TestCluster {
         var settings = new NodeSettings(
                 name(node),
                 seeds,
-                node < 3 ? "api" + node : "",
+                node < publicNodes ? "api" + node : "",
                 machineOf.apply(node),
                 zoneOf.apply(node),
                 1,
@@ -74,6 +80,10 @@ final class TestCluster {
 
     /** Places objects along a diagonal, through node 0, and returns the outcomes. */
     List<Outcome> place(int objects, double westLon) {
+        return place(name(0), objects, westLon);
+    }
+
+    List<Outcome> place(String gateway, int objects, double westLon) {
         var request = WriteRequest.newBuilder();
         seq++;
         for (int i = 0; i < objects; i++) {
@@ -84,7 +94,7 @@ final class TestCluster {
                     .setLat(50 + i % 37 * 1e-4));
         }
         List<WriteReply> replies = new ArrayList<>();
-        nodes.get(name(0)).ports().orElseThrow().writes().write(request.build(), replies::add);
+        nodes.get(gateway).ports().orElseThrow().writes().write(request.build(), replies::add);
         world.runUntil(() -> !replies.isEmpty(), World.millis(10_000));
         return replies.get(0).getOutcomesList();
     }
@@ -110,6 +120,10 @@ final class TestCluster {
         List<Long> seqs = new ArrayList<>();
         answers.get(0).forEachRemaining(part -> part.getMembersList().forEach(member -> seqs.add(member.getSeq())));
         return seqs;
+    }
+
+    Optional<String> refusal(String node) {
+        return nodes.get(node).ports().orElseThrow().queries().unready();
     }
 
     void drain(int node) {

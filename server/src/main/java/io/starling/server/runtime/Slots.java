@@ -14,6 +14,7 @@ final class Slots {
             case Address.LEDGER -> "ledger";
             case Address.WRITES -> "writes";
             case Address.QUERIES -> "queries";
+            case Address.RELAY -> "relay";
             default -> "host-" + (slot - Address.FIRST_HOST);
         };
     }

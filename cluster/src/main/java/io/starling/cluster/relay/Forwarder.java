@@ -1,0 +1,101 @@
+package io.starling.cluster.relay;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.starling.cluster.env.Actor;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Bundle;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Parcel;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The actor of a relay, which sorts parcels on their way to and from a group of region hosts.
+ *
+ * <p>A host can do nothing with a snapshot until every ledger node has reached it, and a gateway nothing until every
+ * host has. So the relay holds parcels until all their senders have moved on, which delays no result.
+ */
+public final class Forwarder implements Actor {
+    private static final long LEAST_WAIT_MICROS = 4_000;
+    private static final long MOST_WAIT_MICROS = 60_000;
+
+    /** A sender this far behind the newest one has failed, or has nothing more to say. */
+    private static final long FORGET_MICROS = 500_000;
+
+    private final Env env;
+    private final Round toHosts;
+    private final Round fromHosts;
+
+    public Forwarder(Env env) {
+        this.env = env;
+        toHosts = new Round();
+        fromHosts = new Round();
+    }
+
+    @Override
+    public void onMessage(Address from, Envelope message) {
+        if (message.hasBundle()) {
+            (from.slot() >= Address.FIRST_HOST ? fromHosts : toHosts).add(from, message.getBundle());
+        }
+    }
+
+    @Override
+    public void onIdle() {
+        toHosts.review();
+        fromHosts.review();
+    }
+
+    /** The parcels that are being gathered in one direction. */
+    private final class Round {
+        private final Bundles bundles = new Bundles(env);
+        private final Map<Address, Long> reached = new LinkedHashMap<>();
+        private long common;
+        private long number;
+        private long waitMicros = LEAST_WAIT_MICROS;
+        private boolean moved;
+        private boolean timed;
+
+        void add(Address from, Bundle bundle) {
+            for (Parcel parcel : bundle.getParcelsList()) {
+                bundles.add(new Address(parcel.getToNode(), parcel.getToSlot()), parcel, 0);
+            }
+            if (bundle.getSnapshot() != 0) {
+                reached.merge(from, bundle.getSnapshot(), Math::max);
+                moved = true;
+            }
+        }
+
+        void review() {
+            if (moved) {
+                moved = false;
+                long newest = Collections.max(reached.values());
+                reached.values().removeIf(snapshot -> newest - snapshot > FORGET_MICROS);
+                long least = Collections.min(reached.values());
+                if (least > common) {
+                    // A late sender holds the others' parcels for half the time between snapshots.
+                    waitMicros = Math.max(LEAST_WAIT_MICROS, Math.min(MOST_WAIT_MICROS, (least - common) / 2));
+                    send();
+                }
+                common = least;
+            }
+            if (!timed && !bundles.isEmpty()) {
+                timed = true;
+                long own = number;
+                env.schedule(MICROSECONDS.toNanos(waitMicros), () -> {
+                    if (number == own) {
+                        send();
+                    }
+                });
+            }
+        }
+
+        private void send() {
+            number++;
+            timed = false;
+            bundles.send();
+        }
+    }
+}

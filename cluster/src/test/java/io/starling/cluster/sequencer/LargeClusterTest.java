@@ -1,0 +1,106 @@
+package io.starling.cluster.sequencer;
+
+import static io.starling.cluster.sequencer.TestCluster.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.RegionStatus;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.World;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class LargeClusterTest {
+    @Test
+    void manyHostsAreReachedThroughAFewRelaysThatMayFail() {
+        var cluster = new TestCluster(40, node -> "machine" + node / 2, node -> "");
+        cluster.place(1500, 10);
+        // The others are voters, gateways or ledger nodes.
+        cluster.await(s -> loadedNodes(s) >= 29);
+        Set<String> relays = new TreeSet<>();
+        Map<String, Integer> heard = new TreeMap<>();
+        Set<Long> cuts = new TreeSet<>();
+        cluster.world.runFor(World.millis(3_000));
+        cluster.world.network().tap((from, to, message) -> {
+            if (to.slot() == Address.RELAY && message.hasBundle()) {
+                relays.add(to.node());
+            } else if (to.slot() >= Address.FIRST_HOST && (message.hasBundle() || message.hasFeed())) {
+                heard.merge(to.node(), 1, Integer::sum);
+            } else if (message.getSequencer().getLead().hasCut()) {
+                cuts.add(message.getSequencer().getLead().getCut().getSnapshot());
+            }
+            return message;
+        });
+        cluster.world.runFor(World.millis(2_000));
+        assertThat(relays).hasSizeBetween(3, 4);
+        assertThat(heard.values())
+                .as("messages to each host, from six ledger nodes")
+                .hasSizeGreaterThanOrEqualTo(29)
+                .allMatch(messages -> messages < 2 * cuts.size());
+        assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(1L);
+
+        String relay =
+                relays.stream().filter(node -> node.length() > 2).findFirst().orElseThrow();
+        cluster.world.node(relay).crash();
+        cluster.await(s -> s.getNodesCount() == 39);
+        assertThat(cluster.place(1500, 10)).containsOnly(Outcome.APPLIED);
+        assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(2L);
+    }
+
+    @Test
+    void aFewPublicNodesAreGatewaysAndTheRestPointToThem() {
+        var cluster = new TestCluster(12, TestCluster::name, node -> "", 0, 12);
+        List<String> gateways = gateways(cluster.await(s -> gateways(s).size() == 6));
+        cluster.world.runFor(World.millis(12_000));
+        for (int node = 0; node < 12; node++) {
+            if (gateways.contains(name(node))) {
+                assertThat(cluster.place(name(node), 10, 10)).containsOnly(Outcome.APPLIED);
+            } else {
+                assertThat(cluster.place(name(node), 10, 10)).containsOnly(Outcome.REFUSED);
+                assertThat(cluster.refusal(name(node)).orElseThrow())
+                        .contains("not a gateway", "api" + gateways.get(0).substring(1));
+                assertThat(gateways(cluster.status(node).orElseThrow())).isEqualTo(gateways);
+            }
+        }
+
+        String lost = gateways.get(5);
+        cluster.world.node(lost).crash();
+        ClusterStatus replaced =
+                cluster.await(s -> s.getNodesCount() == 11 && gateways(s).size() == 6);
+        cluster.world.runFor(World.millis(500));
+        for (String gateway : gateways(replaced)) {
+            assertThat(cluster.place(gateway, 10, 10)).containsOnly(Outcome.APPLIED);
+        }
+    }
+
+    @Test
+    void busyGatewaysGetHelp() {
+        var cluster = new TestCluster(10, TestCluster::name, node -> "", 0, 10);
+        cluster.await(s -> gateways(s).size() == 6);
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.8f : 0));
+        cluster.await(s -> gateways(s).size() == 9);
+        cluster.world.nodes().forEach(node -> node.busy(slot -> 0));
+        cluster.await(s -> gateways(s).size() == 8);
+    }
+
+    private static long loadedNodes(ClusterStatus status) {
+        return status.getRegionsList().stream()
+                .filter(region -> region.getPhase().equals("serving") && region.getObjects() > 0)
+                .map(RegionStatus::getOwner)
+                .distinct()
+                .count();
+    }
+
+    private static List<String> gateways(ClusterStatus status) {
+        return status.getNodesList().stream()
+                .filter(node -> !node.getApi().isEmpty() && !node.getStandby())
+                .map(NodeStatus::getName)
+                .toList();
+    }
+}
