@@ -73,7 +73,7 @@ final class Leader {
         planner = new Planner(state, roster, commits, consensus, settings, now);
         views = new Views(env, state, roster, consensus);
         views.onReconfigured();
-        proposedNanos = now - Pace.IDLE_NANOS;
+        proposedNanos = now - Pace.UNWATCHED_NANOS;
         announcedNanos = now - ANNOUNCE_NANOS;
         wakeNanos = now;
     }
@@ -148,7 +148,7 @@ final class Leader {
     void advance() {
         long now = env.nanos();
         long pace = planner.pace.nanos();
-        long waitNanos = proposal != null ? RETRY_NANOS : wanted ? pace : Math.max(pace, Pace.IDLE_NANOS);
+        long waitNanos = proposal != null ? RETRY_NANOS : wanted ? pace : planner.pace.idleNanos(settlement.watched());
         if (now - proposedNanos < waitNanos) {
             wakeIn(proposedNanos + waitNanos - now);
             return;

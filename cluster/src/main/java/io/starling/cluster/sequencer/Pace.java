@@ -6,7 +6,11 @@ import java.util.List;
 
 /** How often to cut: slower in a cluster with many or busy hosts, and slower again while they do not keep up. */
 final class Pace {
-    static final long IDLE_NANOS = MILLISECONDS.toNanos(50);
+    /** While nothing waits for a cut, and nobody subscribes. */
+    static final long UNWATCHED_NANOS = MILLISECONDS.toNanos(100);
+
+    /** While nothing waits for a cut, but subscribers must learn that their results are fresh. */
+    private static final long WATCHED_NANOS = MILLISECONDS.toNanos(50);
 
     private static final long QUICKEST_NANOS = MILLISECONDS.toNanos(10);
 
@@ -43,6 +47,11 @@ final class Pace {
 
     long nanos() {
         return feedNanos == 0 ? nanos : BETWEEN_FEEDS_NANOS;
+    }
+
+    /** The time between cuts while no write or query waits for one. */
+    long idleNanos(boolean watched) {
+        return Math.max(nanos(), watched ? WATCHED_NANOS : UNWATCHED_NANOS);
     }
 
     /** Where hosts are not fed at every cut, it is their feeds that slow down. */

@@ -5,6 +5,7 @@ import io.starling.cluster.wire.ShardRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Works out up to which snapshot all writes that reached gateways have had their outcome.
@@ -53,9 +54,17 @@ final class Settlement {
     }
 
     boolean shedding() {
+        return anyGateway(presence -> presence.writes.getShedding());
+    }
+
+    boolean watched() {
+        return anyGateway(presence -> presence.vitals.getGateway().getStreams() > 0);
+    }
+
+    private boolean anyGateway(Predicate<Presence> test) {
         return gateways.stream()
                 .map(gateway -> roster.of(gateway.getNode()))
-                .anyMatch(presence -> presence != null && presence.writes.getShedding());
+                .anyMatch(presence -> presence != null && test.test(presence));
     }
 
     private void fence() {

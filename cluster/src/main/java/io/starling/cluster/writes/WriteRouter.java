@@ -41,7 +41,6 @@ public final class WriteRouter implements Actor, WritePort {
     private static final long SEND_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int UNAVAILABLE_RETRY_MS = 250;
 
     private final Env env;
@@ -71,10 +70,6 @@ public final class WriteRouter implements Actor, WritePort {
         lookups = new Lookups(env, news);
         accounts = new Accounts();
         pacer = new Pacer(env, SEND_GAP_NANOS);
-        env.repeat(REPORT_NANOS, () -> {
-            accounts.openRows.accept((double) door.rows());
-            tellAgent(Report.newBuilder().setWrites(reported));
-        });
     }
 
     @Override
@@ -183,6 +178,7 @@ public final class WriteRouter implements Actor, WritePort {
         lease.onCut(cut);
         news.onCut(cut);
         door.onCut(cut.getSnapshot(), cut.getIndexed(), env.nanos());
+        accounts.openRows.accept((double) door.rows());
         lookups.advance();
     }
 
