@@ -22,10 +22,12 @@ public final class FileDisk implements Disk {
 
     private final Path folder;
 
-    /** Creates the folder and any missing parents, durably. */
+    /** Creates the folder and any missing parents. What it holds is durable on return. */
     public FileDisk(Path folder) {
         this.folder = folder.toAbsolutePath();
         run("create", this.folder, () -> createDurably(this.folder));
+        // A process that was killed may have left a rename that can be seen, but that a power cut would still undo.
+        run("sync", this.folder, () -> syncFolder(this.folder));
     }
 
     private static void createDurably(Path folder) throws IOException {
