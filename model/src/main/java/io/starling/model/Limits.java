@@ -53,6 +53,9 @@ public final class Limits {
 
     public static final int JSON_DEPTH = 32;
 
+    /** A field's name. The parser keeps thousands of the names that it has met, outside any caller's share. */
+    public static final int JSON_NAME_BYTES = 1024;
+
     /** An HTTP request's first line, and its headers. */
     public static final int HEADER_BYTES = 32 << 10;
 

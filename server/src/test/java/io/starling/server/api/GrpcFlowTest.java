@@ -3,12 +3,14 @@ package io.starling.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
@@ -16,6 +18,7 @@ import io.starling.cluster.port.QueryPort;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -60,6 +63,21 @@ class GrpcFlowTest {
                     .addAllWrites(Collections.nCopies(2_000_000, Write.getDefaultInstance()))
                     .build());
             assertThatThrownBy(call::read).hasMessageContainingAll("INVALID_ARGUMENT", "limit of 500000");
+        }
+    }
+
+    @Test
+    void entriesInsideAnUnknownGroupDoNotEscapeTheCount() throws Exception {
+        var numbers = UnknownFieldSet.Field.newBuilder();
+        LongStream.range(0, 600_000).forEach(numbers::addVarint);
+        var inner = UnknownFieldSet.newBuilder().addField(1, numbers.build());
+        var group = UnknownFieldSet.Field.newBuilder().addGroup(inner.build());
+        var request = StatusRequest.newBuilder()
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().addField(99, group.build()).build());
+        try (var served = new Served(cluster.ports())) {
+            assertThatThrownBy(() -> StarlingGrpc.newBlockingStub(served.grpc()).status(request.build()))
+                    .hasMessageContainingAll("INVALID_ARGUMENT", "group");
         }
     }
 

@@ -3,6 +3,7 @@ package io.starling.server.api.grpc;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.grpc.MethodDescriptor;
@@ -64,6 +65,10 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
     private static int entries(CodedInputStream in, Descriptor type) throws IOException {
         int entries = 0;
         for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+            if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP) {
+                // To skip one would pass over all its entries uncounted.
+                throw new InvalidProtocolBufferException("it holds a group, and no version of the API has those");
+            }
             FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
             boolean delimited = WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
             entries += delimited || field == null ? 1 : 0;

@@ -23,6 +23,7 @@ public final class Json {
             .rootValueSeparator((String) null)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(Limits.JSON_DEPTH)
+                    .maxNameLength(Limits.JSON_NAME_BYTES)
                     .maxStringLength(Limits.WRITE_LINE_BYTES)
                     .build())
             .build();

@@ -115,6 +115,8 @@ class ReadersTest {
                 .hasMessageContaining("limit of 250000 corners");
         assertThatThrownBy(() -> within("{'properties':" + "[".repeat(100_000)))
                 .hasMessageContainingAll("nesting depth", "(32)");
+        assertThatThrownBy(() -> within("{'properties':{'" + "x".repeat(1025) + "':1}}"))
+                .hasMessageContainingAll("Name length", "(1024)");
         assertThatThrownBy(() -> QueryReader.parse(bytes("{'exclude':[" + "'a',".repeat(Limits.EXCLUDES + 1))))
                 .hasMessageContaining("limit of 10000 entries");
     }
