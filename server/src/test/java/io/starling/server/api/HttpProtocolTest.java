@@ -74,15 +74,15 @@ class HttpProtocolTest {
                     }
                 })
                 .start();
-        for (long released = 0; released < 100_000; ) {
+        while (cluster.acknowledged.get() < 100_000) {
             Thread.sleep(30);
-            long taken = cluster.writes.get();
-            assertThat(taken - released).as("writes in flight").isLessThan(25_000);
+            assertThat(cluster.writes.get() - cluster.acknowledged.get())
+                    .as("writes in flight")
+                    .isLessThan(25_000);
             List<Runnable> batches = new ArrayList<>();
             held.drainTo(batches);
             Collections.reverse(batches);
             batches.forEach(Runnable::run);
-            released = taken == 100_000 ? taken : Math.max(taken, cluster.writes.get());
         }
         assertAllApplied(response.get(), 100_000);
     }

@@ -18,6 +18,7 @@ final class OneNode implements AutoCloseable {
     final Ports ports;
     private final DataFolder folder;
     private final ThreadPlatform platform;
+    private final PatientPlatform patient;
 
     OneNode(Path data) throws Exception {
         String name = TestNode.freeName();
@@ -28,7 +29,8 @@ final class OneNode implements AutoCloseable {
                 });
         var settings = new NodeSettings(
                 name, List.of(name), "api:1", "machine", "", 1, EnumSet.allOf(NodeSettings.Role.class));
-        ports = Node.start(settings, platform).ports().orElseThrow();
+        patient = new PatientPlatform(platform);
+        ports = Node.start(settings, patient).ports().orElseThrow();
         while (ports.queries().unready().isPresent()) {
             Thread.sleep(10);
         }
@@ -36,6 +38,7 @@ final class OneNode implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        patient.close();
         platform.close();
         folder.close();
     }

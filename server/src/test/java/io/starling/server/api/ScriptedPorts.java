@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 /** A cluster that applies every write, and whose answers and frames the test writes itself. */
 final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final AtomicLong writes = new AtomicLong();
+    final AtomicLong acknowledged = new AtomicLong();
     final BlockingQueue<Subscriber> subscribers = new LinkedBlockingQueue<>();
     final BlockingQueue<WatchRequest> watchRequests = new LinkedBlockingQueue<>();
     final CountDownLatch streamClosed = new CountDownLatch(1);
@@ -46,8 +47,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         for (int i = 0; i < request.count(); i++) {
             applied.addOutcomes(Outcome.APPLIED).addSnapshots(request.get(i).getSeq());
         }
-        acknowledger.execute(() -> reply.accept(applied.build()));
         writes.addAndGet(request.count());
+        acknowledger.execute(() -> {
+            acknowledged.addAndGet(applied.getOutcomesCount());
+            reply.accept(applied.build());
+        });
     }
 
     @Override
