@@ -5,7 +5,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { chromium } from 'playwright-core';
 
-export const PORT = Number(process.env.MAP_PORT ?? 15000);
+export const PORT = Number(process.env.MAP_PORT);
 
 /** Only a page that never gets there fails: how fast it does is a matter for benchmarks. */
 const PATIENCE_MS = 120_000;

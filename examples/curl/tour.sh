@@ -2,12 +2,24 @@
 # Reports two cars, asks for the nearest, claims one, looks it up and watches. Usage: tour.sh [HOST:PORT]
 set -eu
 api=http://${1:-127.0.0.1:7000}/v1
-post() { curl --silent --show-error --fail-with-body --data-binary @- "$api/$1"; }
+
+# During a failover a node answers 503, or a write is "refused" or "unknown". To send it again is always safe.
+call() { curl --silent --show-error --fail-with-body --retry 6 "$@"; }
+post() { call --data-binary @- "$api/$1"; }
+write() {
+  lines=$(cat)
+  while true; do
+    reply=$(echo "$lines" | post write)
+    echo "$reply" | grep -qE '"outcome":"(refused|unknown)"' || break
+    sleep 0.2
+  done
+  echo "$reply"
+}
 
 # Sequence numbers must rise and claim keys must differ, also from one run of this script to the next.
 now=$(date +%s)
 
-post write <<JSON
+write <<JSON
 {"op":"update","id":"curl-1","seq":$now,"lon":2.3522,"lat":48.8566,"tags":["free"],"ttlSeconds":60}
 {"op":"update","id":"curl-2","seq":$now,"lon":2.3601,"lat":48.8600,"tags":["free"],"ttlSeconds":60}
 JSON
@@ -17,18 +29,18 @@ post query <<JSON
 JSON
 
 # Two rides want the same car. One line says "applied" and the other "conflict".
-post write <<JSON
+write <<JSON
 {"op":"mark","id":"curl-1","add":["claimed"],"if":{"all":["free"],"none":["claimed"]},"key":"ride-a-$now"}
 {"op":"mark","id":"curl-1","add":["claimed"],"if":{"all":["free"],"none":["claimed"]},"key":"ride-b-$now"}
 JSON
 
-curl --silent --show-error --fail-with-body "$api/objects/curl-1"
+call "$api/objects/curl-1"
 
 # A watch streams until its caller hangs up, here after the first result.
-curl --silent --no-buffer --data-binary @- "$api/watch" <<JSON | grep -m 1 '"objects"'
+curl --silent --no-buffer --retry 6 --data-binary @- "$api/watch" <<JSON | grep -m 1 '"objects"'
 {"op":"watch","query":"rider","nearest":{"lon":2.35,"lat":48.85,"k":2,"maxMeters":5000},"filter":{"none":["claimed"]}}
 JSON
 
-post write <<JSON
+write <<JSON
 {"op":"mark","id":"curl-1","drop":["claimed"],"key":"done-$now"}
 JSON

@@ -1,6 +1,7 @@
 // Watches the two nearest scooters while one of them rides closer, over gRPC with stubs made from the .proto files.
 // Usage: npm ci && npm run generate && npm start -- HOST:PORT
-import { createClient } from "@connectrpc/connect";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Code, createClient } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import { Starling } from "./generated/starling/v1/starling_pb.js";
 import { Outcome } from "./generated/starling/v1/write_pb.js";
@@ -11,13 +12,20 @@ const query = { shape: { case: "nearest", value: { lon: 139.7, lat: 35.69, k: 2,
 
 let seq = BigInt(Date.now()) * 1000n;
 
+/** During a failover a write may be refused or unknown. To send it again with the same number is safe. */
 async function report(id, lon) {
+  const write = { id, seq: ++seq, lon, lat: 35.69, ttlSeconds: 60 };
   async function* requests() {
-    yield { writes: [{ id, seq: ++seq, lon, lat: 35.69, ttlSeconds: 60 }] };
+    yield { writes: [write] };
   }
-  for await (const reply of starling.write(requests())) {
-    if (reply.outcomes[0] !== Outcome.APPLIED) {
-      throw new Error(`${id}: ${Outcome[reply.outcomes[0]]} ${reply.details[0]?.error ?? reply.reason}`);
+  while (true) {
+    for await (const reply of starling.write(requests())) {
+      const [outcome] = reply.outcomes;
+      if (outcome === Outcome.APPLIED || outcome === Outcome.DUPLICATE) return;
+      if (outcome !== Outcome.REFUSED && outcome !== Outcome.UNKNOWN) {
+        throw new Error(`${id}: ${Outcome[outcome]} ${reply.details[0]?.error ?? ""}`);
+      }
+      await sleep(reply.retryAfterMs);
     }
   }
 }
@@ -45,8 +53,17 @@ async function* watch(query) {
 
 await report("scooter-1", 139.702);
 await report("scooter-2", 139.705);
-for await (const nearest of watch(query)) {
-  console.log(nearest.map(({ id, meters }) => `${id} at ${Math.round(meters)} m`).join(", "));
-  if (nearest[0].id === "scooter-2") process.exit(0);
-  await report("scooter-2", 139.701);
+let shown;
+while (true) {
+  try {
+    for await (const nearest of watch(query)) {
+      const line = nearest.map(({ id, meters }) => `${id} at ${Math.round(meters)} m`).join(", ");
+      if (line !== shown) console.log((shown = line));
+      if (nearest[0].id === "scooter-2") process.exit(0);
+      await report("scooter-2", 139.701);
+    }
+  } catch (error) {
+    if (error.code !== Code.Unavailable) throw error;
+    await sleep(200); // Queries end with their stream, so a reader opens another.
+  }
 }

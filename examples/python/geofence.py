@@ -7,6 +7,7 @@ import itertools
 import json
 import sys
 import time
+import urllib.error
 import urllib.request
 
 API = f"http://{sys.argv[1] if len(sys.argv) > 1 else '127.0.0.1:7000'}/v1"
@@ -17,16 +18,23 @@ FRESH_SECONDS = 0.5
 
 
 def post(path, operation):
-    """Sends one operation and yields the lines of the reply as they come."""
-    with urllib.request.urlopen(f"{API}/{path}", json.dumps(operation).encode(), timeout=10) as reply:
-        yield from map(json.loads, reply)
+    """Sends one operation and yields the lines of the reply as they come. It waits out a failover."""
+    while True:
+        try:
+            with urllib.request.urlopen(f"{API}/{path}", json.dumps(operation).encode(), timeout=30) as reply:
+                yield from map(json.loads, reply)
+                return
+        except urllib.error.HTTPError as error:
+            if error.code != 503:
+                raise
+            time.sleep(0.2)
 
 
 def report(lon):
     """Moves the courier. A retry with the same sequence number is safe."""
     seq = time.time_ns() // 1000
     fix = {"op": "update", "id": "courier-1", "seq": seq, "lon": lon, "lat": 51.505, "ttlSeconds": 60}
-    for _ in range(10):
+    while True:
         [result] = post("write", fix)
         if result["outcome"] not in ("refused", "unknown"):
             break
