@@ -39,6 +39,7 @@ public final class Main {
         // Reading every command's options would be a large part of a node's start.
         boolean node = args.length > 0 && args[0].equals("node");
         (node ? List.<Class<?>>of(NodeCommand.class) : commands()).forEach(line::addSubcommand);
+        line.setExpandAtFiles(false); // An id or a tag may start with @, which picocli would take for a file's name.
         line.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
         System.exit(line.execute(args));
     }

@@ -33,7 +33,7 @@ final class RollCall {
         for (int waited = 0; ; waited++) {
             Answer answer;
             try {
-                answer = client.query(anyone.build()).join();
+                answer = ask(client, anyone.build());
             } catch (CompletionException e) {
                 throw new IOException(
                         "The cluster does not answer. "

@@ -24,6 +24,9 @@ final class Demo {
     private static final int CROWD_TRAVEL_SECONDS = 60;
     private static final int CHECK_LAG_SECONDS = 1;
 
+    /** Fresh nodes on a busy machine may hold several elections before they answer. */
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
     private final DemoCluster cluster;
     private final Ending ending;
     private final City city;
@@ -59,7 +62,9 @@ final class Demo {
     }
 
     private void play(FrontDoor door, Consumer<URI> show) throws IOException {
-        ClientOptions options = ClientOptions.servers(cluster.gateways()).retryFor(Duration.ZERO);
+        ClientOptions options = ClientOptions.servers(cluster.gateways())
+                .retryFor(Duration.ZERO)
+                .timeout(PATIENCE);
         try (var unused = new BackgroundCheck(oracle, city.fleet().size(), CHECK_LAG_SECONDS);
                 var load = new Load(city, Part.WHOLE, options, oracle);
                 var commentary = new Commentary(cluster.gateways(), city, load.timeline(), oracle)) {

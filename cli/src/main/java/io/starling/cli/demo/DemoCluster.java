@@ -1,13 +1,13 @@
 package io.starling.cli.demo;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.starling.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A local cluster in a temporary folder, whose nodes can be killed. Safe for any thread. */
 final class DemoCluster implements AutoCloseable {
@@ -72,10 +72,6 @@ final class DemoCluster implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new IOException("Interrupted. `starling down --dir " + folder + "` stops the nodes.", e);
         }
-        try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(file);
-            }
-        }
+        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 }
