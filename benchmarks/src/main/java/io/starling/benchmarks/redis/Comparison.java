@@ -2,13 +2,12 @@ package io.starling.benchmarks.redis;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.starling.bench.PlanOptions;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -31,6 +30,9 @@ public final class Comparison implements Callable<Integer> {
     @Option(names = "--partitions", required = true)
     private int partitions;
 
+    @Option(names = "--every", required = true)
+    private int pollMs;
+
     @Mixin
     private PlanOptions planOptions = new PlanOptions();
 
@@ -46,28 +48,22 @@ public final class Comparison implements Callable<Integer> {
         if (city.plan().scenario() != Scenario.RUSH) {
             throw new IllegalArgumentException("Redis is compared on the rush scenario only.");
         }
+        RedisRun.Outcome outcome;
+        try (RedisServers servers = new RedisServers(port, partitions)) {
+            servers.start(program, folder);
+            try (RedisRun run = new RedisRun(city, servers, partitions, pollMs)) {
+                outcome = run.measure();
+            }
+        }
         ObjectMapper mapper = new ObjectMapper();
         JsonNode starling = mapper.readTree(starlingJson);
         double starlingCores = starling.get("serverCores").asDouble();
-        ObjectNode json = mapper.createObjectNode().set("starling", starling);
-        ArrayNode outcomes = json.putArray("redis");
         System.out.printf(
                 "Starling              %6.2f cores, p99 freshness %s ms%n",
                 starlingCores, starling.at("/freshnessMs/p99"));
-        boolean sound = true;
-        try (RedisServers servers = new RedisServers(port, partitions)) {
-            servers.start(program, folder);
-            try (RedisRun run = new RedisRun(city, servers, partitions)) {
-                for (int pollMs : new int[] {500, 100}) {
-                    RedisRun.Outcome outcome = run.measure(pollMs);
-                    print(outcome, starlingCores);
-                    outcomes.add(mapper.<JsonNode>valueToTree(outcome));
-                    sound &= outcome.carried() && outcome.wrong() == 0;
-                }
-            }
-        }
-        System.out.println(json);
-        return sound ? 0 : 1;
+        print(outcome, starlingCores);
+        System.out.println(mapper.writeValueAsString(Map.of("starling", starling, "redis", outcome)));
+        return outcome.carried() && outcome.wrong() == 0 ? 0 : 1;
     }
 
     private static void print(RedisRun.Outcome outcome, double starlingCores) {

@@ -12,7 +12,7 @@ final class Poller implements AutoCloseable {
     /** Smaller guesses cost retries, and larger ones cost sorting in the hotspots. */
     private static final double FIRST_RADIUS_METERS = 60;
 
-    private static final int MOST_IN_FLIGHT = 2000;
+    private static final int MOST_IN_FLIGHT = 5000;
 
     private final Questions questions;
     private final Strips strips;

@@ -4,6 +4,7 @@ import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Plan;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -11,18 +12,29 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
-/** Plays a city against Redis at one polling period after another, and checks some answers after each. */
+/** Plays a city against Redis, and then checks some answers. */
 final class RedisRun implements AutoCloseable {
     private static final int WARMUP_SECONDS = 12;
     private static final int CHECKS = 400;
 
-    /** Work is gathered for this long, since large pipelines and batches cost Redis least. */
-    private static final long TICK_NANOS = 20_000_000;
+    /** Each is a thread with a connection to every partition. More would give Redis shorter pipelines. */
+    private static final int POLLERS = 4 * RedisServers.COPIES;
 
-    /** {@code carried} says whether Redis did just the work that was due. Only then are its cores comparable. */
+    /** One thread could not encode and send the reports that Redis can take. */
+    private static final int OBJECTS_PER_REPORTER = 300_000;
+
+    /** Work is gathered for this part of the polling period, since large pipelines and batches cost Redis least. */
+    private static final int TICKS_PER_POLL = 5;
+
+    /**
+     * @param busiestServerCores near 1, more partitions would help
+     * @param carried whether Redis did just the work that was due. Only then are its cores comparable.
+     */
     record Outcome(
             int pollMs,
             double cores,
+            double busiestServerCores,
+            double clientCores,
             long updatesPerSecond,
             long pollsPerSecond,
             boolean carried,
@@ -31,73 +43,88 @@ final class RedisRun implements AutoCloseable {
 
     private final City city;
     private final RedisServers servers;
-    private final Strips strips;
-    private final RedisFleet fleet;
-    private final int pollerCount;
+    private final int pollMs;
+    private final Fix[] stored;
+    private final List<Reporter> reporters;
+    private final List<Poller> pollers;
+    private volatile boolean running = true;
 
-    /** The city's time when the last period ended. */
-    private double cityTime;
-
-    private volatile boolean running;
-
-    RedisRun(City city, RedisServers servers, int partitions) {
+    RedisRun(City city, RedisServers servers, int partitions, int pollMs) {
         this.city = city;
         this.servers = servers;
-        strips = new Strips(city.fleet(), partitions);
-        fleet = new RedisFleet(city.fleet(), strips, servers.connect(0));
-        pollerCount = partitions * RedisServers.COPIES;
-        cityTime = Plan.REPORT_EVERY_SECONDS;
-        fleet.sendUntil(cityTime);
-        fleet.awaitAllCopies();
+        this.pollMs = pollMs;
+        var strips = new Strips(city.fleet(), partitions, pollMs / 1000.0);
+        stored = new Fix[city.fleet().size()];
+        int count = 1 + stored.length / OBJECTS_PER_REPORTER;
+        reporters = IntStream.range(0, count)
+                .mapToObj(i -> new Reporter(city.fleet(), strips, servers.connect(0), stored, i, count))
+                .toList();
+        pollers = IntStream.range(0, POLLERS)
+                .mapToObj(
+                        i -> new Poller(city.questions(), strips, servers.connect(i % RedisServers.COPIES), i, POLLERS))
+                .toList();
     }
 
-    Outcome measure(int pollMs) {
-        List<Poller> pollers = IntStream.range(0, pollerCount)
-                .mapToObj(i ->
-                        new Poller(city.questions(), strips, servers.connect(i % RedisServers.COPIES), i, pollerCount))
-                .toList();
+    Outcome measure() {
+        double filled = Plan.REPORT_EVERY_SECONDS;
+        reporters.parallelStream().forEach(reporter -> reporter.sendUntil(filled));
+        reporters.forEach(Reporter::awaitAllCopies);
+
         LongAdder updates = new LongAdder();
         LongAdder polls = new LongAdder();
         long start = System.nanoTime();
-        running = true;
         List<CompletableFuture<Void>> threads = new ArrayList<>();
-        threads.add(repeat(() -> fleet.sendUntil(cityTime + since(start)), updates));
+        for (Reporter reporter : reporters) {
+            threads.add(repeat(() -> reporter.sendUntil(filled + since(start)), updates));
+        }
         for (Poller poller : pollers) {
-            threads.add(repeat(() -> poller.pollUntil(since(start), cityTime + since(start), pollMs / 1000.0), polls));
+            threads.add(repeat(() -> poller.pollUntil(since(start), filled + since(start), pollMs / 1000.0), polls));
         }
         sleepUntil(start, WARMUP_SECONDS);
-        double cpuBefore = servers.cpuSeconds();
+        double[] serversBefore = servers.cpuSeconds();
+        double clientBefore = RedisServers.cpuSeconds(ProcessHandle.current());
         updates.reset();
         polls.reset();
         int seconds = city.plan().seconds();
         sleepUntil(start, WARMUP_SECONDS + seconds);
-        double cores = (servers.cpuSeconds() - cpuBefore) / seconds;
+        double[] serversAfter = servers.cpuSeconds();
+        double clientCores = (RedisServers.cpuSeconds(ProcessHandle.current()) - clientBefore) / seconds;
         long updateRate = updates.sum() / seconds;
         long pollRate = polls.sum() / seconds;
         running = false;
         threads.forEach(CompletableFuture::join);
-        cityTime += WARMUP_SECONDS + seconds;
 
-        fleet.awaitAllCopies();
-        List<Fix> stored = fleet.stored();
-        List<Search> sample = pollers.stream()
-                .flatMap(poller -> poller.pollSample(1 + CHECKS / pollerCount, cityTime).stream())
-                .toList();
-        pollers.forEach(Poller::close);
+        DoubleSummaryStatistics cores = IntStream.range(0, serversAfter.length)
+                .mapToDouble(server -> (serversAfter[server] - serversBefore[server]) / seconds)
+                .summaryStatistics();
         boolean carried = isNear(updateRate, city.fleet().size() / Plan.REPORT_EVERY_SECONDS)
                 && isNear(pollRate, city.questions().seats() * 1000.0 / pollMs);
-        long wrong = sample.parallelStream()
-                .filter(search -> !search.isRight(stored))
-                .count();
+        List<Search> sample = sampleAtRest(filled + since(start));
+        List<Fix> fleet = List.of(stored);
         return new Outcome(
-                pollMs, Math.round(100 * cores) / 100.0, updateRate, pollRate, carried, sample.size(), wrong);
+                pollMs,
+                rounded(cores.getSum()),
+                rounded(cores.getMax()),
+                rounded(clientCores),
+                updateRate,
+                pollRate,
+                carried,
+                sample.size(),
+                sample.parallelStream().filter(search -> !search.isRight(fleet)).count());
+    }
+
+    private List<Search> sampleAtRest(double time) {
+        reporters.forEach(Reporter::awaitAllCopies);
+        return pollers.stream()
+                .flatMap(poller -> poller.pollSample(1 + CHECKS / POLLERS, time).stream())
+                .toList();
     }
 
     private CompletableFuture<Void> repeat(IntSupplier step, LongAdder done) {
         return CompletableFuture.runAsync(
                 () -> {
                     while (running) {
-                        long next = System.nanoTime() + TICK_NANOS;
+                        long next = System.nanoTime() + pollMs * 1_000_000L / TICKS_PER_POLL;
                         done.add(step.getAsInt());
                         LockSupport.parkNanos(next - System.nanoTime());
                     }
@@ -108,6 +135,10 @@ final class RedisRun implements AutoCloseable {
     /** A rate above the one that is due means that Redis was catching up, which would overstate its cores. */
     private static boolean isNear(long rate, double due) {
         return Math.abs(rate - due) <= 0.03 * due;
+    }
+
+    private static double rounded(double cores) {
+        return Math.round(100 * cores) / 100.0;
     }
 
     private static double since(long startNanos) {
@@ -122,6 +153,7 @@ final class RedisRun implements AutoCloseable {
 
     @Override
     public void close() {
-        fleet.close();
+        pollers.forEach(Poller::close);
+        reporters.forEach(Reporter::close);
     }
 }

@@ -38,12 +38,13 @@ final class RedisServers implements AutoCloseable {
             if (server % COPIES > 0) {
                 command.addAll(List.of("--replicaof", HOST, String.valueOf(firstPort + server - server % COPIES)));
             }
-            Process process = new ProcessBuilder(command)
+            processes.add(new ProcessBuilder(command)
                     .redirectErrorStream(true)
-                    .redirectOutput(home.resolve("log").toFile())
-                    .start();
-            processes.add(process);
-            awaitReady(server, process, home.resolve("log"));
+                    .redirectOutput(logOf(server, folder).toFile())
+                    .start());
+        }
+        for (int server = 0; server < processes.size(); server++) {
+            awaitReady(server, processes.get(server), logOf(server, folder));
         }
     }
 
@@ -58,11 +59,15 @@ final class RedisServers implements AutoCloseable {
                 .toList();
     }
 
-    double cpuSeconds() {
+    /** By server. */
+    double[] cpuSeconds() {
         return processes.stream()
-                .mapToDouble(process ->
-                        process.info().totalCpuDuration().orElseThrow().toMillis() / 1000.0)
-                .sum();
+                .mapToDouble(process -> cpuSeconds(process.toHandle()))
+                .toArray();
+    }
+
+    static double cpuSeconds(ProcessHandle process) {
+        return process.info().totalCpuDuration().orElseThrow().toMillis() / 1000.0;
     }
 
     /** Reads replies, and throws the first that is an error. */
@@ -77,9 +82,12 @@ final class RedisServers implements AutoCloseable {
         return replies;
     }
 
+    private static Path logOf(int server, Path folder) {
+        return folder.resolve("redis-" + server + ".log");
+    }
+
     private void awaitReady(int server, Process process, Path log) throws IOException {
         for (int tries = 0; tries < 300 && process.isAlive(); tries++) {
-            LockSupport.parkNanos(100_000_000);
             // Until its log says so, the port may be another program's.
             if (Files.readString(log).contains("Ready to accept connections")) {
                 try (Jedis redis = new Jedis(HOST, firstPort + server, TIMEOUT_MILLIS)) {
@@ -88,6 +96,7 @@ final class RedisServers implements AutoCloseable {
                     }
                 }
             }
+            LockSupport.parkNanos(100_000_000);
         }
         throw new IOException("Redis did not start on port " + (firstPort + server) + ":\n" + Files.readString(log));
     }

@@ -1,7 +1,5 @@
 package io.starling.benchmarks.redis;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
 import io.starling.bench.city.Fix;
@@ -21,6 +19,8 @@ import java.util.stream.IntStream;
 final class Search {
     private static final double METERS_PER_DEGREE = 111_195;
     private static final double WIDEST_METERS = 200_000;
+    private static final int HASH_BITS_PER_AXIS = 26;
+    private static final double HASH_LAT_LIMIT = 85.05112878;
 
     /** Redis keeps positions to about 0.6 m. */
     private static final double TOLERANCE_METERS = 1;
@@ -71,10 +71,10 @@ final class Search {
         String radius = String.valueOf((int) radiusMeters);
         if (k > 0) {
             return List.<String[]>of(new String[] {
-                Fleet.FREE, "FROMLONLAT", lonText, latText, "BYRADIUS", radius, "m", "ASC", "COUNT", "" + k, "WITHCOORD"
+                Fleet.FREE, "FROMLONLAT", lonText, latText, "BYRADIUS", radius, "m", "ASC", "COUNT", "" + k, "WITHHASH"
             });
         }
-        return RedisFleet.KEYS.stream()
+        return Reporter.KEYS.stream()
                 .map(key -> new String[] {key, "FROMLONLAT", lonText, latText, "BYRADIUS", radius, "m"})
                 .toList();
     }
@@ -82,8 +82,9 @@ final class Search {
     void onReply(List<?> members) {
         for (Object member : members) {
             if (member instanceof List<?> fields) {
-                List<?> place = (List<?>) fields.get(1);
-                hits.add(new Hit((byte[]) fields.get(0), metersTo(number(place.get(0)), number(place.get(1)))));
+                long hash = (Long) fields.get(1);
+                double meters = metersTo(degrees(hash >> 1, 180), degrees(hash, HASH_LAT_LIMIT));
+                hits.add(new Hit((byte[]) fields.get(0), meters));
             } else {
                 hits.add(new Hit((byte[]) member, 0));
             }
@@ -108,7 +109,7 @@ final class Search {
     /** Compares the answer with a full scan of the fleet. */
     boolean isRight(List<Fix> fleet) {
         double[] meters = fleet.stream()
-                .mapToDouble(fix -> k > 0 && !RedisFleet.KEYS.get(fix.tagSet).equals(Fleet.FREE)
+                .mapToDouble(fix -> k > 0 && !Reporter.KEYS.get(fix.tagSet).equals(Fleet.FREE)
                         ? Double.POSITIVE_INFINITY
                         : metersTo(fix.lonE7 / 1e7, fix.latE7 / 1e7))
                 .toArray();
@@ -144,7 +145,12 @@ final class Search {
                 .orElseThrow();
     }
 
-    private static double number(Object text) {
-        return Double.parseDouble(new String((byte[]) text, US_ASCII));
+    /** Decodes the even bits of a geohash. Sending that costs Redis less than printing two coordinates. */
+    private static double degrees(long hash, double limit) {
+        long cell = 0;
+        for (int bit = 0; bit < HASH_BITS_PER_AXIS; bit++) {
+            cell |= (hash >> (2 * bit) & 1) << bit;
+        }
+        return (cell + 0.5) / (1 << HASH_BITS_PER_AXIS) * 2 * limit - limit;
     }
 }

@@ -13,10 +13,10 @@ import redis.clients.jedis.Connection;
 import redis.clients.jedis.Protocol.Command;
 
 /**
- * Writes the fleet's reports to Redis. Each partition has one key for free objects and one for busy ones, and gets one
+ * Writes a share of the fleet's reports to Redis. Each partition has one key for free objects and one for busy ones, and gets one
  * GEOADD for each key and batch. Speeds, sequence numbers and expiry are left out.
  */
-final class RedisFleet implements AutoCloseable {
+final class Reporter implements AutoCloseable {
     /** By {@link Fix#tagSet}. */
     static final List<String> KEYS = List.of("busy", Fleet.FREE);
 
@@ -24,7 +24,10 @@ final class RedisFleet implements AutoCloseable {
     private final Strips strips;
     private final List<Connection> primaries;
 
-    /** Each object's newest report, or null. */
+    private final int index;
+    private final int count;
+
+    /** Each object's newest report, or null. All writers share it, and each has slices of its own. */
     private final Fix[] stored;
 
     /** The arguments of the next commands, by partition and key. */
@@ -33,11 +36,13 @@ final class RedisFleet implements AutoCloseable {
     private final List<List<byte[]>> removals;
     private long slicesSent;
 
-    RedisFleet(Fleet fleet, Strips strips, List<Connection> primaries) {
+    Reporter(Fleet fleet, Strips strips, List<Connection> primaries, Fix[] stored, int index, int count) {
         this.fleet = fleet;
         this.strips = strips;
         this.primaries = primaries;
-        stored = new Fix[fleet.size()];
+        this.stored = stored;
+        this.index = index;
+        this.count = count;
         adds = lists(primaries.size() * KEYS.size());
         removals = lists(primaries.size() * KEYS.size());
     }
@@ -51,8 +56,10 @@ final class RedisFleet implements AutoCloseable {
             if (due > time) {
                 break;
             }
-            for (int object = fleet.firstOf(slice); object < fleet.firstOf(slice + 1); object++, reports++) {
-                add(object, due);
+            if (slice % count == index) {
+                for (int object = fleet.firstOf(slice); object < fleet.firstOf(slice + 1); object++, reports++) {
+                    add(object, due);
+                }
             }
         }
         flush(1);
@@ -61,10 +68,6 @@ final class RedisFleet implements AutoCloseable {
 
     void awaitAllCopies() {
         flush(RedisServers.COPIES - 1);
-    }
-
-    List<Fix> stored() {
-        return List.of(stored);
     }
 
     private void add(int object, double due) {
