@@ -8,16 +8,19 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of one result, kept current by its changes. Not thread-safe.
  *
- * <p>Members stay encoded, in one array that is changed in place, so millions of them cost the collector nothing. A
- * record is its length, the length of its id, the id, and the other fields of a {@link Member}.
+ * <p>Members stay encoded, in one array that is changed in place, so millions of them cost the collector nothing. The
+ * array holds a stack of free places, and then slots of one size. A slot has a column for the id and one for the other
+ * fields of a {@link Member}, each led by its length. So a change only writes slots, and never has to read one.
  */
 public final class Members {
     /** The order of a nearest result: by distance, then by the id's UTF-8 bytes. */
@@ -27,226 +30,282 @@ public final class Members {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final byte[] NONE = {};
 
-    /** The two lengths. A record's place is that of its id, so it is never 0. */
-    private static final int HEADER = Integer.BYTES + 1;
+    /** Longer fields are kept apart, so that one member with many tags does not widen every slot. */
+    private static final int MOST_INLINE_BYTES = Byte.MAX_VALUE;
 
-    /** The tag and the length before an id, which has at most 64 bytes. */
-    private static final int ID_PREFIX = 2;
+    private static final byte KEPT_APART = -1;
 
-    private IntTable placeByKey = new IntTable();
-    private byte[] records = NONE;
-    private int usedBytes;
-    private int liveBytes;
+    /** A result may keep this many slots, however few it needs. */
+    private static final int SPARE_SLOTS = 64;
+
+    private PackedTable placeByKey = new PackedTable(Integer.SIZE);
+    private byte[] slots = NONE;
+    private @Nullable Map<Integer, byte[]> apartByPlace;
+    private int capacity;
+    private int idWidth;
+    private int restWidth;
+
+    /** How many of the places on top of the stack the last change freed. */
+    private int departed;
 
     public void apply(Change change) {
         byte[] encoded = change.toByteArray();
-        apply(encoded, 0, encoded.length, left -> {});
+        var changes = new ChangeList();
+        changes.clear(encoded);
+        changes.begin();
+        changes.read(0, encoded.length);
+        apply(changes, 0);
     }
 
-    /** Applies an encoded {@link Change}, and passes on a record of each member that it names as having left. */
-    public void apply(byte[] change, int from, int to, Consumer<Departed> left) {
-        if (isReset(change, from, to)) {
-            clear(to - from);
+    public void apply(ChangeList changes, int index) {
+        int first = changes.firstEntry(index);
+        int end = changes.firstEntry(index + 1);
+        if (changes.isReset(index)) {
+            clear();
         }
-        for (var fields = new Fields(change, from, to); fields.next(); ) {
-            switch (fields.number()) {
-                case Change.LEFT_FIELD_NUMBER -> fields.eachUInt32(key -> leave(key, left));
-                case Change.ENTERED_FIELD_NUMBER -> enter(change, fields.start(), fields.end());
-                case Change.MOVED_FIELD_NUMBER -> move(change, fields.start(), fields.end());
-                default -> {}
+        makeRoom(changes, first, end);
+        for (int entry = first; entry < end; entry++) {
+            if (changes.kind(entry) == ChangeList.ENTERED) {
+                enter(changes, entry);
+            } else if (changes.kind(entry) == ChangeList.MOVED) {
+                putRest(changes, entry, placeOf(changes.key(entry)));
             }
         }
-    }
-
-    /** Whether an encoded {@link Change} applies to an empty result. */
-    public static boolean isReset(byte[] change, int from, int to) {
-        for (var fields = new Fields(change, from, to); fields.next(); ) {
-            if (fields.number() == Change.RESET_FIELD_NUMBER) {
-                return fields.value() != 0;
+        // Last, so that nobody takes their slots before the next change.
+        departed = 0;
+        for (int entry = first; entry < end; entry++) {
+            if (changes.kind(entry) == ChangeList.LEFT) {
+                leave(changes.key(entry));
             }
         }
-        return false;
     }
 
     public int size() {
         return placeByKey.size();
     }
 
-    /**
-     * Reads into the processor's cache what a change is likely to need, and returns a number that means nothing. A tight
-     * loop of these over many results waits for their memory all at once instead of in turn.
-     */
-    public int fetch() {
-        return placeByKey.fetch() + (usedBytes == 0 ? 0 : records[0] + records[usedBytes / 2] + records[usedBytes - 1]);
-    }
-
-    /** Returns the member with this key, which must be there. */
-    public Member get(int key) {
-        return decode(records, placeOf(key));
-    }
-
     /** Returns a copy in {@link #RANK} order. */
     public List<Member> ranked() {
         List<Member> members = new ArrayList<>(size());
         for (int place : placeByKey.values()) {
-            members.add(decode(records, place));
+            members.add(decode(place));
         }
         members.sort(RANK);
         return members;
     }
 
+    /** Returns those who left with the last change, as they last were. */
+    public List<Member> left() {
+        List<Member> members = new ArrayList<>(departed);
+        for (int level = free() - departed; level < free(); level++) {
+            members.add(decode(freePlace(level)));
+        }
+        return members;
+    }
+
+    /** Returns those who entered with the last change, which is given again. */
+    public List<Member> entered(ChangeList changes, int index) {
+        return named(changes, index, ChangeList.ENTERED);
+    }
+
+    /** Returns those who moved with the last change, which is given again. */
+    public List<Member> moved(ChangeList changes, int index) {
+        return named(changes, index, ChangeList.MOVED);
+    }
+
     public Members copy() {
         var copy = new Members();
         copy.placeByKey = placeByKey.copy();
-        copy.records = Arrays.copyOf(records, usedBytes);
-        copy.usedBytes = usedBytes;
-        copy.liveBytes = liveBytes;
+        copy.slots = slots.clone();
+        copy.apartByPlace = apartByPlace == null ? null : new HashMap<>(apartByPlace);
+        copy.capacity = capacity;
+        copy.idWidth = idWidth;
+        copy.restWidth = restWidth;
         return copy;
     }
 
-    /** A member as it last was, decoded only on demand. */
-    public static final class Departed {
-        private final byte[] record;
-
-        private Departed(byte[] record) {
-            this.record = record;
-        }
-
-        public Member member() {
-            return decode(record, HEADER);
-        }
+    /**
+     * The first of three steps that read what a change will need into the processor's cache. Each needs what the one
+     * before has read, so take each for many results in a tight loop. They return numbers that mean nothing.
+     */
+    public int fetchArrays() {
+        return placeByKey.capacity() + slots.length;
     }
 
-    private void clear(int comingBytes) {
-        usedBytes = 0;
-        liveBytes = 0;
-        if (records.length < comingBytes || records.length / 8 > comingBytes + 256) {
-            records = new byte[withRoom(comingBytes)];
-            placeByKey = new IntTable();
+    public int fetchKeys(ChangeList changes, int index) {
+        int sum = free() == 0 ? 0 : freePlace(free() - 1);
+        for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
+            sum += placeByKey.fetch(changes.key(entry));
+        }
+        return sum;
+    }
+
+    public int fetchSlots(ChangeList changes, int index) {
+        int sum = 0;
+        int level = free();
+        for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
+            int place = PackedTable.ABSENT;
+            if (changes.kind(entry) == ChangeList.MOVED) {
+                place = placeByKey.get(changes.key(entry));
+            } else if (changes.kind(entry) == ChangeList.ENTERED && level > 0) {
+                place = freePlace(--level);
+                sum += slots[place];
+            }
+            if (place != PackedTable.ABSENT) {
+                sum += slots[place + idWidth] + slots[place + idWidth + restWidth - 1];
+            }
+        }
+        return sum;
+    }
+
+    private void clear() {
+        apartByPlace = null;
+        if (capacity > SPARE_SLOTS) {
+            placeByKey = new PackedTable(Integer.SIZE);
         } else {
             placeByKey.clear();
         }
+        stackFreePlaces();
     }
 
-    private void leave(int key, Consumer<Departed> left) {
-        int place = placeByKey.remove(key);
-        if (place != IntTable.ABSENT) {
-            int length = lengthAt(records, place);
-            liveBytes -= footprint(length);
-            left.accept(new Departed(Arrays.copyOfRange(records, place - HEADER, place + length)));
+    private void makeRoom(ChangeList changes, int first, int end) {
+        int needed = size();
+        int idBytes = idWidth;
+        int restBytes = restWidth;
+        for (int entry = first; entry < end; entry++) {
+            int restLength = changes.restLength(entry);
+            needed += changes.kind(entry) == ChangeList.ENTERED ? 1 : 0;
+            idBytes = Math.max(idBytes, changes.idFieldEnd(entry) - changes.idFieldStart(entry) - 1);
+            restBytes = Math.max(restBytes, restLength > MOST_INLINE_BYTES ? 1 : 1 + restLength);
+        }
+        if (needed > capacity || idBytes > idWidth || restBytes > restWidth || capacity > 4 * needed + SPARE_SLOTS) {
+            // Rounded up, since a number that grows by a byte should not cost another array.
+            rebuild(needed + needed / 4 + 2, (idBytes + 7) & -8, (restBytes + 7) & -8);
         }
     }
 
-    private void enter(byte[] source, int from, int to) {
-        var fields = new Fields(source, from, to);
-        if (!seek(fields, Member.ID_FIELD_NUMBER) || fields.end() - fields.start() > Byte.MAX_VALUE) {
-            throw new IllegalStateException("A member entered without a valid id");
-        }
-        int key = keyOf(source, from, to);
-        leave(key, replaced -> {});
-        int idLength = fields.end() - fields.start();
-        int beforeId = fields.start() - ID_PREFIX - from;
-        int place = allocate(key, to - from - ID_PREFIX, idLength);
-        System.arraycopy(source, fields.start(), records, place, idLength);
-        System.arraycopy(source, from, records, place + idLength, beforeId);
-        System.arraycopy(source, fields.end(), records, place + idLength + beforeId, to - fields.end());
-    }
-
-    private void move(byte[] source, int from, int to) {
-        int key = keyOf(source, from, to);
-        int place = placeOf(key);
-        int idLength = records[place - 1];
-        int length = idLength + to - from;
-        int had = footprint(lengthAt(records, place));
-        if (footprint(length) <= had) {
-            liveBytes -= had - footprint(length);
-            INT.set(records, place - HEADER, length);
-        } else {
-            byte[] id = Arrays.copyOfRange(records, place, place + idLength);
-            placeByKey.remove(key);
-            liveBytes -= had;
-            place = allocate(key, length, idLength);
-            System.arraycopy(id, 0, records, place, idLength);
-        }
-        System.arraycopy(source, from, records, place + idLength, to - from);
-    }
-
-    private int allocate(int key, int length, int idLength) {
-        int footprint = footprint(length);
-        if (usedBytes + footprint > records.length) {
-            compact(liveBytes + footprint);
-        }
-        int place = usedBytes + HEADER;
-        INT.set(records, usedBytes, length);
-        records[place - 1] = (byte) idLength;
-        usedBytes += footprint;
-        liveBytes += footprint;
-        placeByKey.put(key, place);
-        return place;
-    }
-
-    /** Closes the gaps. The array is kept while its size suits, because a new one would be copied by many collections. */
-    private void compact(int neededBytes) {
-        byte[] before = records;
-        if (neededBytes + neededBytes / 8 > records.length || neededBytes < records.length / 8) {
-            records = new byte[withRoom(neededBytes)];
-        } else {
-            before = records.clone();
-        }
-        byte[] source = before;
-        usedBytes = 0;
-        placeByKey.replaceValues(place -> {
-            int footprint = footprint(lengthAt(source, place));
-            System.arraycopy(source, place - HEADER, records, usedBytes, footprint);
-            usedBytes += footprint;
-            return usedBytes - footprint + HEADER;
+    private void rebuild(int newCapacity, int newIdWidth, int newRestWidth) {
+        byte[] old = slots;
+        Map<Integer, byte[]> oldApart = apartByPlace;
+        int oldIdWidth = idWidth;
+        int oldRestWidth = restWidth;
+        slots = new byte[Math.multiplyExact(newCapacity, Integer.BYTES + newIdWidth + newRestWidth)];
+        apartByPlace = null;
+        capacity = newCapacity;
+        idWidth = newIdWidth;
+        restWidth = newRestWidth;
+        int[] taken = {0};
+        placeByKey.replaceValues(from -> {
+            int place = placeOfSlot(taken[0]++);
+            System.arraycopy(old, from, slots, place, oldIdWidth);
+            System.arraycopy(old, from + oldIdWidth, slots, place + idWidth, oldRestWidth);
+            if (oldApart != null && slots[place + idWidth] == KEPT_APART) {
+                apart().put(place, oldApart.get(from));
+            }
+            return place;
         });
+        stackFreePlaces();
     }
 
-    private int placeOf(int key) {
-        int place = placeByKey.get(key);
-        if (place == IntTable.ABSENT) {
-            throw new IllegalStateException("Object " + Integer.toUnsignedString(key) + " is no member");
+    /** The members must fill the first slots. */
+    private void stackFreePlaces() {
+        for (int level = 0; level < free(); level++) {
+            INT.set(slots, level * Integer.BYTES, placeOfSlot(capacity - 1 - level));
         }
-        return place;
     }
 
-    private static int keyOf(byte[] member, int from, int to) {
-        var fields = new Fields(member, from, to);
-        return seek(fields, Member.KEY_FIELD_NUMBER) ? (int) fields.value() : 0;
+    private void enter(ChangeList changes, int entry) {
+        int place = placeByKey.get(changes.key(entry));
+        if (place == PackedTable.ABSENT) {
+            place = freePlace(free() - 1);
+            placeByKey.put(changes.key(entry), place);
+        }
+        // The id's field has its length just before it, as the column does.
+        int from = changes.idFieldStart(entry) + ChangeList.ID_PREFIX - 1;
+        System.arraycopy(changes.bytes(), from, slots, place, changes.idFieldEnd(entry) - from);
+        putRest(changes, entry, place);
     }
 
-    private static boolean seek(Fields fields, int number) {
-        while (fields.next()) {
-            if (fields.number() == number) {
-                return true;
+    private void putRest(ChangeList changes, int entry, int place) {
+        int length = changes.restLength(entry);
+        if (length <= MOST_INLINE_BYTES) {
+            slots[place + idWidth] = (byte) length;
+            copyRest(changes, entry, slots, place + idWidth + 1);
+        } else {
+            slots[place + idWidth] = KEPT_APART;
+            byte[] rest = new byte[length];
+            copyRest(changes, entry, rest, 0);
+            apart().put(place, rest);
+        }
+    }
+
+    private static void copyRest(ChangeList changes, int entry, byte[] target, int at) {
+        int beforeId = changes.idFieldStart(entry) - changes.start(entry);
+        int afterId = changes.end(entry) - changes.idFieldEnd(entry);
+        if (beforeId > 0) {
+            System.arraycopy(changes.bytes(), changes.start(entry), target, at, beforeId);
+        }
+        System.arraycopy(changes.bytes(), changes.idFieldEnd(entry), target, at + beforeId, afterId);
+    }
+
+    private void leave(long key) {
+        int place = placeByKey.remove(key);
+        if (place != PackedTable.ABSENT) {
+            INT.set(slots, (free() - 1) * Integer.BYTES, place);
+            departed++;
+        }
+    }
+
+    private List<Member> named(ChangeList changes, int index, int kind) {
+        List<Member> members = new ArrayList<>();
+        for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
+            if (changes.kind(entry) == kind) {
+                members.add(decode(placeOf(changes.key(entry))));
             }
         }
-        return false;
+        return members;
     }
 
-    private static Member decode(byte[] records, int place) {
-        int idLength = records[place - 1];
+    private Member decode(int place) {
+        var member = Member.newBuilder();
+        int length = slots[place + idWidth];
         try {
-            return Member.newBuilder()
-                    .mergeFrom(records, place + idLength, lengthAt(records, place) - idLength)
-                    .setIdBytes(ByteString.copyFrom(records, place, idLength))
-                    .build();
+            if (length == KEPT_APART) {
+                member.mergeFrom(Objects.requireNonNull(apart().get(place)));
+            } else {
+                member.mergeFrom(slots, place + idWidth + 1, length);
+            }
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("A member is malformed", e);
         }
+        return member.setIdBytes(ByteString.copyFrom(slots, place + 1, slots[place]))
+                .build();
     }
 
-    private static int lengthAt(byte[] records, int place) {
-        return (int) INT.get(records, place - HEADER);
+    private int placeOf(long key) {
+        int place = placeByKey.get(key);
+        if (place == PackedTable.ABSENT) {
+            throw new IllegalStateException("Object " + key + " is no member");
+        }
+        return place;
     }
 
-    /** Rounded up, so that a record whose numbers grow by a byte mostly stays where it is. */
-    private static int footprint(int length) {
-        return (HEADER + length + 7) & -8;
+    private int placeOfSlot(int slot) {
+        return capacity * Integer.BYTES + slot * (idWidth + restWidth);
     }
 
-    private static int withRoom(int bytes) {
-        return bytes + bytes / 2;
+    private int free() {
+        return capacity - size();
+    }
+
+    private int freePlace(int level) {
+        return (int) INT.get(slots, level * Integer.BYTES);
+    }
+
+    private Map<Integer, byte[]> apart() {
+        if (apartByPlace == null) {
+            apartByPlace = new HashMap<>();
+        }
+        return apartByPlace;
     }
 }

@@ -20,6 +20,7 @@ class MembersTest {
     void matchesAPlainMapWhileMembersComeGrowAndGo(long seed) {
         var random = new Random(seed);
         var members = new Members();
+        var changes = new ChangeList();
         Map<Integer, Member> expected = new HashMap<>();
         for (int step = 0; step < 1500; step++) {
             var change = Change.newBuilder().setReset(random.nextInt(200) == 0);
@@ -46,13 +47,22 @@ class MembersTest {
             Members untouched = members.copy();
             List<Member> before = members.ranked();
             byte[] encoded = change.build().toByteArray();
-            List<Member> left = new ArrayList<>();
+            changes.clear(encoded);
+            changes.begin();
+            changes.read(0, encoded.length);
 
-            members.apply(encoded, 0, encoded.length, departed -> left.add(departed.member()));
+            members.fetchKeys(changes, 0);
+            members.fetchSlots(changes, 0);
+            members.apply(changes, 0);
 
             assertThat(members.ranked())
                     .isEqualTo(expected.values().stream().sorted(Members.RANK).toList());
-            assertThat(left).isEqualTo(expectedLeft);
+            assertThat(members.left()).isEqualTo(expectedLeft);
+            assertThat(members.entered(changes, 0)).isEqualTo(change.getEnteredList());
+            assertThat(members.moved(changes, 0))
+                    .isEqualTo(change.getMovedList().stream()
+                            .map(moved -> expected.get(moved.getKey()))
+                            .toList());
             assertThat(untouched.ranked()).isEqualTo(before);
         }
     }
@@ -67,7 +77,7 @@ class MembersTest {
     private static Member member(int key, Random random) {
         var member = Member.newBuilder().setKey(key).setSeq(random.nextLong() >>> random.nextInt(64));
         if (random.nextInt(4) == 0) {
-            member.addTags("t".repeat(random.nextInt(128)));
+            member.addTags("t".repeat(random.nextInt(200)));
         }
         return member.setMeters(random.nextInt(5)).build();
     }

@@ -8,7 +8,10 @@ final class Batch {
     static final int MAX_BYTES = 1 << 20;
     private static final int MAX_WRITES = 4096;
 
-    /** Never 0, which a heartbeat has. */
+    /** Enough for a batch to each call that the largest {@link ClientOptions#maxPendingBytes} has room for. */
+    static final int NUMBER_BITS = 23;
+
+    /** Never 0, which a heartbeat has. It is used again once this batch has ended. */
     final int number;
 
     /** The attempts that these writes have had. */
@@ -32,8 +35,9 @@ final class Batch {
 
     void add(Submission submission, int index) {
         if (size == indexes.length) {
-            submissions = Arrays.copyOf(submissions, size * 4);
-            indexes = Arrays.copyOf(indexes, size * 4);
+            int room = Math.max(2 * size, Math.min(MAX_WRITES, size + submission.size() - index));
+            submissions = Arrays.copyOf(submissions, room);
+            indexes = Arrays.copyOf(indexes, room);
         }
         submissions[size] = submission;
         indexes[size++] = index;
@@ -62,19 +66,20 @@ final class Batch {
         return indexes[position];
     }
 
-    int idHash(int position) {
+    long idHash(int position) {
         return submissions[position].idHash(indexes[position]);
     }
 
-    byte[] encode() {
-        byte[] head = WriteRequest.newBuilder().setNumber(number).build().toByteArray();
-        byte[] request = Arrays.copyOf(head, head.length + bytes);
-        int at = head.length;
-        for (int position = 0; position < size; position++) {
-            Submission submission = submissions[position];
-            int length = submission.length(indexes[position]);
-            System.arraycopy(submission.encoded, submission.start(indexes[position]), request, at, length);
-            at += length;
+    Slices encode() {
+        Slices request =
+                Slices.of(WriteRequest.newBuilder().setNumber(number).build().toByteArray());
+        for (int first = 0, next = 1; first < size; next++) {
+            Submission submission = submissions[first];
+            if (next == size || submissions[next] != submission || indexes[next] != indexes[next - 1] + 1) {
+                request.add(
+                        submission.encoded, submission.start(indexes[first]), submission.start(indexes[next - 1] + 1));
+                first = next;
+            }
         }
         return request;
     }

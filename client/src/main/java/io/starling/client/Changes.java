@@ -1,14 +1,14 @@
 package io.starling.client;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.ChangeList;
 import io.starling.api.Members;
-import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +18,16 @@ import org.jspecify.annotations.Nullable;
 public final class Changes {
     private record Difference(List<Member> entered, List<Member> moved, List<Member> left) {}
 
-    private static final byte[] NO_CHANGE = {};
-
     final StandingQuery query;
+    long snapshot;
     private final Members after;
     private final boolean first;
 
-    /** Either the whole earlier result, or the one change since then and those who left with it. */
+    /** Either the whole earlier result, or the list that has the one change since then. */
     private @Nullable Members before;
 
-    private byte[] frame = NO_CHANGE;
-    private int from;
-    private int to;
-    private final List<Members.Departed> departed = new ArrayList<>();
+    private @Nullable ChangeList list;
+    private int index;
 
     private @Nullable Difference difference;
     private boolean expired;
@@ -42,15 +39,14 @@ public final class Changes {
     }
 
     /** Applies an encoded change to the members in place, and keeps what is needed to describe it. */
-    static Changes applying(StandingQuery query, Members members, boolean first, byte[] frame, int from, int to) {
-        var changes = new Changes(query, members, first);
-        if (Members.isReset(frame, from, to)) {
-            changes.before = members.copy();
+    static Changes applying(StandingQuery query, boolean first, ChangeList list, int index) {
+        var changes = new Changes(query, query.members, first);
+        if (list.isReset(index)) {
+            changes.before = query.members.copy();
         }
-        changes.frame = frame;
-        changes.from = from;
-        changes.to = to;
-        members.apply(frame, from, to, changes.departed::add);
+        changes.list = list;
+        changes.index = index;
+        query.members.apply(list, index);
         return changes;
     }
 
@@ -63,6 +59,11 @@ public final class Changes {
     /** Whether this is the first result of this version of the query. */
     public boolean first() {
         return first;
+    }
+
+    /** What {@link StandingQuery#exactThrough} gives during the listener's call, at less cost. */
+    public long snapshot() {
+        return snapshot;
     }
 
     /** Whether the result is the same as before, as it often is after a move to another gateway. */
@@ -104,15 +105,10 @@ public final class Changes {
     }
 
     private Difference decodeChange() {
-        Change change;
-        try {
-            change = Change.parser().parseFrom(frame, from, to - from);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A change is malformed", e);
-        }
+        ChangeList changes = Objects.requireNonNull(list);
         // An object that crosses a border may leave under one key and enter under another.
-        var net = compare(departed.stream().map(Members.Departed::member).toList(), change.getEnteredList());
-        change.getMovedList().forEach(moved -> net.moved.add(after.get(moved.getKey())));
+        var net = compare(after.left(), after.entered(changes, index));
+        net.moved.addAll(after.moved(changes, index));
         return net;
     }
 

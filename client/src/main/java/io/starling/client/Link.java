@@ -2,16 +2,13 @@ package io.starling.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /**
@@ -25,32 +22,32 @@ abstract class Link {
     /** How long to wait for a connection, and for a silent gateway when there is no better one. */
     static final long PATIENCE_NANOS = 5_000 * Loop.MILLI;
 
-    private static final MethodDescriptor.Marshaller<byte[]> BYTES = new MethodDescriptor.Marshaller<>() {
+    /** A buffer is kept for the next message up to this size, so that one huge result does not hold memory for ever. */
+    private static final int MOST_KEPT_BYTES = 4 << 20;
+
+    private static final byte[] NO_BYTES = {};
+
+    private static final MethodDescriptor.Marshaller<InputStream> AS_IT_IS = new MethodDescriptor.Marshaller<>() {
         @Override
-        public InputStream stream(byte[] message) {
-            return new Outgoing(message);
+        public InputStream stream(InputStream message) {
+            return message;
         }
 
         @Override
-        public byte[] parse(InputStream stream) {
-            try {
-                if (!(stream instanceof KnownLength)) {
-                    return stream.readAllBytes();
-                }
-                byte[] message = new byte[stream.available()];
-                stream.readNBytes(message, 0, message.length);
-                return message;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        public InputStream parse(InputStream stream) {
+            throw new UnsupportedOperationException("This only sends");
         }
     };
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Incoming(byte[] bytes, int length) {}
 
     final String gateway;
     final Loop loop;
     final long openedNanos;
     private final ManagedChannel channel;
-    private final ClientCall<byte[], byte[]> call;
+    private final ClientCall<InputStream, Incoming> call;
+    private byte[] spare = NO_BYTES;
     private boolean heard;
     private long heardNanos;
     private boolean ended;
@@ -61,11 +58,11 @@ abstract class Link {
         this.openedNanos = loop.now();
         this.heardNanos = openedNanos;
         this.channel = loop.channelTo(gateway);
-        this.call = channel.newCall(method.toBuilder(BYTES, BYTES).build(), CallOptions.DEFAULT);
+        this.call = channel.newCall(method.toBuilder(AS_IT_IS, new Reader()).build(), CallOptions.DEFAULT);
     }
 
-    /** If this throws, the link ends. */
-    abstract void onMessage(byte[] message) throws IOException;
+    /** The array is used again afterwards. If this throws, the link ends. */
+    abstract void onMessage(byte[] message, int length) throws IOException;
 
     /** There is room to send again. */
     abstract void onReady();
@@ -74,9 +71,9 @@ abstract class Link {
     abstract void onEnd(Status status);
 
     final void start() {
-        var listener = new ClientCall.Listener<byte[]>() {
+        var listener = new ClientCall.Listener<Incoming>() {
             @Override
-            public void onMessage(byte[] message) {
+            public void onMessage(Incoming message) {
                 receive(message);
             }
 
@@ -96,7 +93,7 @@ abstract class Link {
         call.request(1);
     }
 
-    final void send(byte[] message) {
+    final void send(Slices message) {
         if (!ended) {
             call.sendMessage(message);
         }
@@ -123,7 +120,7 @@ abstract class Link {
         return !ended && call.isReady();
     }
 
-    private void receive(byte[] message) {
+    private void receive(Incoming message) {
         if (ended) {
             return;
         }
@@ -131,25 +128,35 @@ abstract class Link {
         heardNanos = loop.now();
         call.request(1);
         try {
-            onMessage(message);
+            onMessage(message.bytes, message.length);
+            spare = message.bytes.length <= MOST_KEPT_BYTES ? message.bytes : NO_BYTES;
         } catch (IOException | RuntimeException e) {
             Loop.LOG.log(System.Logger.Level.ERROR, "Gateway " + gateway + " sent a message that makes no sense", e);
             end(Status.INTERNAL.withDescription("It sent a message that makes no sense: " + e));
         }
     }
 
-    /** Lets gRPC take the bytes in one piece. */
-    private static final class Outgoing extends ByteArrayInputStream implements Drainable, KnownLength {
-        Outgoing(byte[] message) {
-            super(message);
+    /** Runs on the loop. It takes the spare buffer away, since gRPC may read a message before the last is handled. */
+    private final class Reader implements MethodDescriptor.Marshaller<Incoming> {
+        @Override
+        public InputStream stream(Incoming message) {
+            throw new UnsupportedOperationException("This only receives");
         }
 
         @Override
-        public int drainTo(OutputStream target) throws IOException {
-            int length = count - pos;
-            target.write(buf, pos, length);
-            pos = count;
-            return length;
+        public Incoming parse(InputStream stream) {
+            try {
+                if (!(stream instanceof KnownLength)) {
+                    byte[] all = stream.readAllBytes();
+                    return new Incoming(all, all.length);
+                }
+                int length = stream.available();
+                byte[] bytes = length <= spare.length ? spare : new byte[length + length / 4];
+                spare = NO_BYTES;
+                return new Incoming(bytes, stream.readNBytes(bytes, 0, length));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 }

@@ -51,8 +51,12 @@ abstract class Loop {
         try {
             callback.run();
         } catch (RuntimeException | AssertionError e) {
-            LOG.log(Level.ERROR, "A callback failed", e);
+            onCallbackFailed(e);
         }
+    }
+
+    static void onCallbackFailed(Throwable failure) {
+        LOG.log(Level.ERROR, "A callback failed", failure);
     }
 
     final boolean execute(Runnable task) {

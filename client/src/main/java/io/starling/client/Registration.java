@@ -28,9 +28,6 @@ final class Registration {
     /** The gateway listed it in {@code except}. */
     boolean excepted;
 
-    /** Its last result came marked as stale, and there has been no progress since. */
-    boolean marked;
-
     private boolean whole;
     private long exactAt;
 
@@ -75,6 +72,6 @@ final class Registration {
     }
 
     long freshUntilNanos() {
-        return excepted || marked ? 0 : stream.freshUntilNanos();
+        return excepted ? 0 : stream.freshUntilNanos();
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
  * Changes are made under the result lock. The listeners hear of them in {@link #tell}, outside it.
  */
 final class Results {
+    final Prefetcher prefetcher = new Prefetcher();
     private final Loop loop;
     private final List<Changes> untold = new ArrayList<>();
     private final List<StandingQuery> toRecheck = new ArrayList<>();
@@ -20,26 +21,24 @@ final class Results {
         this.loop = loop;
     }
 
-    /** Applies an encoded change. Returns false if the result was staged and waits for {@link #offerStaged}. */
-    boolean apply(Registration from, long snapshot, EncodedResult result) {
-        byte[] frame = result.bytes();
-        int start = result.start();
-        int end = result.end();
+    /** Applies a result of the frame's present group. Returns false if the result was staged and waits for {@link #offerStaged}. */
+    boolean apply(Registration from, Frame frame, int index) {
+        long snapshot = frame.snapshot;
         StandingQuery query = from.query;
-        from.onResult(snapshot, result.more());
+        from.onResult(snapshot, frame.more[index]);
         boolean takesOver = query.source == null && snapshot >= query.frozenThrough;
-        if (from.staged == null && !result.more() && (query.source == from || takesOver)) {
+        if (from.staged == null && !frame.more[index] && (query.source == from || takesOver)) {
             if (query.untoldAt >= 0) {
                 untold.get(query.untoldAt).fix();
             }
             boolean first = query.shownVersion != from.acceptedVersion;
-            show(from, Changes.applying(query, query.members, first, frame, start, end));
+            show(from, Changes.applying(query, first, frame.changes, index));
             return true;
         }
         if (from.staged == null) {
-            from.staged = Members.isReset(frame, start, end) ? new Members() : query.members.copy();
+            from.staged = frame.changes.isReset(index) ? new Members() : query.members.copy();
         }
-        from.staged.apply(frame, start, end, left -> {});
+        from.staged.apply(frame.changes, index);
         return false;
     }
 
@@ -113,13 +112,22 @@ final class Results {
             StandingQuery query = changes.query;
             query.untoldAt = -1;
             if (!query.closed) {
-                Loop.guarded(() -> query.listener.onResult(query, changes));
+                changes.snapshot = query.through();
+                try {
+                    query.listener.onResult(query, changes);
+                } catch (RuntimeException | AssertionError e) {
+                    Loop.onCallbackFailed(e);
+                }
                 tellStaleness(query, now);
             }
             changes.expire();
         }
         untold.clear();
-        toRecheck.forEach(query -> tellStaleness(query, now));
+        for (int from = 0; from < toRecheck.size(); from += Frame.GROUP) {
+            List<StandingQuery> group = toRecheck.subList(from, Math.min(toRecheck.size(), from + Frame.GROUP));
+            prefetcher.fetchForStaleMarks(group);
+            group.forEach(query -> tellStaleness(query, now));
+        }
         toRecheck.clear();
     }
 

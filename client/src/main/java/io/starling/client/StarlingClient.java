@@ -82,6 +82,13 @@ public final class StarlingClient implements AutoCloseable {
      * @param whenSettled called once, when every write has its outcome; it must not block
      */
     public void write(List<Write> writes, Consumer<WriteResults> whenSettled) {
+        var buffer = new WriteBuffer(writes.size());
+        writes.forEach(buffer::add);
+        write(buffer, whenSettled);
+    }
+
+    /** As {@link #write(List, Consumer)}, at the least cost. The buffer is free for reuse on return. */
+    public void write(WriteBuffer writes, Consumer<WriteResults> whenSettled) {
         writer.submit(writes, whenSettled);
     }
 

@@ -1,11 +1,6 @@
 package io.starling.client;
 
-import com.google.protobuf.CodedOutputStream;
-import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** The writes of one call, encoded as fields of a {@link WriteRequest} so that the caller's objects can die young. */
@@ -20,40 +15,29 @@ final class Submission {
     final Consumer<WriteResults> callback;
     final long submittedNanos;
     private final int[] starts;
-    private final int[] idHashes;
+    private final long[] idHashes;
     int unsettled;
 
-    Submission(List<Write> writes, Consumer<WriteResults> callback, long submittedNanos) {
+    /** The starts end with the end of the last write. */
+    Submission(byte[] encoded, int[] starts, long[] idHashes, Consumer<WriteResults> callback, long submittedNanos) {
+        this.encoded = encoded;
+        this.starts = starts;
+        this.idHashes = idHashes;
         this.callback = callback;
         this.submittedNanos = submittedNanos;
-        unsettled = writes.size();
-        results = new WriteResults(writes.size());
-        starts = new int[writes.size() + 1];
-        idHashes = new int[writes.size()];
-        int index = 0;
-        for (Write write : writes) {
-            idHashes[index] = write.getId().hashCode();
-            int size = CodedOutputStream.computeMessageSize(WriteRequest.WRITES_FIELD_NUMBER, write);
-            starts[index + 1] = Math.addExact(starts[index], size);
-            index++;
-        }
-        encoded = new byte[starts[index]];
-        var out = CodedOutputStream.newInstance(encoded);
-        try {
-            for (Write write : writes) {
-                out.writeMessage(WriteRequest.WRITES_FIELD_NUMBER, write);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        unsettled = idHashes.length;
+        results = new WriteResults(unsettled);
     }
 
     int size() {
         return idHashes.length;
     }
 
-    /** Two ids with one hash are kept in order like one object's writes, which costs only time. */
-    int idHash(int index) {
+    /**
+     * Two ids with one hash are kept in order like one object's writes, which costs a round trip. At 32 bits that would
+     * befall one large request in a hundred.
+     */
+    long idHash(int index) {
         return idHashes[index];
     }
 

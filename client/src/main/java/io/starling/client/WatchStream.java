@@ -1,11 +1,9 @@
 package io.starling.client;
 
 import io.grpc.Status;
-import io.starling.api.Fields;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.StarlingGrpc;
-import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import java.io.ByteArrayOutputStream;
@@ -23,11 +21,6 @@ final class WatchStream extends Link {
     private static final int MAX_WITHOUT_RECEIPT = 2048;
 
     private static final int REQUEST_BYTES = 256 << 10;
-
-    private static final int FETCHED_TOGETHER = 64;
-
-    /** Kept so that the compiler cannot drop the reads that make it. */
-    int fetched;
 
     final int id;
     final Pings pings;
@@ -49,7 +42,8 @@ final class WatchStream extends Link {
     private final Queue<Registration> unsent = new ArrayDeque<>();
     private final Queue<Registration> withoutReceipt = new ArrayDeque<>();
     private final List<Registration> staged = new ArrayList<>();
-    private final List<Registration> marked = new ArrayList<>();
+    private final Frame frame = new Frame();
+    private final @Nullable Registration[] group = new Registration[Frame.GROUP];
     private final List<Runnable> rejections = new ArrayList<>();
     private List<Registration> excepted = List.of();
     private @Nullable Registration[] byNumber = new Registration[16];
@@ -140,44 +134,29 @@ final class WatchStream extends Link {
     }
 
     @Override
-    void onMessage(byte[] frame) throws IOException {
-        long snapshot = 0;
-        boolean stale = false;
-        Progress progress = null;
-        List<Receipt> receipts = new ArrayList<>();
-        List<EncodedResult> encoded = new ArrayList<>();
-        for (var fields = new Fields(frame, 0, frame.length); fields.next(); ) {
-            int length = fields.end() - fields.start();
-            switch (fields.number()) {
-                case WatchFrame.RECEIPTS_FIELD_NUMBER ->
-                    receipts.add(Receipt.parser().parseFrom(frame, fields.start(), length));
-                case WatchFrame.RESULTS_FIELD_NUMBER -> encoded.add(EncodedResult.of(frame, fields.inside()));
-                case WatchFrame.PROGRESS_FIELD_NUMBER ->
-                    progress = Progress.parser().parseFrom(frame, fields.start(), length);
-                case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = fields.value();
-                case WatchFrame.STALE_FIELD_NUMBER -> stale = fields.value() != 0;
-                default -> {}
-            }
-        }
+    void onMessage(byte[] message, int length) throws IOException {
+        frame.open(message, length);
         synchronized (watcher.resultLock) {
-            receipts.forEach(this::onReceipt);
-            if (progress != null) {
-                unmark();
-            }
-            onResults(encoded, snapshot, stale);
-            if (progress != null) {
-                onProgress(progress);
-            }
-            staged.removeIf(registration -> {
-                registration.listedAsStaged = !results.offerStaged(registration);
-                return !registration.listedAsStaged;
-            });
+            frame.receipts.forEach(this::onReceipt);
+            staleByGateway |= frame.stale;
         }
-        noteStaleness();
-        results.tell();
+        for (boolean last = false; !last; ) {
+            last = frame.readGroup();
+            for (int index = 0; index < frame.changes.size(); index++) {
+                group[index] = numbered(frame.numbers[index]);
+            }
+            results.prefetcher.fetchForChanges(group, frame.changes);
+            synchronized (watcher.resultLock) {
+                applyGroup();
+                if (last) {
+                    onFrameApplied();
+                }
+            }
+            results.tell();
+        }
         rejections.forEach(Runnable::run);
         rejections.clear();
-        if (progress != null) {
+        if (frame.progress != null) {
             report();
         }
         if (!unsent.isEmpty()) {
@@ -211,40 +190,26 @@ final class WatchStream extends Link {
         }
     }
 
-    private void onResults(List<EncodedResult> all, long snapshot, boolean stale) {
-        for (int from = 0; from < all.size(); from += FETCHED_TOGETHER) {
-            int to = Math.min(all.size(), from + FETCHED_TOGETHER);
-            for (int at = from; at < to; at++) {
-                Registration registration = numbered(all.get(at).number());
-                fetched += registration == null ? 0 : registration.query.members.fetch();
-            }
-            for (int at = from; at < to; at++) {
-                onResult(all.get(at), snapshot, stale);
+    private void applyGroup() {
+        for (int index = 0; index < frame.changes.size(); index++) {
+            Registration registration = group[index];
+            // A query may have been dropped while its result was on its way.
+            if (registration != null && !results.apply(registration, frame, index) && !registration.listedAsStaged) {
+                registration.listedAsStaged = true;
+                staged.add(registration);
             }
         }
     }
 
-    private void onResult(EncodedResult result, long snapshot, boolean stale) {
-        Registration registration = numbered(result.number());
-        if (registration == null) {
-            return; // It was dropped while this was on its way.
+    private void onFrameApplied() {
+        if (frame.progress != null) {
+            onProgress(frame.progress);
         }
-        if (stale && !registration.marked) {
-            marked.add(registration);
-        }
-        registration.marked = stale;
-        if (!results.apply(registration, snapshot, result) && !registration.listedAsStaged) {
-            registration.listedAsStaged = true;
-            staged.add(registration);
-        }
-    }
-
-    private void unmark() {
-        for (Registration registration : marked) {
-            registration.marked = false;
-            results.recheck(registration.query);
-        }
-        marked.clear();
+        staged.removeIf(registration -> {
+            registration.listedAsStaged = !results.offerStaged(registration);
+            return !registration.listedAsStaged;
+        });
+        noteStaleness();
     }
 
     private void onProgress(Progress progress) {
@@ -261,7 +226,7 @@ final class WatchStream extends Link {
         excepted = listed;
         progressCount++;
         progressSnapshot = Math.max(progressSnapshot, progress.getSnapshot());
-        staleByGateway = progress.getStale();
+        staleByGateway = progress.getStale() || frame.stale;
         pings.onPong(progress.getPong(), loop.now());
     }
 
@@ -319,7 +284,7 @@ final class WatchStream extends Link {
 
     private void sendOutgoing() {
         if (outgoing.size() > 0) {
-            send(outgoing.toByteArray());
+            send(Slices.of(outgoing.toByteArray()));
             outgoing = new ByteArrayOutputStream(1024);
         }
     }

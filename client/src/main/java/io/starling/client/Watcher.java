@@ -19,7 +19,8 @@ import java.util.function.IntSupplier;
  * moves nothing.
  */
 final class Watcher {
-    private static final long INTAKE_NANOS = Loop.MILLI;
+    /** Each intake wakes this thread and every gateway's, so a busy caller's changes are gathered for this long. */
+    private static final long INTAKE_NANOS = 4 * Loop.MILLI;
 
     /** Frames come every 100 ms at most, so a stream that is quiet for this long gets no more queries. */
     private static final long QUIET_NANOS = 300 * Loop.MILLI;
@@ -50,6 +51,7 @@ final class Watcher {
     private final List<StandingQuery> inbox = new ArrayList<>();
     private final Map<String, StandingQuery> byName = new HashMap<>();
     private boolean closed;
+    private long nextIntakeNanos;
     private volatile int queryCount;
 
     private final Results results;
@@ -99,7 +101,7 @@ final class Watcher {
                 query.inInbox = true;
                 inbox.add(query);
                 if (inbox.size() == 1) {
-                    loop.schedule(INTAKE_NANOS, this::takeIn);
+                    loop.schedule(nextIntakeNanos - loop.now(), this::takeIn);
                 }
             }
         }
@@ -152,6 +154,7 @@ final class Watcher {
             changed = List.copyOf(inbox);
             changed.forEach(query -> query.inInbox = false);
             inbox.clear();
+            nextIntakeNanos = loop.now() + INTAKE_NANOS;
         }
         for (StandingQuery query : changed) {
             if (query.closed) {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * gateway that waits for the cluster from one that is gone, and no write goes to a gateway that has never replied.
  */
 final class WriteLinks {
-    private static final byte[] HEARTBEAT = {};
     private static final long HEARTBEAT_NANOS = 100 * Loop.MILLI;
 
     /** A gateway that owes a reply and has been quiet for this long gets no more work. */
@@ -130,7 +129,7 @@ final class WriteLinks {
         void beat(long now) {
             expectReply(now);
             beating = true;
-            send(HEARTBEAT);
+            send(new Slices());
         }
 
         void tick(long now, boolean anyLive, boolean wanted) {
@@ -147,8 +146,8 @@ final class WriteLinks {
         }
 
         @Override
-        void onMessage(byte[] message) throws IOException {
-            WriteReply reply = WriteReply.parseFrom(message);
+        void onMessage(byte[] message, int length) throws IOException {
+            WriteReply reply = WriteReply.parser().parseFrom(message, 0, length);
             Batch batch = unanswered.get(reply.getNumber());
             if (batch == null) {
                 beating = false;

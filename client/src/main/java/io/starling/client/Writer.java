@@ -1,12 +1,12 @@
 package io.starling.client;
 
-import io.starling.api.IntTable;
+import io.starling.api.PackedTable;
 import io.starling.api.v1.Outcome;
-import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +27,13 @@ import org.jspecify.annotations.Nullable;
  * is bounded by {@link #memory}.
  */
 final class Writer implements WriteLinks.Listener {
+    /** So many writes gain little from waiting for company. */
+    private static final int WORTH_A_REQUEST = 512;
+
     private record Waiting(Submission submission, int index) {}
+
+    /** Kept so that the compiler cannot drop the reads that make it. */
+    int fetched;
 
     private final Loop loop;
     private final WriteLinks links;
@@ -43,11 +49,11 @@ final class Writer implements WriteLinks.Listener {
     private final AtomicBoolean intakeDue = new AtomicBoolean();
     private volatile boolean closing;
 
-    private final IntTable holderById = new IntTable();
-    private final Map<Integer, Queue<Waiting>> waitingById = new HashMap<>();
+    private final PackedTable holderById = new PackedTable(Batch.NUMBER_BITS);
+    private final Map<Long, Queue<Waiting>> waitingById = new HashMap<>();
     private final ArrayDeque<Batch> ready = new ArrayDeque<>();
     private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
-    private int lastNumber;
+    private final BitSet numbersTaken = new BitSet();
     private Batch filling = newBatch(0);
     private boolean ticking;
     private boolean closed;
@@ -63,16 +69,18 @@ final class Writer implements WriteLinks.Listener {
     }
 
     /** Any thread may call. */
-    void submit(List<Write> writes, Consumer<WriteResults> callback) {
-        var submission = new Submission(writes, callback, loop.now());
-        if (writes.isEmpty()) {
+    void submit(WriteBuffer writes, Consumer<WriteResults> callback) {
+        Submission submission = writes.submit(callback, loop.now());
+        if (submission.size() == 0) {
             callback.accept(submission.results);
             return;
         }
         String obstacle = reserve(submission);
         if (obstacle == null) {
             inbox.add(submission);
-            if (intakeDue.compareAndSet(false, true)) {
+            if (submission.size() >= WORTH_A_REQUEST) {
+                loop.execute(this::takeIn);
+            } else if (intakeDue.compareAndSet(false, true)) {
                 loop.schedule(lingerNanos, this::takeIn);
             }
             return;
@@ -134,6 +142,9 @@ final class Writer implements WriteLinks.Listener {
         for (int count = inbox.size(); count > 0; count--) {
             Submission submission = inbox.remove();
             for (int index = 0; index < submission.size(); index++) {
+                fetched += holderById.fetch(submission.idHash(index));
+            }
+            for (int index = 0; index < submission.size(); index++) {
                 admit(submission, index);
             }
         }
@@ -147,9 +158,9 @@ final class Writer implements WriteLinks.Listener {
             settle(submission, index, Outcome.INVALID, 0, error(cause));
             return;
         }
-        int id = submission.idHash(index);
+        long id = submission.idHash(index);
         int holder = holderById.get(id);
-        if (holder == IntTable.ABSENT || (holder == filling.number && !waitingById.containsKey(id))) {
+        if (holder == PackedTable.ABSENT || (holder == filling.number && !waitingById.containsKey(id))) {
             holderById.put(id, filling.number);
             filling.add(submission, index);
             sealIfFull();
@@ -172,8 +183,9 @@ final class Writer implements WriteLinks.Listener {
     }
 
     private Batch newBatch(int failures) {
-        lastNumber = lastNumber % Integer.MAX_VALUE + 1;
-        return new Batch(lastNumber, failures);
+        int number = numbersTaken.nextClearBit(1);
+        numbersTaken.set(number);
+        return new Batch(number, failures);
     }
 
     private void tick() {
@@ -307,17 +319,23 @@ final class Writer implements WriteLinks.Listener {
         }
         if (retry.size() > 0) {
             resting.add(retry);
+        } else {
+            numbersTaken.clear(retry.number);
         }
         for (int position = 0; position < batch.size(); position++) {
-            int id = batch.idHash(position);
+            fetched += holderById.fetch(batch.idHash(position));
+        }
+        for (int position = 0; position < batch.size(); position++) {
+            long id = batch.idHash(position);
             if (holderById.get(id) == batch.number) {
                 release(id);
             }
         }
+        numbersTaken.clear(batch.number);
         seal();
     }
 
-    private void release(int id) {
+    private void release(long id) {
         Queue<Waiting> queue = waitingById.isEmpty() ? null : waitingById.get(id);
         if (queue == null) {
             holderById.remove(id);

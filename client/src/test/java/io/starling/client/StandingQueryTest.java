@@ -65,6 +65,30 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void tellsEachOfManyChangesInOneFrame() {
+        var frame = WatchFrame.newBuilder().setSnapshot(snapshot + 5);
+        List<String> events = new ArrayList<>();
+        for (char id = 'b'; id < 'b' + 2 * Frame.GROUP + 1; id++) {
+            String next = String.valueOf((char) (id + 1));
+            frame.mergeFrom(frame(snapshot + 5, Change.newBuilder().addLeft(id).addEntered(member(next)))
+                    .build());
+            events.add("+[" + next + "] ~[] -[" + id + "]");
+        }
+        streamOf(home).send(frame);
+
+        expect(events.toArray(String[]::new));
+    }
+
+    @Test
+    void aStaleFrameMarksTheResultUntilTheNextProgress() {
+        streamOf(home)
+                .send(frame(snapshot + 5, Change.newBuilder().addLeft('a')).setStale(true));
+        expect("+[] ~[] -[a]", "stale");
+        pass(50);
+        expect("fresh");
+    }
+
+    @Test
     void showsALargeResultOnlyWhenItIsWhole() {
         long before = snapshot;
         var piece = frame(snapshot + 1, reset("b", "c"));

@@ -3,25 +3,35 @@ package io.starling.api;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
-/** A map from any int to a nonzero int in one array. It spares users of the client a collections library. */
-public final class IntTable {
+/**
+ * A map from a number to a positive int, with each pair packed into one long, so that a lookup reads one cache line. It
+ * spares users of the client a collections library.
+ */
+public final class PackedTable {
     /** What {@link #get} gives for a key that is not there. */
     public static final int ABSENT = 0;
+
+    private final int valueBits;
 
     /** The key above the value, or 0 in a free slot. Probing is linear. */
     private long[] slots = new long[8];
 
     private int size;
 
+    /** Keys are unsigned, and must fit in the bits that the values leave. */
+    public PackedTable(int valueBits) {
+        this.valueBits = valueBits;
+    }
+
     public int size() {
         return size;
     }
 
-    public int get(int key) {
-        return (int) slots[find(key)];
+    public int get(long key) {
+        return valueOf(slots[find(key)]);
     }
 
-    public void put(int key, int value) {
+    public void put(long key, int value) {
         if (size * 4L >= slots.length * 3L) {
             grow();
         }
@@ -29,13 +39,13 @@ public final class IntTable {
         if (slots[at] == 0) {
             size++;
         }
-        slots[at] = entry(key, value);
+        slots[at] = key << valueBits | value;
     }
 
     /** Returns the value that the key had. */
-    public int remove(int key) {
+    public int remove(long key) {
         int hole = find(key);
-        int value = (int) slots[hole];
+        int value = valueOf(slots[hole]);
         if (value == ABSENT) {
             return ABSENT;
         }
@@ -51,9 +61,16 @@ public final class IntTable {
         return value;
     }
 
-    /** See {@link Members#fetch}. */
-    int fetch() {
-        return (int) (slots[0] + slots[7]);
+    /**
+     * Reads the key's place into the processor's cache, and returns a number that means nothing. A tight loop of these
+     * waits for the memory of many keys at once instead of in turn.
+     */
+    public int fetch(long key) {
+        return (int) slots[home(key)];
+    }
+
+    int capacity() {
+        return slots.length;
     }
 
     void clear() {
@@ -64,26 +81,26 @@ public final class IntTable {
     int[] values() {
         return Arrays.stream(slots)
                 .filter(slot -> slot != 0)
-                .mapToInt(slot -> (int) slot)
+                .mapToInt(this::valueOf)
                 .toArray();
     }
 
     void replaceValues(IntUnaryOperator replacement) {
         for (int at = 0; at < slots.length; at++) {
             if (slots[at] != 0) {
-                slots[at] = entry(keyOf(slots[at]), replacement.applyAsInt((int) slots[at]));
+                slots[at] = keyOf(slots[at]) << valueBits | replacement.applyAsInt(valueOf(slots[at]));
             }
         }
     }
 
-    IntTable copy() {
-        var copy = new IntTable();
+    PackedTable copy() {
+        var copy = new PackedTable(valueBits);
         copy.slots = slots.clone();
         copy.size = size;
         return copy;
     }
 
-    private int find(int key) {
+    private int find(long key) {
         int at = home(key);
         while (slots[at] != 0 && keyOf(slots[at]) != key) {
             at = (at + 1) & (slots.length - 1);
@@ -91,9 +108,8 @@ public final class IntTable {
         return at;
     }
 
-    private int home(int key) {
-        int mixed = key * 0x9E3779B9;
-        return (mixed ^ (mixed >>> 16)) & (slots.length - 1);
+    private int home(long key) {
+        return (int) ((key * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(slots.length - 1L));
     }
 
     private void grow() {
@@ -106,11 +122,11 @@ public final class IntTable {
         }
     }
 
-    private static long entry(int key, int value) {
-        return (long) key << 32 | Integer.toUnsignedLong(value);
+    private long keyOf(long slot) {
+        return slot >>> valueBits;
     }
 
-    private static int keyOf(long slot) {
-        return (int) (slot >>> 32);
+    private int valueOf(long slot) {
+        return (int) (slot & (1L << valueBits) - 1);
     }
 }

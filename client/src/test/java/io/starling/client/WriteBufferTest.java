@@ -1,0 +1,91 @@
+package io.starling.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteBufferTest {
+    private final WriteBuffer buffer = new WriteBuffer();
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2})
+    void encodesWhatProtobufReadsAndHashesAnIdAlikeHoweverItCame(long seed) throws IOException {
+        var random = new Random(seed);
+        Map<String, Long> hashes = new HashMap<>();
+        for (int round = 0; round < 50; round++) {
+            List<Write> expected = new ArrayList<>();
+            buffer.clear();
+            for (int count = random.nextInt(100); count > 0; count--) {
+                expected.add(addAny(random));
+            }
+
+            Submission submission = buffer.submit(results -> {}, 0);
+
+            var batch = new Batch(1, 0);
+            List<Write> chosen = new ArrayList<>();
+            for (int index = 0; index < submission.size(); index++) {
+                long hash = submission.idHash(index);
+                assertThat(hashes.computeIfAbsent(expected.get(index).getId(), id -> hash))
+                        .isEqualTo(hash);
+                if (random.nextInt(4) > 0) {
+                    batch.add(submission, index);
+                    chosen.add(expected.get(index));
+                }
+            }
+            assertThat(submission.size()).isEqualTo(expected.size());
+            assertThat(WriteRequest.parseFrom(batch.encode()).getWritesList()).isEqualTo(chosen);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%d", "car-%d", "%08x-0000-4000-8000-000000000000", "berlin/taxi/%d/phone"})
+    void similarIdsGetDifferentHashes(String format) {
+        IntStream.range(0, 100_000).forEach(number -> buffer.update(format.formatted(number), 1, 0, 0));
+        Submission submission = buffer.submit(results -> {}, 0);
+
+        assertThat(IntStream.range(0, 100_000)
+                        .mapToLong(submission::idHash)
+                        .distinct()
+                        .count())
+                .isEqualTo(100_000);
+    }
+
+    @Test
+    void refusesWhatWouldSpoilTheRequest() {
+        assertThatThrownBy(() -> buffer.speed(1)).hasMessageContaining("Call update first");
+        assertThatThrownBy(() -> buffer.update(new byte[] {'a', -1}, 0, 2, 1, 0, 0))
+                .hasMessageContaining("UTF-8");
+        assertThat(buffer.size()).isZero();
+    }
+
+    private Write addAny(Random random) {
+        String id = (random.nextBoolean() ? "x" : "é").repeat(random.nextInt(70));
+        var write = Writes.update(id, random.nextLong() >>> random.nextInt(64), random.nextGaussian(), 0);
+        if (random.nextBoolean()) {
+            buffer.add(write.setOpValue(random.nextInt(2)).build());
+            return write.build();
+        }
+        buffer.update(id, write.getSeq(), write.getLon(), write.getLat());
+        if (random.nextBoolean()) {
+            buffer.epoch(9).speed(0).heading(270).ttlSeconds(0.5);
+            write.setEpoch(9).setSpeed(0).setHeading(270).setTtlSeconds(0.5);
+        }
+        if (random.nextBoolean()) {
+            write.setTags(Writes.tags("t".repeat(random.nextInt(1 << random.nextInt(16)))));
+            buffer.tags(write.getTags());
+        }
+        return write.build();
+    }
+}
