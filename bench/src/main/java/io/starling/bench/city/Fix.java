@@ -1,11 +1,23 @@
 package io.starling.bench.city;
 
+import org.jspecify.annotations.Nullable;
+
 /** One report of one object. The caller keeps an instance and has it refilled. */
 public final class Fix {
     /** Metres east and north of the city's centre. */
     double x;
 
     double y;
+
+    /** Where it is on a route, from when that is decided until it has been located. */
+    @Nullable
+    Route route;
+
+    double alongMeters;
+    boolean forwards;
+
+    /** It stands in a pile, whose fixes have no noise. */
+    boolean piled;
 
     public int lonE7;
     public int latE7;
@@ -18,6 +30,13 @@ public final class Fix {
 
     /** An index into {@link Fleet#TAG_SETS}. */
     public int tagSet;
+
+    void locate() {
+        if (route != null) {
+            route.locate(this);
+            route = null;
+        }
+    }
 
     @Override
     public String toString() {

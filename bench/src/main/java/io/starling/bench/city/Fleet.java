@@ -18,6 +18,9 @@ public final class Fleet {
     /** No fix is further than this from a road. */
     public static final double LONGEST_JUMP_METERS = 5000;
 
+    /** An object that has the same tags at two times no further apart than this has had them all along. */
+    public static final double STEADY_TAGS_SECONDS = 60;
+
     static final int FULL_SIZE = 4_000_000;
 
     /** Two changes in this time make 20,000 a second in the full fleet. */
@@ -76,13 +79,48 @@ public final class Fleet {
 
     /** Fills in the report that an object makes at one of its slice's due times. */
     public void report(int object, double time, Fix fix) {
-        boolean piled = false;
+        aim(object, time, fix);
+        finish(object, time, fix);
+    }
+
+    /**
+     * Fills in the reports of a whole slice. Each lies on another route, so their cache misses are taken together.
+     *
+     * @return a number that means nothing, which the caller must keep so that the compiler cannot drop those reads
+     */
+    public int reportSlice(int slice, double time, Fix[] fixes) {
+        int first = firstOf(slice);
+        int count = firstOf(slice + 1) - first;
+        int firstTraveller = first - visitorsBefore(first);
+        int fetched = 0;
+        for (int i = 0; i < count; i++) {
+            fetched += traffic.routeOf(firstTraveller + i).fetch();
+        }
+        for (int i = 0; i < count; i++) {
+            aim(first + i, time, fixes[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            Route route = fixes[i].route;
+            fetched += route == null ? 0 : route.fetch(fixes[i].alongMeters);
+        }
+        for (int i = 0; i < count; i++) {
+            finish(first + i, time, fixes[i]);
+        }
+        return fetched;
+    }
+
+    private void aim(int object, double time, Fix fix) {
         if (isVisitor(object)) {
             stadium.place(visitorsBefore(object), time, fix);
+            fix.piled = false;
         } else {
-            piled = traffic.place(object - visitorsBefore(object), time, fix);
+            traffic.aim(object - visitorsBefore(object), time, fix);
         }
-        if (!piled) {
+    }
+
+    private void finish(int object, double time, Fix fix) {
+        fix.locate();
+        if (!fix.piled) {
             blur(Dice.roll(Dice.roll(seed, object), Double.doubleToLongBits(time)), fix);
         }
         fix.lonE7 = projection.lonE7(fix.x);
@@ -104,7 +142,7 @@ public final class Fleet {
 
     /** The stadium's visitors are spread evenly among the numbers, or all their reports would fall due in one burst. */
     private int visitorsBefore(int object) {
-        return (int) ((long) object * visitors / size);
+        return visitors == 0 ? 0 : (int) ((long) object * visitors / size);
     }
 
     private static void blur(long roll, Fix fix) {

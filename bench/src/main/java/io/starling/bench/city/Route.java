@@ -36,30 +36,50 @@ final class Route {
         return lap <= stretch ? lap : lap - 2 * stretch;
     }
 
-    /** Places an object that has driven so far. {@code lot}, from 0 to 1, sets it apart from the others. */
-    void place(double driven, double lot, Fix fix) {
+    /** Says where on the route an object is that has driven so far. {@code lot}, from 0 to 1, sets it apart from the others. */
+    void aim(double driven, double lot, Fix fix) {
         if (leaveMeters == STAYS) {
             double at = shuttle(driven + 2 * meters * lot, meters);
-            locate(Math.abs(at), at >= 0, fix);
+            aimAt(Math.abs(at), at >= 0, fix);
             return;
         }
         double transfer = arriveMeters - leaveMeters;
         double sinceLeaving = driven + transfer - lot * MOVING_ON_METERS;
         if (sinceLeaving < 0) {
             double at = shuttle(-sinceLeaving, leaveMeters);
-            locate(leaveMeters - Math.abs(at), at >= 0, fix);
+            aimAt(leaveMeters - Math.abs(at), at >= 0, fix);
         } else if (sinceLeaving < transfer) {
-            locate(leaveMeters + sinceLeaving, true, fix);
+            aimAt(leaveMeters + sinceLeaving, true, fix);
         } else {
             double at = shuttle(sinceLeaving - transfer, meters - arriveMeters);
-            locate(arriveMeters + Math.abs(at), at >= 0, fix);
+            aimAt(arriveMeters + Math.abs(at), at >= 0, fix);
         }
     }
 
-    void locate(double at, boolean forwards, Fix fix) {
+    void aimAt(double alongMeters, boolean forwards, Fix fix) {
+        fix.route = this;
+        fix.alongMeters = alongMeters;
+        fix.forwards = forwards;
+    }
+
+    /** Reads the route into the processor's cache, and returns a number that means nothing. */
+    int fetch() {
+        return corners.length;
+    }
+
+    /** The same for the corners around a place on it. */
+    int fetch(double alongMeters) {
+        int corner = guessCorner(alongMeters);
+        return (int) (corners[Math.max(0, corner - 2 * STRIDE)]
+                + corners[corner]
+                + corners[Math.min(corners.length - 1, corner + 4 * STRIDE)]);
+    }
+
+    /** Turns a place on this route into one on the map. */
+    void locate(Fix fix) {
+        double at = fix.alongMeters;
         int last = corners.length - 2 * STRIDE;
-        // Roads are of similar length, so a guess in proportion saves most of a search's cache misses.
-        int corner = Math.min(last, STRIDE * (int) (at / meters * (last / STRIDE + 1)));
+        int corner = guessCorner(at);
         while (corner > 0 && corners[corner] > at) {
             corner -= STRIDE;
         }
@@ -70,6 +90,12 @@ final class Route {
         double part = Math.min(1, (at - corners[corner]) / Math.max(0.01, corners[next] - corners[corner]));
         fix.x = corners[corner + 1] + part * (corners[next + 1] - corners[corner + 1]);
         fix.y = corners[corner + 2] + part * (corners[next + 2] - corners[corner + 2]);
-        fix.heading = ((int) corners[corner + 3] + (forwards ? 0 : 180)) % 360;
+        fix.heading = ((int) corners[corner + 3] + (fix.forwards ? 0 : 180)) % 360;
+    }
+
+    /** Roads are of similar length, so a guess in proportion saves most of a search's cache misses. */
+    private int guessCorner(double at) {
+        int last = corners.length - 2 * STRIDE;
+        return Math.min(last, STRIDE * (int) (at / meters * (last / STRIDE + 1)));
     }
 }

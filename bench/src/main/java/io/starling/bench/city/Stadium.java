@@ -88,10 +88,11 @@ public final class Stadium {
         Route route = routes[(int) (visitor % routes.length)];
         double way = route.meters() - MILLING_METERS;
         double milling = Route.shuttle(Traffic.drive(character, time, fix), MILLING_METERS);
-        route.locate(
+        route.aimAt(
                 Math.max(0, 1 - arrived) * way + Math.abs(milling),
                 travelling == 0 ? milling >= 0 : travelling < 0,
                 fix);
+        fix.locate();
         if (travelling != 0) {
             fix.speed = Math.min(Fleet.TOP_SPEED, Math.rint(way / ownSeconds));
         }

@@ -28,20 +28,29 @@ final class Traffic {
                 .toArray();
     }
 
-    /** Returns whether the traveller stands in a pile, whose fixes have no noise. */
-    boolean place(long traveller, double time, Fix fix) {
+    void place(long traveller, double time, Fix fix) {
+        aim(traveller, time, fix);
+        fix.locate();
+    }
+
+    Route routeOf(long traveller) {
+        return routes[(int) (traveller % routes.length)];
+    }
+
+    /** Does all but {@link Fix#locate}, which has the cache misses. */
+    void aim(long traveller, double time, Fix fix) {
         long character = Dice.roll(seed, traveller);
         long lot = Dice.roll(character, 0);
-        if (piles.length > 0 && Dice.oneIn(lot, 100)) {
+        fix.piled = piles.length > 0 && Dice.oneIn(lot, 100);
+        if (fix.piled) {
             int pile = piles[(int) (Dice.unit(character, 0) * PILES)];
             fix.x = roads.x[pile];
             fix.y = roads.y[pile];
             fix.speed = 0;
             fix.heading = 0;
-            return true;
+        } else {
+            routeOf(traveller).aim(drive(character, time, fix), Dice.unit(lot, 3), fix);
         }
-        routes[(int) (traveller % routes.length)].place(drive(character, time, fix), Dice.unit(lot, 3), fix);
-        return false;
     }
 
     /**

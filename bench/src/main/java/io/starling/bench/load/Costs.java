@@ -6,17 +6,12 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.bench.measure.Count;
 import io.starling.bench.measure.Span;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Reads once a second what the servers and this process have spent. */
 final class Costs {
-    private static final String LIBRARY_THREADS = "starling-client-";
-
     private final Stage stage;
-    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private final Map<String, NodeStatus> nodes = new HashMap<>();
@@ -34,11 +29,7 @@ final class Costs {
     void book(int second) {
         Span span = stage.timeline().at(second);
         long process = system.getProcessCpuTime();
-        // Looked up each time, since the library starts a thread only when it first needs it.
-        long library = Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
-                .filter(thread -> thread != null && thread.getThreadName().startsWith(LIBRARY_THREADS))
-                .mapToLong(thread -> Math.max(0, threads.getThreadCpuTime(thread.getThreadId())))
-                .sum();
+        long library = stage.library().totalNanos();
         span.count(Count.CLIENT_CPU_MICROS, (process - processNanos) / 1000);
         span.count(Count.LIBRARY_CPU_MICROS, (library - libraryNanos) / 1000);
         processNanos = process;
@@ -63,6 +54,7 @@ final class Costs {
         double time = stage.clock().now();
         span.count(Count.SERVER_WATCHED_MICROS, nodes.isEmpty() ? 0 : (long) (1e6 * (time - statusTime)));
         statusTime = time;
+        span.count(Count.NEW_REGIONS, stage.borders().onStatus(now));
         long residentBytes = 0;
         for (NodeStatus node : now.getNodesList()) {
             residentBytes += node.getResidentBytes();

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Plays one part of a city's load against a cluster, once: it warms up, measures, and counts the fleet. */
 public final class Load implements AutoCloseable {
-    private static final int REPORTS_PER_THREAD = 700_000;
-    private static final int QUERIES_PER_THREAD = 60_000;
+    private static final int REPORTS_PER_THREAD = 1_100_000;
+    private static final int QUERIES_PER_THREAD = 110_000;
     private static final int MOST_BYTES_PER_REPORT = 130;
     private static final double LEAST_CHECKS_PER_SECOND = 500;
     private static final double MOST_CHECKS_PER_SECOND = 4000;
@@ -39,10 +39,11 @@ public final class Load implements AutoCloseable {
     private final Part part;
     private final Evidence evidence;
     private final ProbeLanes lanes = new ProbeLanes();
+    private final LibraryCpu library = new LibraryCpu();
     private final Timeline timeline = new Timeline();
     private final StarlingClient client;
 
-    /** A client has one thread for writes, which the full load would fill. So each thread that reports has its own. */
+    /** A client has one thread for writes, so each thread that reports has a client of its own. */
     private final List<StarlingClient> writers;
 
     private final List<CompletableFuture<Void>> players = new ArrayList<>();
@@ -58,7 +59,7 @@ public final class Load implements AutoCloseable {
         client = StarlingClient.connect(options.executor(Runnable::run)
                 .maxPendingBytes(2 * Reporters.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
                 .watchThreads(1 + city.questions().seats() / part.count() / QUERIES_PER_THREAD)
-                .progressListener(progress -> lanes.observeOwn(progress.snapshot())));
+                .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress.snapshot()))));
         double reportsPerSecond = city.fleet().size() / Plan.REPORT_EVERY_SECONDS / part.count();
         double peakRate = reportsPerSecond * (plan.scenario() == Scenario.OVERLOAD ? plan.burst() : 1);
         writers = Stream.generate(() -> StarlingClient.connect(options))
@@ -83,7 +84,7 @@ public final class Load implements AutoCloseable {
      */
     public boolean turnCrowd() {
         Clock running = clock;
-        // Reports are derived when they are due, so none exists yet for a second from now.
+        // Reports are derived half a second ahead at most, so none exists yet for a second from now.
         return city.stadium().turn((running == null ? 0 : running.now()) + 1);
     }
 
@@ -101,7 +102,16 @@ public final class Load implements AutoCloseable {
     public Measurements run(long startMillis, IntConsumer eachSecond) {
         Clock time = new Clock(startMillis);
         clock = time;
-        Stage stage = new Stage(city, part, client, time, timeline, evidence, new Promises(evidence));
+        Stage stage = new Stage(
+                city,
+                part,
+                client,
+                time,
+                timeline,
+                evidence,
+                new Promises(evidence),
+                library,
+                new Borders(city.fleet()));
         Subscribers subscribers = new Subscribers(stage, lanes);
         Reporters reporters = new Reporters(stage, new FreshnessProbes(stage, subscribers, lanes));
         OneShots oneShots = new OneShots(stage, 0.25 * checksPerSecond());

@@ -46,16 +46,23 @@ final class OneShots {
         stage.timeline().at(due).begin(wait, 1);
         long ackedBefore = stage.promises().newestAcked();
         unanswered.incrementAndGet();
-        var unused = stage.client().query(question.query()).whenComplete((answer, failure) -> {
-            if (failure == null) {
-                stage.timeline().at(due).end(wait, stage.clock().nanosSince(due), 1);
-                check("one-shot-" + number, question, answer, ackedBefore);
-            }
-            unanswered.decrementAndGet();
-        });
+        Runnable call = () -> {
+            var unused = stage.client().query(question.query()).whenComplete((answer, failure) -> {
+                long waitedNanos = stage.clock().nanosSince(due);
+                stage.library().callBack(() -> {
+                    if (failure == null) {
+                        stage.timeline().at(due).end(wait, waitedNanos, 1);
+                        check(number, question, answer, ackedBefore);
+                    }
+                    unanswered.decrementAndGet();
+                });
+            });
+        };
+        stage.library().call(call);
     }
 
-    private void check(String name, Questions.Question question, Answer answer, long ackedBefore) {
+    private void check(long number, Questions.Question question, Answer answer, long ackedBefore) {
+        String name = "one-shot-" + number;
         stage.promises().onFirstAnswer(name, answer.getSnapshot(), ackedBefore);
         double chance = checkedShare * (question.group() == Questions.Group.ORDINARY ? 1 : 5);
         if (Math.random() < chance && stage.evidence().wants(answer.getSnapshot())) {

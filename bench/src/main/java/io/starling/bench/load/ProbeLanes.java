@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +23,24 @@ final class ProbeLanes {
     /** A probe that fits in no queue counts as late for ever. */
     private static final int MOST_STRAYS = 100_000;
 
+    final LongAdder results = new LongAdder();
     private final ThreadLocal<Lane> ofThread = ThreadLocal.withInitial(Lane::new);
     private final BlockingQueue<Probe> strays = new ArrayBlockingQueue<>(MOST_STRAYS);
     private final AtomicInteger unfinished = new AtomicInteger();
 
     /** The probes of one thread. */
     static final class Lane {
+        /** Those heard since the last progress. */
+        int results;
+
         private final BlockingQueue<Probe> arrivals = new ArrayBlockingQueue<>(MOST_IN_LANE);
         private final List<Probe> probes = new ArrayList<>();
+        private final List<Runnable> deferred = new ArrayList<>();
+
+        /** Puts off a listener's bookkeeping until the frame's end, where its time is not taken for the library's. */
+        void defer(Runnable bookkeeping) {
+            deferred.add(bookkeeping);
+        }
     }
 
     Lane ofThisThread() {
@@ -51,6 +62,10 @@ final class ProbeLanes {
         List<Probe> oldest = lane.probes.subList(0, Math.max(0, lane.probes.size() - MOST_IN_LANE));
         oldest.forEach(this::addStray);
         oldest.clear();
+        lane.deferred.forEach(Runnable::run);
+        lane.deferred.clear();
+        results.add(lane.results);
+        lane.results = 0;
     }
 
     /** Call every few milliseconds. */

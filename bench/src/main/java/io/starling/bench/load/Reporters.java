@@ -1,12 +1,7 @@
 package io.starling.bench.load;
 
 import io.starling.api.v1.Outcome;
-import io.starling.api.v1.Tags;
-import io.starling.api.v1.Write;
-import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
-import io.starling.bench.city.Ids;
-import io.starling.bench.city.Plan;
 import io.starling.bench.measure.Count;
 import io.starling.bench.measure.Span;
 import io.starling.bench.measure.Wait;
@@ -15,12 +10,10 @@ import io.starling.bench.record.Acks;
 import io.starling.bench.record.Finding;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResults;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
 
 /** Sends the fleet's reports when they are due, whether or not earlier ones have been answered. */
 final class Reporters {
@@ -28,14 +21,13 @@ final class Reporters {
     static final int MOST_UNANSWERED = 4_000_000;
 
     private static final long GIVE_UP_NANOS = 1_000_000_000;
-    private static final List<Tags> TAGS = Fleet.TAG_SETS.stream()
-            .map(tags -> Tags.newBuilder().addAllValues(tags).build())
-            .toList();
+
+    /** A batch is derived up to this long before it is due, so that the bench's own work is in no wait. */
+    private static final double AHEAD_SECONDS = 0.5;
 
     private final Stage stage;
     private final Fleet fleet;
     private final FreshnessProbes probes;
-    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final AtomicInteger unanswered = new AtomicInteger();
 
     /** For each slice, the round after the newest that was applied in full. */
@@ -53,17 +45,17 @@ final class Reporters {
     /** Plays every n-th of this part's slices, until the clock stops. */
     void run(StarlingClient client, int lane, int lanes) {
         int first = stage.part().index() + lane * stage.part().count();
-        List<Write> batch = new ArrayList<>();
+        SliceReports reports = new SliceReports(stage.city());
         for (int round = 0; first < fleet.slices(); round++) {
             for (int slice = first;
                     slice < fleet.slices();
                     slice += lanes * stage.part().count()) {
                 double due = fleet.dueTime(slice, round);
-                if (!stage.clock().await(due)) {
+                if (!stage.clock().await(due - AHEAD_SECONDS)) {
                     return;
                 }
                 if (fleet.hasJoined(slice, due)) {
-                    send(client, slice, round, due, batch);
+                    send(client, slice, round, due, reports);
                 }
             }
         }
@@ -73,57 +65,42 @@ final class Reporters {
         return unanswered.get() == 0;
     }
 
-    private void send(StarlingClient client, int slice, int round, double due, List<Write> batch) {
+    private void send(StarlingClient client, int slice, int round, double due, SliceReports reports) {
         int size = fleet.firstOf(slice + 1) - fleet.firstOf(slice);
+        boolean givesUp = unanswered.get() > MOST_UNANSWERED || stage.clock().nanosSince(due) > GIVE_UP_NANOS;
+        int appliedRound = confirmedUntil.get(slice) - 1;
+        if (!givesUp) {
+            reports.derive(slice, round, appliedRound);
+        }
+        boolean follows = !givesUp && round > 0 && appliedRound == round - 1;
+        // Only the first part knows the regions, so it counts for all.
+        long crossings = follows
+                ? stage.borders().crossings(slice, round, reports.fixes)
+                        * stage.part().count()
+                : 0;
+        if (!stage.clock().await(due)) {
+            return;
+        }
         Span second = stage.timeline().at(due);
         second.begin(Wait.ACK, size);
         List<FreshnessProbes.Probe> probed = probes.draw(size, due);
-        if (unanswered.get() > MOST_UNANSWERED || stage.clock().nanosSince(due) > GIVE_UP_NANOS) {
+        if (givesUp) {
             second.count(Count.UNSENT, size);
             second.count(Count.LAST_TROUBLE_MICROS, (long) (due * 1e6));
             probed.forEach(probe -> probe.settle(Fates.NEVER));
             return;
         }
-        fill(batch, slice, round, due);
         Acks unknown = Fates.unknown(slice, round, stage.promises().newestSeen());
         stage.evidence().sending(unknown);
         unanswered.addAndGet(size);
         second.count(Count.GENERATOR_LAG_MICROS, stage.clock().nanosSince(due) / 1000);
-        long cpuNanos = threads.getCurrentThreadCpuTime();
-        client.write(batch, results -> onSettled(unknown, due, results, probed));
-        second.count(Count.LIBRARY_CPU_MICROS, (threads.getCurrentThreadCpuTime() - cpuNanos) / 1000);
+        Consumer<WriteResults> whenSettled =
+                results -> stage.library().callBack(() -> onSettled(unknown, due, results, probed, crossings));
+        stage.library().call(() -> client.write(reports.encode(), whenSettled));
     }
 
-    /**
-     * Tags are left out when they are those of the previous report and that one is known to be applied. So whichever
-     * report is the newest, the object has that report's tags.
-     */
-    private void fill(List<Write> batch, int slice, int round, double due) {
-        boolean confirmed = round > 0 && confirmedUntil.get(slice) == round;
-        double previousDue = fleet.dueTime(slice, round - 1);
-        Write.Builder write = Write.newBuilder()
-                .setEpoch(stage.city().plan().epoch())
-                .setSeq(round)
-                .setTtlSeconds(Plan.TTL_SECONDS);
-        Fix fix = new Fix();
-        batch.clear();
-        int end = fleet.firstOf(slice + 1);
-        for (int object = fleet.firstOf(slice); object < end; object++) {
-            fleet.report(object, due, fix);
-            write.setIdBytes(Ids.of(object))
-                    .setLon(fix.lonE7 / 1e7)
-                    .setLat(fix.latE7 / 1e7)
-                    .setSpeed(fix.speed)
-                    .setHeading(fix.heading)
-                    .clearTags();
-            if (!confirmed || fleet.tagSet(object, previousDue) != fix.tagSet) {
-                write.setTags(TAGS.get(fix.tagSet));
-            }
-            batch.add(write.build());
-        }
-    }
-
-    private void onSettled(Acks unknown, double due, WriteResults results, List<FreshnessProbes.Probe> probed) {
+    private void onSettled(
+            Acks unknown, double due, WriteResults results, List<FreshnessProbes.Probe> probed, long crossings) {
         long waitedNanos = stage.clock().nanosSince(due);
         Acks acks = Fates.settle(unknown, results.size(), index -> fateOf(results, index));
         probed.forEach(probe -> probe.settle(Fates.of(acks, probe.report)));
@@ -131,6 +108,7 @@ final class Reporters {
         int applied = results.size();
         if (Fates.allApplied(acks)) {
             confirmedUntil.accumulateAndGet(acks.getSlice(), acks.getRound() + 1, Math::max);
+            second.count(Count.CROSSINGS, crossings);
         } else {
             applied = countOutcomes(results, second);
             second.count(Count.LAST_TROUBLE_MICROS, (long) (due * 1e6));

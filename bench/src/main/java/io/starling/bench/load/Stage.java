@@ -14,7 +14,9 @@ record Stage(
         Clock clock,
         Timeline timeline,
         Evidence evidence,
-        Promises promises) {
+        Promises promises,
+        LibraryCpu library,
+        Borders borders) {
 
     /**
      * Returns the second in which to book a stretch of time that ends now. One that began in the measured time is booked

@@ -27,6 +27,7 @@ final class Subscriber implements WatchListener {
 
     final int seat;
     final int occupant;
+    private final String name;
     private final Subscribers all;
     private final Stage stage;
     private volatile Asked asked;
@@ -44,17 +45,22 @@ final class Subscriber implements WatchListener {
         this.stage = stage;
         this.seat = seat;
         this.occupant = occupant;
+        name = "q" + seat + "-" + occupant;
         asked = ask(1, due);
     }
 
     /** No other thread may know of this subscriber before. */
     void start() {
-        query = stage.client().watch("q" + seat + "-" + occupant, asked.question.query(), false, this);
+        query = stage.client().watch(name, asked.question.query(), false, this);
     }
 
-    void move(double due) {
-        asked = ask(asked.version + 1, due);
-        query().replace(asked.question.query());
+    /** Returns the call that tells the library. */
+    Runnable move(double due) {
+        Asked next = ask(asked.version + 1, due);
+        return () -> {
+            asked = next;
+            query().replace(next.question.query());
+        };
     }
 
     synchronized void end() {
@@ -96,23 +102,28 @@ final class Subscriber implements WatchListener {
 
     @Override
     public void onResult(StandingQuery standing, Changes changes) {
-        long snapshot = standing.exactThrough();
-        stage.promises().onNextResult(standing.name(), snapshot, resultSnapshot);
+        long snapshot = changes.snapshot();
+        stage.promises().onNextResult(name, snapshot, resultSnapshot);
         resultSnapshot = snapshot;
-        all.results.increment();
+        ProbeLanes.Lane own = lane;
+        if (own == null) {
+            own = all.lanes.ofThisThread();
+            lane = own;
+            onStale(standing, false); // From here on the library announces each change, starting from fresh.
+        }
+        own.results++;
         if (changes.first()) {
-            boolean isVeryFirst = lane == null;
-            lane = all.lanes.ofThisThread();
-            if (isVeryFirst) {
-                onStale(standing, false); // From here on the library announces each change, starting from fresh.
-            }
-            Asked answered = asked;
-            if (standing.version() == answered.version) {
-                stage.timeline()
-                        .at(answered.due)
-                        .end(answered.firstAnswer(), stage.clock().nanosSince(answered.due), 1);
-                stage.promises().onFirstAnswer(standing.name(), snapshot, answered.ackedBefore);
-            }
+            Asked newest = asked;
+            long version = standing.version();
+            double now = stage.clock().now();
+            own.defer(() -> onFirstAnswer(newest, version, snapshot, now));
+        }
+    }
+
+    private void onFirstAnswer(Asked newest, long version, long snapshot, double time) {
+        if (version == newest.version) {
+            stage.timeline().at(newest.due).end(newest.firstAnswer(), (long) (1e9 * (time - newest.due)), 1);
+            stage.promises().onFirstAnswer(name, snapshot, newest.ackedBefore);
         }
     }
 

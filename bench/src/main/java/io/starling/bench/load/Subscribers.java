@@ -4,11 +4,11 @@ import io.starling.bench.city.Questions;
 import io.starling.bench.measure.Count;
 import io.starling.bench.measure.Span;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -30,15 +30,18 @@ final class Subscribers {
     private record Newcomer(Subscriber subscriber, double due) {}
 
     final ProbeLanes lanes;
-    final LongAdder results = new LongAdder();
     private final Stage stage;
     private final Questions questions;
 
     /** By the seat's number divided by the number of parts. */
     private final AtomicReferenceArray<@Nullable Subscriber> seated;
 
-    private final AtomicInteger stale = new AtomicInteger();
+    private final LongAdder stale = new LongAdder();
     private final Queue<Newcomer> newcomers = new ArrayDeque<>();
+
+    /** A tick's calls to the library, which are made together so that their time can be told from the bench's. */
+    private final List<Runnable> calls = new ArrayList<>();
+
     private volatile int filled;
 
     Subscribers(Stage stage, ProbeLanes lanes) {
@@ -57,7 +60,6 @@ final class Subscribers {
             int wanted = (int) (seated.length() * stage.city().plan().queryShareAt(due));
             for (int order = filled; order < wanted; order++) {
                 seat(placeOf(order), 0, due);
-                filled = order + 1;
             }
             while (!newcomers.isEmpty() && newcomers.element().due < due - FIRST_ANSWER_GRACE_SECONDS) {
                 newcomers.remove().subscriber.markStaleIfUnanswered();
@@ -69,6 +71,9 @@ final class Subscribers {
                     visit(placeOf(order), visits / seated.length() + order, hurrying, due);
                 }
             }
+            stage.library().call(() -> calls.forEach(Runnable::run));
+            calls.clear();
+            filled = wanted;
         }
     }
 
@@ -79,22 +84,24 @@ final class Subscribers {
             return; // It has only just joined, in the warm-up, and might not get its first answer.
         }
         if (questions.isVisitor(seat) && (steps || hurrying)) {
-            at(place).move(due);
+            calls.add(at(place).move(due));
         } else if (questions.isRider(seat) && steps) {
             Subscriber rider = at(place);
             if (visit / VISITS_PER_STEP % Questions.STEPS_PER_RIDER == 0) {
                 seat(place, rider.occupant + 1, due);
-                rider.end();
+                calls.add(rider::end);
             } else {
-                rider.move(due);
+                calls.add(rider.move(due));
             }
         }
     }
 
     private void seat(int place, int occupant, double due) {
         Subscriber subscriber = new Subscriber(this, stage, seatOf(place), occupant, due);
-        subscriber.start();
-        seated.set(place, subscriber);
+        calls.add(() -> {
+            subscriber.start();
+            seated.setRelease(place, subscriber);
+        });
         newcomers.add(new Newcomer(subscriber, due));
     }
 
@@ -114,11 +121,11 @@ final class Subscribers {
     }
 
     void onStale() {
-        stale.incrementAndGet();
+        stale.increment();
     }
 
     void onFresh(double staleSince) {
-        stale.decrementAndGet();
+        stale.decrement();
         double now = stage.clock().now();
         stage.timeline()
                 .at(stage.bookingTime(staleSince, now))
@@ -129,11 +136,11 @@ final class Subscribers {
     void book(double since, double now) {
         Span second = stage.timeline().at(since);
         long micros = Math.round((now - since) * 1e6);
-        int staleNow = stale.get();
+        long staleNow = Math.max(0, stale.sum());
         second.count(Count.QUERY_MICROS, filled * micros);
         second.count(Count.STALE_QUERY_MICROS, staleNow * micros);
         second.count(Count.LAST_TROUBLE_MICROS, staleNow > 0 ? (long) (now * 1e6) : 0);
-        second.count(Count.RESULTS, results.sumThenReset());
+        second.count(Count.RESULTS, lanes.results.sumThenReset());
     }
 
     private Subscriber at(int place) {

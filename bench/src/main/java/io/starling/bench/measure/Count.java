@@ -23,7 +23,11 @@ public enum Count {
     /** How long after it was due a batch was handed to the client library. */
     GENERATOR_LAG_MICROS(true),
     /** The last time, from the start of the run, at which a query was stale or a report that was not applied was due. */
-    LAST_TROUBLE_MICROS(true);
+    LAST_TROUBLE_MICROS(true),
+    /** Applied reports that lie in another region than the applied one before them. An estimate, from a sample. */
+    CROSSINGS,
+    /** Regions that began to serve, by a move, a split or a merge. */
+    NEW_REGIONS;
 
     private final boolean peak;
 

@@ -117,7 +117,7 @@ public final class Figures {
                 .put("longestGeneratorLagMs", all.get(Count.GENERATOR_LAG_MICROS) / 1000);
     }
 
-    private static void putRegions(ObjectNode json, ClusterStatus status) {
+    private void putRegions(ObjectNode json, ClusterStatus status) {
         List<NodeStatus> nodes = status.getNodesList();
         List<RegionStatus> serving = status.getRegionsList().stream()
                 .filter(region -> region.getPhase().equals("serving"))
@@ -140,6 +140,8 @@ public final class Figures {
                         nodes.stream()
                                 .mapToLong(node -> node.getGateway().getBorderQueries())
                                 .sum())
+                .put("crossingsPerSecond", all.get(Count.CROSSINGS) / seconds)
+                .put("placed", all.get(Count.NEW_REGIONS))
                 .put("meanHostBusy", round(busy.getAverage()))
                 .put("busiestHostOverMean", busy.getAverage() > 0 ? round(busy.getMax() / busy.getAverage()) : 0)
                 .put("paceMs", status.getPaceMicros() / 1000.0);

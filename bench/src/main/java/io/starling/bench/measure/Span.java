@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.HdrHistogram.Histogram;
 
 /** The measures of the operations that were due in some stretch of time. Safe for any thread. */
@@ -13,7 +14,7 @@ public final class Span {
     /** Histograms count in this unit, to two digits, which keeps those of a long run small. */
     private static final long UNIT_NANOS = 50_000;
 
-    private final long[] counts = new long[Count.values().length];
+    private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
     private final long[] begun = new long[Wait.values().length];
     private final Map<Wait, Histogram> ended = new EnumMap<>(Wait.class);
 
@@ -22,12 +23,16 @@ public final class Span {
         return measure.ordinal();
     }
 
-    public synchronized void count(Count count, long value) {
-        counts[at(count)] = count.combine(counts[at(count)], value);
+    /** Takes no lock, and writes only what changes: every query counts here when a stream turns fresh. */
+    public void count(Count count, long value) {
+        long before = get(count);
+        if (count.combine(before, value) != before) {
+            counts.accumulateAndGet(at(count), value, count::combine);
+        }
     }
 
-    public synchronized long get(Count count) {
-        return counts[at(count)];
+    public long get(Count count) {
+        return counts.get(at(count));
     }
 
     /** Returns how fast one of the servers' counters grew, per second. */

@@ -11,9 +11,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CityTest {
     private static final Fleet FLEET = Plans.city(1, Scenario.RUSH, 0.05).fleet();
@@ -64,6 +66,29 @@ class CityTest {
         long jumps = Arrays.stream(misses).filter(meters -> meters > 150).count();
         assertThat(jumps).as("one in 10,000 of two fixes each").isBetween(25L, 60L);
         assertThat(misses[misses.length - (int) jumps]).isGreaterThan(850);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Scenario.class)
+    void aSliceReportsWhatItsObjectsDoAlone(Scenario scenario) {
+        Fleet fleet = Plans.city(7, scenario, 0.01).fleet();
+        Fix[] fixes = Stream.generate(Fix::new).limit(fleet.firstOf(1)).toArray(Fix[]::new);
+        for (int slice = 0; slice < fleet.slices(); slice += 7) {
+            fleet.reportSlice(slice, slice, fixes);
+            for (int object = fleet.firstOf(slice); object < fleet.firstOf(slice + 1); object++) {
+                assertThat(fixes[object - fleet.firstOf(slice)])
+                        .hasToString(report(fleet, object, slice).toString());
+            }
+        }
+    }
+
+    @Test
+    void tagsNeverChangeAndChangeBackWithinTheSteadyTime() {
+        double end = 100 + Fleet.STEADY_TAGS_SECONDS;
+        assertThat(share(object -> FLEET.tagSet(object, 100) == FLEET.tagSet(object, end)
+                        && IntStream.range(100, (int) end)
+                                .anyMatch(time -> FLEET.tagSet(object, time) != FLEET.tagSet(object, end))))
+                .isZero();
     }
 
     @Test
