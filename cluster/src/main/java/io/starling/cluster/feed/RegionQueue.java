@@ -1,5 +1,6 @@
 package io.starling.cluster.feed;
 
+import io.starling.api.Bytes;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
@@ -58,7 +59,7 @@ final class RegionQueue {
                 int done = apply(piece, piece.contentsOf == 0 ? Integer.MAX_VALUE : budget);
                 bytes -= done;
                 budget -= piece.contentsOf == 0 ? 0 : done;
-                finished = piece.at == piece.rows.length;
+                finished = piece.at == piece.rows.to();
                 if (finished) {
                     applied |= piece.contentsOf;
                     continue;
@@ -74,10 +75,10 @@ final class RegionQueue {
     /** Applies rows until it has had enough bytes, and returns how many. */
     private int apply(Piece piece, int enoughBytes) {
         int from = piece.at;
-        int stop = from + Math.min(piece.rows.length - from, enoughBytes);
+        int stop = from + Math.min(piece.rows.to() - from, enoughBytes);
         int at = from;
         while (at < stop) {
-            at = Rows.apply(piece.rows, at, piece.snapshot, scratch, sink);
+            at = Rows.apply(piece.rows.array(), at, piece.snapshot, scratch, sink);
         }
         piece.at = at;
         return at - from;
@@ -86,13 +87,14 @@ final class RegionQueue {
     private static final class Piece {
         final long snapshot;
         final long contentsOf;
-        final byte[] rows;
+        final Bytes rows;
         int at;
 
         Piece(FeedRows from) {
             snapshot = from.getSnapshot();
             contentsOf = from.getContentsOf();
-            rows = from.getRows().toByteArray();
+            rows = Bytes.of(from.getRows());
+            at = rows.from();
         }
     }
 }

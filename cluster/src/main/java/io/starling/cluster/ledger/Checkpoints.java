@@ -3,10 +3,8 @@ package io.starling.cluster.ledger;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.table.TableImage;
-import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.ImagePart;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +17,7 @@ final class Checkpoints {
     /** The log levels off at this multiple of the tables' size. More means less writing, and a slower restart. */
     private static final int LOG_BYTES_PER_TABLE_BYTE = 4;
 
+    private static final int WRITE_BYTES = 128 << 10;
     private static final long LEAST_GAP_BYTES = 4 << 10;
     private static final long LEAST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -27,6 +26,7 @@ final class Checkpoints {
     private final Copies copies;
     private final SharedLog log;
     private final DoubleConsumer seconds;
+    private final RecordBuffer buffer = new RecordBuffer();
 
     /** For each checkpoint that is being written, the first segment that it will make needless. */
     private final ArrayDeque<Long> saving = new ArrayDeque<>();
@@ -107,13 +107,18 @@ final class Checkpoints {
         }
     }
 
-    private static void write(Disk disk, CheckpointHead head, List<ImagePart> parts) {
+    private void write(Disk disk, CheckpointHead head, List<ImagePart> parts) {
         try (Disk.File file = disk.open(LedgerFiles.UNFINISHED_CHECKPOINT)) {
             file.truncate(0);
-            long offset = Records.append(file, 0, ByteBuffer.wrap(head.toByteArray()));
+            long offset = 0;
+            buffer.add(head);
             for (ImagePart part : parts) {
-                offset = Records.append(file, offset, ByteBuffer.wrap(part.toByteArray()));
+                if (buffer.size() >= WRITE_BYTES) {
+                    offset = buffer.drainTo(file, offset);
+                }
+                buffer.add(part);
             }
+            buffer.drainTo(file, offset);
             file.sync();
         }
         disk.rename(

@@ -1,12 +1,16 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.LogEntries;
 import io.starling.cluster.wire.LogStep;
+import io.starling.cluster.wire.RowResult;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.ShardCut;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +131,22 @@ final class Copy {
     LogStep nextStep() {
         LogStep step = log.stepFrom(applied());
         return step != null && step.getTo() <= log.length() ? step : null;
+    }
+
+    /** Whether there is a step to apply, or a snapshot to reach. */
+    boolean canAdvance() {
+        return nextStep() != null || (!cuts.isEmpty() && cuts.getFirst().length() <= applied());
+    }
+
+    /** Applies a step that starts at what has been applied, and returns its number of rows. */
+    int apply(Applier applier, LogStep step, Consumer<List<RowResult>> onEntry) {
+        return applier.apply(table, log.rows(applied(), step.getTo()), step.getSnapshot(), onEntry);
+    }
+
+    /** No replica needs the entries up to this number from here any more. */
+    void onAppliedByAll(long number) {
+        appliedByAll = number;
+        log.dropThrough(Math.min(number, applied()));
     }
 
     /** Whether more is committed, but the cut that said at which snapshot was missed. */

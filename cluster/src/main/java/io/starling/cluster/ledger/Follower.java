@@ -21,14 +21,16 @@ final class Follower {
     private final Copies copies;
     private final SharedLog log;
     private final ImageFetcher images;
+    private final Rounds rounds;
     private final BitSet gaps = new BitSet();
     private boolean progressDue;
 
-    Follower(Env env, Copies copies, SharedLog log, ImageFetcher images) {
+    Follower(Env env, Copies copies, SharedLog log, ImageFetcher images, Rounds rounds) {
         this.env = env;
         this.copies = copies;
         this.log = log;
         this.images = images;
+        this.rounds = rounds;
     }
 
     void onAppends(Appends message) {
@@ -39,7 +41,7 @@ final class Follower {
             if (copy == null || copy.primary || copy.epoch != entries.getEpoch()) {
                 continue;
             }
-            copy.appliedByAll = append.getAppliedByAll();
+            copy.onAppliedByAll(append.getAppliedByAll());
             append.getStepsList().forEach(copy.log::learn);
             if (append.getTooOld()) {
                 if (entries.getAfter() == copy.applied()) {
@@ -50,6 +52,7 @@ final class Follower {
             } else if (!log.isFull() && !copy.isFull() && copy.extend(entries, nowNanos)) {
                 log.add(copy, LogFact.newBuilder().setEntries(entries));
             }
+            rounds.onNews(copy);
         }
     }
 

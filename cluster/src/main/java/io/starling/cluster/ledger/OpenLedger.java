@@ -3,7 +3,6 @@ package io.starling.cluster.ledger;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.ShardWatcher;
-import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
@@ -11,17 +10,13 @@ import io.starling.cluster.wire.EpochAdopted;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LedgerReport;
 import io.starling.cluster.wire.LogFact;
-import io.starling.cluster.wire.LogStep;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.Shard;
-import io.starling.cluster.wire.StepApplied;
 import io.starling.cluster.wire.View;
 import io.starling.model.Invariant;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,15 +27,6 @@ final class OpenLedger {
 
     /** In a large cluster most nodes have no copy, and should sleep. */
     private static final long EMPTY_TICK_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** After this many rows, other messages get their turn. */
-    private static final int SLICE_ROWS = 8_000;
-
-    /** A write passes this thread several times before its ack, and each time it waits for a slice of backups. */
-    private static final int BACKUP_SLICE_ROWS = 1_000;
-
-    /** How often new cuts may put the primaries ahead of the backups that are left in a round. */
-    private static final int MOST_JUMPS = 2;
 
     /** An old primary gets this long to answer for its last entries before its copy is deleted. */
     private static final long UNLISTED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -54,7 +40,6 @@ final class OpenLedger {
     private final Peer self;
     private final Copies copies;
     private final ShardWatcher watcher;
-    private final Applier applier;
     private final SharedLog log;
     private final Checkpoints checkpoints;
     private final Intake intake;
@@ -63,19 +48,13 @@ final class OpenLedger {
     private final ImageServer imageServer;
     private final ImageFetcher imageFetcher;
     private final Reads reads;
-    private final DoubleConsumer appliedRows;
+    private final Rounds rounds;
     private final DoubleConsumer copiesGauge;
     private final DoubleConsumer tableBytesGauge;
-    private final ArrayDeque<Copy> round = new ArrayDeque<>();
     private long viewVersion;
     private long newestSnapshot;
     private long reportedNanos;
     private long ticks;
-    private boolean mayApply;
-    private boolean cutUnflushed;
-    private boolean primariesDue;
-    private int jumps;
-    private int unflushedRows;
 
     OpenLedger(Env env, Env.Lane lane, Recovery recovery, ShardWatcher watcher) {
         this.env = env;
@@ -85,16 +64,15 @@ final class OpenLedger {
                 .setIncarnation(env.incarnation())
                 .build();
         copies = recovery.copies;
-        applier = new Applier(watcher);
         log = new SharedLog(env, copies, recovery.segments, this::report);
         checkpoints = new Checkpoints(env, lane, copies, log);
         intake = new Intake(env, copies, log);
         shipper = new Shipper(env, copies);
         imageServer = new ImageServer(env, copies);
         imageFetcher = new ImageFetcher(env, lane, copies, checkpoints, this::onInstalled);
-        follower = new Follower(env, copies, log, imageFetcher);
         reads = new Reads(env, copies);
-        appliedRows = env.meters().counter("ledger_applied_rows_total", "Writes applied to this node's copies.");
+        rounds = new Rounds(env, copies, log, intake, reads, watcher);
+        follower = new Follower(env, copies, log, imageFetcher, rounds);
         copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
         tableBytesGauge = env.meters().gauge("ledger_table_bytes", "The size of this node's tables.");
         for (Copy copy : copies) {
@@ -110,10 +88,7 @@ final class OpenLedger {
                 intake.onBatches(from, message.getWrites(), newestSnapshot);
                 shipper.wake();
             }
-            case APPENDS -> {
-                follower.onAppends(message.getAppends());
-                mayApply = true;
-            }
+            case APPENDS -> follower.onAppends(message.getAppends());
             case PROGRESS -> shipper.onProgress(from.node(), message.getProgress());
             case IMAGE_ASK -> imageServer.onAsk(from, message.getImageAsk());
             case IMAGE_CHUNK -> imageFetcher.onChunk(message.getImageChunk());
@@ -155,18 +130,14 @@ final class OpenLedger {
                 copy.onCut(cut.getSnapshot(), cut.getShards(copy.shard));
             }
         }
-        mayApply = true;
-        cutUnflushed = true;
-        primariesDue = true;
+        rounds.onCut();
     }
 
     /** Sends and syncs first, since the next cut waits for that, and applies while the disk works. */
     void work() {
         shipper.flush();
         log.flush();
-        if (mayApply || !round.isEmpty()) {
-            apply();
-        }
+        rounds.work();
         intake.flush();
         follower.flush();
     }
@@ -222,90 +193,7 @@ final class OpenLedger {
         watcher.opened(copy.shard, copy.table, copy.reached);
         follower.resume(copy);
         log.refresh();
-        mayApply = true;
-    }
-
-    /**
-     * Visits the copies in rounds, so that none starves on a saturated node. Primaries go first in a round, since acks
-     * and regions wait for them.
-     */
-    private void apply() {
-        planRound();
-        int rows = 0;
-        boolean primaries = !round.isEmpty() && round.getFirst().primary;
-        while (!round.isEmpty()
-                && rows < (primaries ? SLICE_ROWS : BACKUP_SLICE_ROWS)
-                && (rows == 0 || round.getFirst().primary == primaries)) {
-            Copy copy = round.removeFirst();
-            if (copies.get(copy.shard) == copy) {
-                primaries = copy.primary;
-                rows += advance(copy);
-                mayApply |= copy.nextStep() != null;
-            }
-        }
-        unflushedRows += rows;
-        boolean awaited = primaries || round.isEmpty() || unflushedRows >= SLICE_ROWS;
-        if (awaited && (unflushedRows > 0 || cutUnflushed)) {
-            intake.flush();
-            watcher.flush();
-            reads.flush();
-            appliedRows.accept(unflushedRows);
-            unflushedRows = 0;
-        }
-        cutUnflushed &= mayApply || !round.isEmpty();
-        if (mayApply || !round.isEmpty()) {
-            env.execute(() -> {});
-        }
-    }
-
-    private void planRound() {
-        if (round.isEmpty()) {
-            for (Copy copy : copies) {
-                if (!copy.primary) {
-                    round.addLast(copy);
-                }
-            }
-            jumps = 0;
-            mayApply = false;
-            putPrimariesFirst();
-        } else if (primariesDue && !round.getFirst().primary && jumps < MOST_JUMPS) {
-            jumps++;
-            putPrimariesFirst();
-        }
-    }
-
-    private void putPrimariesFirst() {
-        primariesDue = false;
-        for (Copy copy : copies) {
-            if (copy.primary) {
-                round.addFirst(copy);
-            }
-        }
-    }
-
-    /** Applies whole steps until it has had a slice, and returns how many rows that was. */
-    private int advance(Copy copy) {
-        LongConsumer onReached = snapshot -> {
-            copy.table.freeClaims(snapshot);
-            reads.onUnchangedThrough(copy, snapshot);
-            watcher.reached(copy.shard, snapshot);
-        };
-        copy.reach(onReached);
-        int rows = 0;
-        for (LogStep step = copy.nextStep(); step != null && rows < SLICE_ROWS; step = copy.nextStep()) {
-            reads.onUnchangedThrough(copy, step.getSnapshot() - 1);
-            while (copy.applied() < step.getTo()) {
-                rows += applier.apply(copy.table, copy.log.rows(copy.applied() + 1), step.getSnapshot());
-                intake.onApplied(copy, applier.exceptions());
-            }
-            var stepped = StepApplied.newBuilder()
-                    .setShard(copy.shard)
-                    .setEpoch(copy.epoch)
-                    .setStep(step);
-            log.add(copy, LogFact.newBuilder().setStepped(stepped));
-            copy.reach(onReached);
-        }
-        return rows;
+        rounds.onNews(copy);
     }
 
     /** Replaces the tick that was due. */
@@ -321,7 +209,7 @@ final class OpenLedger {
     private void tick() {
         tickIn(copies.count() == 0 ? EMPTY_TICK_NANOS : TICK_NANOS);
         long nowNanos = env.nanos();
-        shipper.tick();
+        shipper.release();
         for (Copy copy : copies) {
             if (copy.unlisted && nowNanos - copy.unlistedNanos > UNLISTED_NANOS) {
                 delete(copy);
@@ -343,7 +231,6 @@ final class OpenLedger {
     }
 
     private void trim(Copy copy, long nowNanos) {
-        copy.log.dropThrough(Math.min(copy.appliedByAll, copy.applied()));
         if (imageServer.isServing(copy.shard, nowNanos)) {
             copy.log.dropOld(copy.applied(), Long.MIN_VALUE, KEPT_BYTES_BEHIND_IMAGE);
         } else {

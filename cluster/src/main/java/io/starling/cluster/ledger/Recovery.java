@@ -165,9 +165,7 @@ final class Recovery {
                 || copy.log.length() < step.getTo()) {
             return null;
         }
-        while (copy.applied() < step.getTo()) {
-            applier.apply(copy.table, copy.log.rows(copy.applied() + 1), step.getSnapshot());
-        }
+        copy.apply(applier, step, exceptions -> {});
         copy.table.freeClaims(step.getSnapshot());
         copy.log.learn(step);
         copy.log.dropOld(copy.applied(), nowNanos, KEPT_BYTES);

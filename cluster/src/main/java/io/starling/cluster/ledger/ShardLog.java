@@ -38,6 +38,15 @@ final class ShardLog {
         return entry(number).rows();
     }
 
+    /** The entries past {@code from} and up to {@code to}. */
+    List<ByteString> rows(long from, long to) {
+        List<ByteString> run = new ArrayList<>((int) Math.max(0, to - from));
+        for (long number = from + 1; number <= to; number++) {
+            run.add(rows(number));
+        }
+        return run;
+    }
+
     /** The size of the entries past {@code from} and up to {@code to}, as far as they are held. */
     long bytes(long from, long to) {
         return endBytes(to) - endBytes(from);

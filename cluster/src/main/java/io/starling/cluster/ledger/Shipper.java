@@ -1,13 +1,14 @@
 package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.Appends;
 import io.starling.cluster.wire.BackupProgress;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LogEntries;
 import io.starling.cluster.wire.ShardAppend;
 import io.starling.cluster.wire.ShardProgress;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ final class Shipper {
     private final Env env;
     private final Copies copies;
     private final Pacer pacer;
+    private final long[] leastApplied = new long[Shards.COUNT];
 
     /** By node, and then by shard. */
     private Map<String, Map<Integer, Backup>> backups = Map.of();
@@ -105,16 +107,18 @@ final class Shipper {
             backup.heard = true;
             wanted = true;
         }
+        release();
     }
 
-    /** Works out how much of each primary's log no backup needs any more. */
-    void tick() {
-        Map<Integer, Long> least = new HashMap<>();
-        backups.values()
-                .forEach(ofNode -> ofNode.forEach((shard, backup) -> least.merge(shard, backup.applied, Math::min)));
+    /** Lets go of the entries that no backup needs. The sooner that is, the fewer of them a collection has to copy. */
+    void release() {
+        Arrays.fill(leastApplied, Long.MAX_VALUE);
+        for (Map<Integer, Backup> ofNode : backups.values()) {
+            ofNode.forEach((shard, backup) -> leastApplied[shard] = Math.min(leastApplied[shard], backup.applied));
+        }
         for (Copy copy : copies) {
             if (copy.primary) {
-                copy.appliedByAll = Math.min(copy.applied(), least.getOrDefault(copy.shard, Long.MAX_VALUE));
+                copy.onAppliedByAll(Math.min(copy.applied(), leastApplied[copy.shard]));
             }
         }
     }

@@ -45,11 +45,14 @@ public final class Records {
         for (ByteBuffer part : parts) {
             into.put(part.duplicate());
         }
-        int length = into.position() - start - HEADER_BYTES;
-        // A slice is big-endian whatever the order of the caller's buffer.
-        ByteBuffer header = into.slice(start, HEADER_BYTES);
-        header.putInt(length).putInt(checksum(into.slice(start + HEADER_BYTES, length)));
-        header.putInt(checksum(header.slice(0, 8)));
+        seal(into.slice(start, into.position() - start));
+    }
+
+    /** Fills in the header of a record whose payload is in place. The buffer is a fresh slice of just that record. */
+    public static void seal(ByteBuffer record) {
+        int length = record.limit() - HEADER_BYTES;
+        record.putInt(length).putInt(checksum(record.slice(HEADER_BYTES, length)));
+        record.putInt(checksum(record.slice(0, 8)));
     }
 
     private static int checksum(ByteBuffer bytes) {

@@ -4,6 +4,7 @@ import io.starling.cluster.env.Shards;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Hashes ids. With the seed 0 the hash picks the shard, so it is part of the disk format. */
 public final class Ids {
@@ -36,6 +37,27 @@ public final class Ids {
             hash = fold(hash ^ (long) LONG.get(bytes, end - Long.BYTES));
         }
         return (int) (fold(hash) >>> 16);
+    }
+
+    /** Compares four words at a time, of which the last overlap. A loop's end would be guessed wrong for most ids. */
+    public static boolean equal(byte[] a, int aOffset, byte[] b, int bOffset, int length) {
+        if (length < Long.BYTES) {
+            return Arrays.equals(a, aOffset, aOffset + length, b, bOffset, bOffset + length);
+        }
+        int last = length - Long.BYTES;
+        long difference = difference(a, aOffset + last, b, bOffset + last);
+        for (int from = 0; from < last; from += 4 * Long.BYTES) {
+            for (int word = 0; word < 4; word++) {
+                int beyond = from + word * Long.BYTES - last;
+                int at = last + (beyond & beyond >> 31);
+                difference |= difference(a, aOffset + at, b, bOffset + at);
+            }
+        }
+        return difference == 0;
+    }
+
+    private static long difference(byte[] a, int aOffset, byte[] b, int bOffset) {
+        return (long) LONG.get(a, aOffset) ^ (long) LONG.get(b, bOffset);
     }
 
     private static long fold(long value) {

@@ -1,8 +1,10 @@
 package io.starling.cluster.ledger.rows;
 
+import io.starling.api.Cursor;
 import io.starling.api.v1.Write;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -28,9 +30,8 @@ public final class Row {
     static final int TTL = 32;
     static final int PAYLOAD = 64;
     private static final int OP_MASK = 3;
+    private static final int HALF_TURN_E7 = 1_800_000_000;
     private static final long MOST_TTL_MICROS = Limits.TTL_SECONDS * 1_000_000L;
-
-    public byte[] bytes = new byte[0];
 
     /** The number of a {@link Write.Op}. */
     public int op;
@@ -51,64 +52,46 @@ public final class Row {
     public int payloadOffset;
     public int payloadLength;
 
-    private int at;
-    private int end;
-
     /**
-     * Reads the row that starts at {@code offset}, and returns where the next one starts.
+     * Reads the next row. The offsets that it sets are those of the cursor's array.
      *
-     * @throws Malformed if no whole row lies before {@code limit}
+     * @throws Cursor.Broken if no whole row follows
      */
-    public int read(byte[] from, int offset, int limit) {
-        bytes = from;
-        at = offset;
-        end = limit;
-        int flags = from[take(1)];
+    public void read(Cursor in) {
+        int flags = in.oneByte();
         op = flags & OP_MASK;
-        idLength = from[take(1)];
-        Malformed.unless(idLength >= 1 && idLength <= Limits.ID_BYTES, "a row's id has a wrong length");
-        idOffset = take(idLength);
+        idLength = in.oneByte();
+        idOffset = in.skip(idLength);
+        epoch = 0;
+        seq = 0;
         if (op == Write.Op.UPDATE_VALUE || op == Write.Op.REMOVE_VALUE) {
-            seq = readCount();
-            epoch = (flags & EPOCH) == 0 ? 0 : readCount();
+            seq = in.varint();
+            epoch = (flags & EPOCH) == 0 ? 0 : in.varint();
         }
+        boolean inRange = idLength >= 1 && idLength <= Limits.ID_BYTES && (seq | epoch) >= 0;
         if (op == Write.Op.UPDATE_VALUE) {
-            lonE7 = readInt(-1_800_000_000, 1_800_000_000);
-            latE7 = readInt(-900_000_000, 900_000_000);
-            speedMicros = (flags & SPEED) == 0 ? ObjectState.NO_SPEED : readInt(0, Limits.SPEED * 1_000_000);
-            headingE7 = (flags & HEADING) == 0 ? ObjectState.NO_HEADING : readInt(-1_800_000_000, 1_800_000_000);
-            ttlMicros = (flags & TTL) == 0 ? 0 : readCount();
-            Malformed.unless(ttlMicros <= MOST_TTL_MICROS, "a row's ttl is out of range");
+            inRange &= readReport(in, flags);
+        }
+        if (!inRange) {
+            throw new Cursor.Broken("a field is out of range");
         }
         hasPayload = (flags & PAYLOAD) != 0;
-        long length = hasPayload ? readCount() : 0;
-        payloadOffset = take(length);
+        long length = hasPayload ? in.varint() : 0;
+        payloadOffset = in.skip(length);
         payloadLength = (int) length;
-        return at;
     }
 
-    private int take(long count) {
-        Malformed.unless(count <= end - at, "a row is cut off");
-        int start = at;
-        at += (int) count;
-        return start;
-    }
-
-    private int readInt(int least, int most) {
-        int value = (int) INT.get(bytes, take(Integer.BYTES));
-        Malformed.unless(value >= least && value <= most, "a row's place, speed or heading is out of range");
-        return value;
-    }
-
-    private long readCount() {
-        long value = 0;
-        for (int shift = 0; shift < 63; shift += 7) {
-            byte next = bytes[take(1)];
-            value |= (long) (next & 0x7F) << shift;
-            if (next >= 0) {
-                return value;
-            }
-        }
-        throw new Malformed("a row's number is over 63 bits");
+    /** Returns whether all is in range. */
+    private boolean readReport(Cursor in, int flags) {
+        lonE7 = in.fixed32();
+        latE7 = in.fixed32();
+        speedMicros = (flags & SPEED) == 0 ? ObjectState.NO_SPEED : in.fixed32();
+        headingE7 = (flags & HEADING) == 0 ? ObjectState.NO_HEADING : in.fixed32();
+        ttlMicros = (flags & TTL) == 0 ? 0 : in.varint();
+        return Box.GLOBE.contains(lonE7, latE7)
+                && ((flags & SPEED) == 0 || (speedMicros >= 0 && speedMicros <= Limits.SPEED * 1_000_000))
+                && ((flags & HEADING) == 0 || (headingE7 >= -HALF_TURN_E7 && headingE7 <= HALF_TURN_E7))
+                && ttlMicros >= 0
+                && ttlMicros <= MOST_TTL_MICROS;
     }
 }

@@ -1,298 +1,159 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
-import io.starling.api.v1.Filter;
-import io.starling.api.v1.Mark;
-import io.starling.api.v1.MarkKey;
-import io.starling.api.v1.Member;
-import io.starling.api.v1.Outcome;
-import io.starling.api.v1.StoredObject;
-import io.starling.api.v1.Write;
+import io.starling.api.Cursor;
 import io.starling.cluster.feed.ShardWatcher;
-import io.starling.cluster.ledger.rows.Labels;
-import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.wire.RowResult;
-import io.starling.model.Limits;
-import io.starling.model.ObjectState;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What each write means. The result depends on nothing but the table, the entry and its snapshot. */
+/**
+ * Takes a step's rows to their records. Reads that do not depend on each other wait for memory together, so rows go in
+ * groups, across the ends of entries: first all their index cells are read, then all their records.
+ */
 public final class Applier {
-    /** Rows whose cache misses are made to overlap. */
-    private static final int GROUP_ROWS = 32;
+    private static final int GROUP_ROWS = 128;
+    private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
-    private static final int KEPT_BUFFER_BYTES = 1 << 14;
-    private static final int ROWS_PER_SWEPT_SLOT = 8;
+    // Two slots for each entry, but many at a time, which is one stream from memory.
+    private static final int ENTRIES_PER_SWEEP = 32;
+    private static final int SLOTS_PER_SWEEP = 64;
 
     /** More than one, or a fleet of short-lived ids would outrun the sweep and the table would grow for ever. */
     private static final int SWEPT_SLOTS_PER_NEW_ID = 4;
 
-    private final @Nullable ShardWatcher watcher;
+    private final Effects effects;
+    private final Cursor in = new Cursor();
+    private final byte[] buffer = new byte[KEPT_BUFFER_BYTES];
     private final Row[] rows = new Row[GROUP_ROWS];
     private final int[] hashes = new int[GROUP_ROWS];
-    private final byte[] buffer = new byte[KEPT_BUFFER_BYTES];
-    private final List<RowResult> exceptions = new ArrayList<>();
-    private int rowNumber;
+    private final int[] guesses = new int[GROUP_ROWS];
+
+    /** For each entry that ends in the group, the number of the group's rows up to its end. */
+    private final int[] entryEnds = new int[GROUP_ROWS];
+
+    private int rowCount;
+    private int entryCount;
+    private int idsBeforeEntry;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
     private int touched;
 
     public Applier(@Nullable ShardWatcher watcher) {
-        this.watcher = watcher;
+        effects = new Effects(watcher);
         Arrays.setAll(rows, i -> new Row());
     }
 
-    /** The rows of the last entry that were not simply applied. */
-    public List<RowResult> exceptions() {
-        return exceptions;
-    }
-
     /**
-     * Applies the table's next entry and returns its number of rows. A row that cannot be read is skipped with all that
-     * follow it, since to stop would stop every copy for ever.
+     * Applies the table's next entries and returns their number of rows. A row that cannot be read is skipped with the
+     * rest of its entry, since to stop would stop every copy for ever.
+     *
+     * @param onEntry gets, after each entry, those of its rows that were not simply applied, in a list that is used again
      */
-    public int apply(Table table, ByteString entry, long snapshot) {
-        int size = entry.size();
-        byte[] bytes = size <= buffer.length ? buffer : new byte[size];
-        entry.copyTo(bytes, 0);
-        exceptions.clear();
-        rowNumber = 0;
+    public int apply(Table table, List<ByteString> entries, long snapshot, Consumer<List<RowResult>> onEntry) {
         table.snapshot = snapshot;
-        table.applied++;
-        int idsBefore = table.ids;
-        int at = 0;
-        while (at < size) {
-            int count = 0;
-            try {
-                for (; at < size && count < GROUP_ROWS; count++) {
-                    at = rows[count].read(bytes, at, size);
-                    hashes[count] = table.index.hash(bytes, rows[count].idOffset, rows[count].idLength);
-                }
-            } catch (Malformed e) {
-                applyGroup(table, count);
-                invalid(String.valueOf(e.getMessage()));
-                break;
+        idsBeforeEntry = table.ids;
+        int applied = 0;
+        for (int from = 0, to; from < entries.size(); from = to) {
+            int size = entries.get(from).size();
+            for (to = from + 1; to < entries.size() && entries.get(to).size() <= buffer.length - size; to++) {
+                size += entries.get(to).size();
             }
-            applyGroup(table, count);
+            applied +=
+                    apply(table, entries.subList(from, to), size <= buffer.length ? buffer : new byte[size], onEntry);
         }
-        table.sweep(2 + rowNumber / ROWS_PER_SWEPT_SLOT + (table.ids - idsBefore) * SWEPT_SLOTS_PER_NEW_ID);
-        return rowNumber;
+        return applied;
     }
 
-    private void applyGroup(Table table, int count) {
-        // Reads that do not depend on each other wait for memory together, and not one after another.
+    private int apply(Table table, List<ByteString> entries, byte[] bytes, Consumer<List<RowResult>> onEntry) {
+        int at = 0;
+        for (ByteString entry : entries) {
+            entry.copyTo(bytes, at);
+            at += entry.size();
+        }
+        effects.readFrom(bytes);
+        int applied = 0;
+        at = 0;
+        for (ByteString entry : entries) {
+            in.open(bytes, at, at + entry.size());
+            at += entry.size();
+            try {
+                while (!readRows(table)) {
+                    applied += applyGroup(table, onEntry);
+                }
+            } catch (Cursor.Broken e) {
+                applied += applyGroup(table, onEntry);
+                effects.invalid("a row cannot be read: " + e.getMessage());
+            }
+            entryEnds[entryCount++] = rowCount;
+            if (entryCount == entryEnds.length) {
+                applied += applyGroup(table, onEntry);
+            }
+        }
+        return applied + applyGroup(table, onEntry);
+    }
+
+    /** Returns whether the rest of the entry has fitted into the group. */
+    private boolean readRows(Table table) {
+        for (; in.hasMore() && rowCount < GROUP_ROWS; rowCount++) {
+            Row row = rows[rowCount];
+            row.read(in);
+            hashes[rowCount] = table.index.hash(in.bytes(), row.idOffset, row.idLength);
+        }
+        return !in.hasMore();
+    }
+
+    private int applyGroup(Table table, Consumer<List<RowResult>> onEntry) {
+        int count = rowCount;
+        fetch(table, count);
+        int from = 0;
+        for (int entry = 0; entry < entryCount; entry++) {
+            applyRows(table, from, entryEnds[entry]);
+            from = entryEnds[entry];
+            endEntry(table, onEntry);
+        }
+        applyRows(table, from, count);
+        rowCount = 0;
+        entryCount = 0;
+        return count;
+    }
+
+    /** Each loop is short and has no branch that waits for memory, so that many of its reads are under way at once. */
+    private void fetch(Table table, int count) {
         int sum = 0;
         for (int i = 0; i < count; i++) {
             sum += table.index.touch(hashes[i]);
         }
         for (int i = 0; i < count; i++) {
-            int slot = table.index.guess(hashes[i]);
-            sum += slot == IdIndex.ABSENT ? 0 : table.pages.touch(slot);
+            guesses[i] = table.index.guess(hashes[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += guesses[i] == IdIndex.ABSENT ? 0 : table.pages.touch(guesses[i]);
         }
         touched = sum;
-        for (int i = 0; i < count; i++, rowNumber++) {
+    }
+
+    private void applyRows(Table table, int from, int to) {
+        byte[] bytes = in.bytes();
+        for (int i = from; i < to; i++) {
             Row row = rows[i];
-            int slot = table.index.find(hashes[i], row.bytes, row.idOffset, row.idLength);
-            try {
-                switch (row.op) {
-                    case Write.Op.UPDATE_VALUE -> update(table, slot, row);
-                    case Write.Op.REMOVE_VALUE -> remove(table, slot, row);
-                    case Write.Op.MARK_VALUE -> mark(table, slot, row);
-                    default -> restore(table, slot, row);
-                }
-            } catch (Malformed e) {
-                invalid(String.valueOf(e.getMessage()));
+            int slot = guesses[i];
+            if (slot == IdIndex.ABSENT || !table.index.hasId(slot, bytes, row.idOffset, row.idLength)) {
+                slot = table.index.find(hashes[i], bytes, row.idOffset, row.idLength);
             }
+            effects.apply(table, slot, row);
         }
     }
 
-    private void update(Table table, int found, Row row) {
-        if (!isNewer(table, found, row.epoch, row.seq)) {
-            return;
-        }
-        int slot = slotFor(table, found, row);
-        boolean labelsChanged = false;
-        int labels = table.pages.getInt(slot, Pages.LABELS);
-        if (row.hasPayload && !table.labelSets.hasTags(labels, row.bytes, row.payloadOffset, row.payloadLength)) {
-            ByteString tags = ByteString.copyFrom(row.bytes, row.payloadOffset, row.payloadLength);
-            labelsChanged = table.setLabels(slot, tags.concat(table.labelSets.marks(labels)));
-        }
-        long expires = row.ttlMicros == 0 ? ObjectState.NEVER : table.snapshot + row.ttlMicros;
-        place(table, slot, row, table.snapshot, expires, labelsChanged);
-    }
-
-    private void place(Table table, int slot, Row row, long reported, long expires, boolean labelsChanged) {
-        Pages pages = table.pages;
-        boolean wasPresent = pages.isPresent(slot, table.snapshot);
-        int oldLonE7 = pages.getInt(slot, Pages.LON);
-        int oldLatE7 = pages.getInt(slot, Pages.LAT);
-        setOrder(pages, slot, row, reported);
-        pages.setState(slot, Pages.PLACED);
-        pages.setLong(slot, Pages.EXPIRES, expires);
-        pages.setInt(slot, Pages.LON, row.lonE7);
-        pages.setInt(slot, Pages.LAT, row.latE7);
-        pages.setInt(slot, Pages.SPEED, row.speedMicros);
-        pages.setInt(slot, Pages.HEADING, row.headingE7);
-        if (watcher == null) {
-            return;
-        }
-        if (expires > table.snapshot) {
-            watcher.placed(table.key(slot), labelsChanged, wasPresent, oldLonE7, oldLatE7);
-        } else if (wasPresent) {
-            watcher.removed(table.key(slot), oldLonE7, oldLatE7);
-        }
-    }
-
-    private void remove(Table table, int found, Row row) {
-        if (isNewer(table, found, row.epoch, row.seq)) {
-            int slot = slotFor(table, found, row);
-            table.setLabels(slot, ByteString.EMPTY);
-            unplace(table, slot, row, table.snapshot);
-        }
-    }
-
-    private void unplace(Table table, int slot, Row row, long reported) {
-        Pages pages = table.pages;
-        boolean wasPlaced = pages.state(slot) == Pages.PLACED;
-        setOrder(pages, slot, row, reported);
-        pages.setState(slot, Pages.REMOVED);
-        if (wasPlaced && watcher != null) {
-            watcher.removed(table.key(slot), pages.getInt(slot, Pages.LON), pages.getInt(slot, Pages.LAT));
-        }
-    }
-
-    private void mark(Table table, int found, Row row) {
-        Mark mark = payload(row, Mark.parser());
-        byte[] name = Claims.name(row.bytes, row.idOffset, row.idLength, mark.getKeyBytes());
-        Claims.Claim claim = table.claims.find(name, table.snapshot);
-        if (claim == null) {
-            claim = new Claims.Claim(table.snapshot, markOnce(table, found, row, mark));
-            table.claims.add(name, claim);
-        }
-        if (claim.outcome() == Outcome.INVALID) {
-            invalid("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first");
-        } else if (claim.outcome() != Outcome.APPLIED || claim.snapshot() != table.snapshot) {
-            exceptions.add(result(claim.outcome(), claim.snapshot()).build());
-        }
-    }
-
-    /** The condition sees the labels of an expired object too, since they stay. */
-    private Outcome markOnce(Table table, int found, Row row, Mark mark) {
-        Member before = Labels.decode(found == IdIndex.ABSENT ? ByteString.EMPTY : table.labels(found));
-        if (!matches(mark.getCondition(), before)) {
-            return Outcome.CONFLICT;
-        }
-        Set<String> marks = new HashSet<>(before.getMarksList());
-        mark.getDropList().forEach(marks::remove);
-        marks.addAll(mark.getAddList());
-        if (marks.size() > Limits.TAGS) {
-            return Outcome.INVALID;
-        }
-        int slot = slotFor(table, found, row);
-        boolean changed = table.setLabels(slot, Labels.encode(before.getTagsList(), marks));
-        if (changed && watcher != null && table.pages.isPresent(slot, table.snapshot)) {
-            watcher.placed(table.key(slot), true, true, table.lonE7(slot, table.snapshot), table.latE7(slot));
-        }
-        return Outcome.APPLIED;
-    }
-
-    private static boolean matches(Filter filter, Member object) {
-        Set<String> labels = new HashSet<>(object.getTagsList());
-        labels.addAll(object.getMarksList());
-        return labels.containsAll(filter.getAllList())
-                && (filter.getAnyCount() == 0 || filter.getAnyList().stream().anyMatch(labels::contains))
-                && filter.getNoneList().stream().noneMatch(labels::contains);
-    }
-
-    private void restore(Table table, int found, Row row) {
-        StoredObject stored = payload(row, StoredObject.parser());
-        if (stored.hasKey()) {
-            restoreKey(table, row, stored.getKey());
-            return;
-        }
-        // An object that has never reported is older than any report.
-        if (!isNewer(table, found, stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq())) {
-            return;
-        }
-        int slot = slotFor(table, found, row);
-        boolean labelsChanged = table.setLabels(slot, Labels.encode(stored.getTagsList(), stored.getMarksList()));
-        row.epoch = stored.getEpoch();
-        row.seq = stored.getSeq();
-        long reported = Math.min(stored.getReported(), table.snapshot);
-        if (stored.getPlaced()) {
-            row.lonE7 = stored.getLonE7();
-            row.latE7 = stored.getLatE7();
-            row.speedMicros = stored.hasSpeedMicros() ? stored.getSpeedMicros() : ObjectState.NO_SPEED;
-            row.headingE7 = stored.hasHeadingE7() ? stored.getHeadingE7() : ObjectState.NO_HEADING;
-            long expires = stored.getExpires() == 0 ? ObjectState.NEVER : stored.getExpires();
-            place(table, slot, row, reported, expires, labelsChanged);
-        } else if (stored.hasSeq()) {
-            unplace(table, slot, row, reported);
-        }
-    }
-
-    private void restoreKey(Table table, Row row, MarkKey key) {
-        Malformed.unless(key.getOutcome() != Outcome.UNRECOGNIZED, "a key's outcome is out of range");
-        byte[] name = Claims.name(row.bytes, row.idOffset, row.idLength, key.getKeyBytes());
-        Claims.Claim known = table.claims.find(name, table.snapshot);
-        if (known == null) {
-            table.claims.add(name, new Claims.Claim(Math.min(key.getSnapshot(), table.snapshot), key.getOutcome()));
-        } else {
-            exceptions.add(result(Outcome.DUPLICATE, known.snapshot()).build());
-        }
-    }
-
-    /** Whether a report is newer than the stored one. If not, this gives it its outcome. */
-    private boolean isNewer(Table table, int slot, long epoch, long seq) {
-        Pages pages = table.pages;
-        if (slot == IdIndex.ABSENT || pages.state(slot) == Pages.UNREPORTED) {
-            return true;
-        }
-        long storedEpoch = pages.getLong(slot, Pages.EPOCH);
-        long storedSeq = pages.getLong(slot, Pages.SEQ);
-        if (epoch > storedEpoch || (epoch == storedEpoch && seq > storedSeq)) {
-            return true;
-        }
-        var result = epoch == storedEpoch && seq == storedSeq
-                ? result(Outcome.DUPLICATE, pages.getLong(slot, Pages.REPORTED))
-                : result(Outcome.SUPERSEDED, table.snapshot)
-                        .setEpoch(storedEpoch)
-                        .setSeq(storedSeq);
-        exceptions.add(result.build());
-        return false;
-    }
-
-    private static int slotFor(Table table, int found, Row row) {
-        return found != IdIndex.ABSENT ? found : table.add(row.bytes, row.idOffset, row.idLength);
-    }
-
-    private static void setOrder(Pages pages, int slot, Row row, long reported) {
-        pages.setLong(slot, Pages.EPOCH, row.epoch);
-        pages.setLong(slot, Pages.SEQ, row.seq);
-        pages.setLong(slot, Pages.REPORTED, reported);
-    }
-
-    private static <T> T payload(Row row, Parser<T> parser) {
-        try {
-            return parser.parseFrom(row.bytes, row.payloadOffset, row.payloadLength);
-        } catch (InvalidProtocolBufferException e) {
-            throw new Malformed("a row's payload cannot be read", e);
-        }
-    }
-
-    private void invalid(String error) {
-        exceptions.add(result(Outcome.INVALID, 0).setError(error).build());
-    }
-
-    private RowResult.Builder result(Outcome outcome, long snapshot) {
-        return RowResult.newBuilder().setRow(rowNumber).setOutcome(outcome).setSnapshot(snapshot);
+    private void endEntry(Table table, Consumer<List<RowResult>> onEntry) {
+        table.applied++;
+        table.sweep((table.applied % ENTRIES_PER_SWEEP == 0 ? SLOTS_PER_SWEEP : 0)
+                + (table.ids - idsBeforeEntry) * SWEPT_SLOTS_PER_NEW_ID);
+        idsBeforeEntry = table.ids;
+        onEntry.accept(effects.exceptions);
+        effects.nextEntry();
     }
 }

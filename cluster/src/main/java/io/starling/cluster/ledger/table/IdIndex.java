@@ -105,9 +105,9 @@ final class IdIndex {
         sizes[part(hash)]--;
     }
 
-    private boolean hasId(int slot, byte[] id, int offset, int length) {
-        int start = names.idOffset(slot);
-        return Arrays.equals(names.idBytes(slot), start, start + names.idLength(slot), id, offset, offset + length);
+    boolean hasId(int slot, byte[] id, int offset, int length) {
+        return names.idLength(slot) == length
+                && Ids.equal(names.idBytes(slot), names.idOffset(slot), id, offset, length);
     }
 
     private int hashOf(int slot) {

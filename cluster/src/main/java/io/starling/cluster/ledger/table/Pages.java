@@ -3,6 +3,7 @@ package io.starling.cluster.ledger.table;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Labels;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import java.lang.invoke.MethodHandles;
@@ -113,10 +114,6 @@ final class Pages implements IdIndex.Names {
         return (long) LONG.get(page(slot), at(slot) + field);
     }
 
-    void setLong(int slot, int field, long value) {
-        LONG.set(page(slot), at(slot) + field, value);
-    }
-
     int getInt(int slot, int field) {
         return (int) INT.get(page(slot), at(slot) + field);
     }
@@ -129,12 +126,35 @@ final class Pages implements IdIndex.Names {
         return page(slot)[at(slot) + STATE];
     }
 
-    void setState(int slot, byte state) {
+    private void setState(int slot, byte state) {
         page(slot)[at(slot) + STATE] = state;
     }
 
     boolean isPresent(int slot, long snapshot) {
         return state(slot) == PLACED && getLong(slot, EXPIRES) > snapshot;
+    }
+
+    void place(int slot, Row row, long reported, long expires) {
+        byte[] page = page(slot);
+        int at = at(slot);
+        setOrder(page, at, row, reported);
+        LONG.set(page, at + EXPIRES, expires);
+        INT.set(page, at + LON, row.lonE7);
+        INT.set(page, at + LAT, row.latE7);
+        INT.set(page, at + SPEED, row.speedMicros);
+        INT.set(page, at + HEADING, row.headingE7);
+        page[at + STATE] = PLACED;
+    }
+
+    void unplace(int slot, Row row, long reported) {
+        setOrder(page(slot), at(slot), row, reported);
+        setState(slot, REMOVED);
+    }
+
+    private static void setOrder(byte[] page, int at, Row row, long reported) {
+        LONG.set(page, at + SEQ, row.seq);
+        LONG.set(page, at + EPOCH, row.epoch);
+        LONG.set(page, at + REPORTED, reported);
     }
 
     void readReport(int slot, ObjectState into) {

@@ -16,6 +16,7 @@ final class TableBenchmark {
     private static final int TABLES = 38;
     private static final int IDS = 62_500;
     private static final int ENTRY_ROWS = 25;
+    private static final int STEP_ENTRIES = 16;
     private static final int ENTRIES = 40_000;
 
     private TableBenchmark() {}
@@ -28,8 +29,11 @@ final class TableBenchmark {
         for (Table table : tables) {
             applier.apply(
                     table,
-                    pack(IntStream.range(0, IDS).mapToObj(id -> update(id, 0)).toList()),
-                    1);
+                    List.of(pack(IntStream.range(0, IDS)
+                            .mapToObj(id -> update(id, 0))
+                            .toList())),
+                    1,
+                    exceptions -> {});
         }
         int seq = 0;
         for (int round = 0; round < 6; round++) {
@@ -45,8 +49,12 @@ final class TableBenchmark {
                 packNanos += System.nanoTime() - before;
             }
             long start = cpuNanos();
-            for (int i = 0; i < ENTRIES; i++) {
-                applier.apply(tables.get(i / 12 % TABLES), entries.get(i), seq);
+            for (int i = 0; i < ENTRIES; i += STEP_ENTRIES) {
+                applier.apply(
+                        tables.get(i / STEP_ENTRIES % TABLES),
+                        entries.subList(i, i + STEP_ENTRIES),
+                        seq,
+                        exceptions -> {});
             }
             long applied = cpuNanos();
             int slots = tables.stream().mapToInt(table -> table.image().slots()).sum();
@@ -65,10 +73,14 @@ final class TableBenchmark {
     }
 
     private static Write update(int id, int seq) {
-        var write = Write.newBuilder().setId("vehicle-0000-0000-0000-" + id).setSeq(seq);
+        var write = Write.newBuilder()
+                .setId("vehicle-0000-00" + "0".repeat(id % 17) + id)
+                .setSeq(seq);
         write.setLon(13.4).setLat(52.5).setSpeed(10).setHeading(90).setTtlSeconds(30);
-        return write.setTags(Tags.newBuilder().addValues(id % 3 == 0 ? "free" : "busy"))
-                .build();
+        if (seq % 100 == 0) {
+            write.setTags(Tags.newBuilder().addValues((id + seq) % 3 == 0 ? "free" : "busy"));
+        }
+        return write.build();
     }
 
     private static ByteString pack(List<Write> writes) {

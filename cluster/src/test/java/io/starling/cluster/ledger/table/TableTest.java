@@ -32,6 +32,7 @@ class TableTest {
     private static final long SECOND = 1_000_000;
 
     private final Applier applier = new Applier(null);
+    private List<RowResult> exceptions = List.of();
 
     /** The rules as the API states them, on plain maps. */
     private static final class Model {
@@ -194,9 +195,45 @@ class TableTest {
             byte[] bytes = pack(randomWrites(random, step)).toByteArray();
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             ByteString entry = ByteString.copyFrom(bytes, 0, bytes.length - random.nextInt(3));
-            assertThat(applier.apply(table, entry, step)).isEqualTo(applier.apply(twin, entry, step));
+            assertThat(applyEntry(table, entry, step)).isEqualTo(applyEntry(twin, entry, step));
         }
         assertThat(slots(TableImage.load(0, 3, table.image().parts()))).isEqualTo(slots(twin));
+    }
+
+    @Test
+    void entriesThatApplyTogetherDoWhatEachDoesAlone() {
+        var random = new SplittableRandom(8);
+        Table together = new Table(0, 1);
+        Table alone = new Table(0, 2);
+        for (int step = 1; step < 30; step++) {
+            // Some steps outgrow the applier's buffer, and some hold more empty entries than its group has rows.
+            List<ByteString> entries = new ArrayList<>();
+            for (int i = random.nextInt(step % 5 == 0 ? 300 : 10); i >= 0; i--) {
+                ByteString whole = step % 10 == 0 && i > 3 ? ByteString.EMPTY : pack(randomWrites(random, step * 10));
+                entries.add(random.nextInt(8) == 0 ? whole.substring(0, whole.size() / 2) : whole);
+            }
+            long snapshot = step * Table.TOMBSTONE_MICROS / 3;
+            List<List<RowResult>> results = new ArrayList<>();
+            int rows = applier.apply(together, entries, snapshot, each -> results.add(List.copyOf(each)));
+            assertThat(results).hasSameSizeAs(entries);
+            for (int i = 0; i < entries.size(); i++) {
+                rows -= applyEntry(alone, entries.get(i), snapshot);
+                assertThat(results.get(i)).isEqualTo(exceptions);
+            }
+            assertThat(rows).isZero();
+            assertThat(slots(together)).isEqualTo(slots(alone));
+        }
+    }
+
+    @Test
+    void idsDifferByAnyOneByte() {
+        for (int length = 1; length <= Limits.ID_BYTES; length++) {
+            for (int at = 0; at < length + 2; at++) {
+                byte[] other = new byte[length + 2];
+                other[at] = 1;
+                assertThat(Ids.equal(new byte[length], 0, other, 1, length)).isEqualTo(at == 0 || at > length);
+            }
+        }
     }
 
     @Test
@@ -220,7 +257,7 @@ class TableTest {
             List<Write> writes = IntStream.range(0, 100)
                     .mapToObj(i -> update(prefix + i).setTtlSeconds(1).build())
                     .toList();
-            applier.apply(table, pack(writes), day * dayMicros);
+            applyEntry(table, pack(writes), day * dayMicros);
         }
         assertThat(table.slots()).isBetween(30 * 100, 2 * 30 * 100);
     }
@@ -228,8 +265,8 @@ class TableTest {
     @Test
     void aRestoredKeyKeepsItsFirstOutcomeForTheRestOfItsTenMinutes() {
         var source = new Table(0, 1);
-        applier.apply(source, pack(List.of(mark("car", "old", List.of()))), SECOND);
-        applier.apply(source, pack(List.of(mark("car", "ride", List.of("claimed")))), 500 * SECOND);
+        applyEntry(source, pack(List.of(mark("car", "old", List.of()))), SECOND);
+        applyEntry(source, pack(List.of(mark("car", "ride", List.of("claimed")))), 500 * SECOND);
         List<StoredObject> keys = source.image().keys(0, 700 * SECOND);
         assertThat(keys).extracting(stored -> stored.getKey().getKey()).containsExactly("ride");
 
@@ -239,26 +276,29 @@ class TableTest {
                 .setId("car")
                 .setStored(keys.get(0))
                 .build();
-        applier.apply(target, pack(List.of(restore, restore)), 800 * SECOND);
-        assertThat(applier.exceptions())
+        applyEntry(target, pack(List.of(restore, restore)), 800 * SECOND);
+        assertThat(exceptions)
                 .containsExactly(result(Outcome.DUPLICATE, 500 * SECOND).toBuilder()
                         .setRow(1)
                         .build());
         ByteString retry = pack(List.of(mark("car", "ride", List.of("claimed"))));
-        applier.apply(target, retry, 900 * SECOND);
-        assertThat(applier.exceptions()).containsExactly(result(Outcome.APPLIED, 500 * SECOND));
+        applyEntry(target, retry, 900 * SECOND);
+        assertThat(exceptions).containsExactly(result(Outcome.APPLIED, 500 * SECOND));
         assertThat(objects(target)).isEmpty();
-        applier.apply(target, retry, 1200 * SECOND);
+        applyEntry(target, retry, 1200 * SECOND);
         assertThat(objects(target)).hasSize(1);
     }
 
+    private int applyEntry(Table table, ByteString entry, long snapshot) {
+        return applier.apply(table, List.of(entry), snapshot, results -> exceptions = List.copyOf(results));
+    }
+
     private List<RowResult> apply(Table table, long snapshot, List<Write> writes) {
-        assertThat(applier.apply(table, pack(writes), snapshot)).isEqualTo(writes.size());
+        assertThat(applyEntry(table, pack(writes), snapshot)).isEqualTo(writes.size());
         List<RowResult> results = new ArrayList<>(
                 writes.stream().map(write -> result(Outcome.APPLIED, snapshot)).toList());
-        applier.exceptions()
-                .forEach(row ->
-                        results.set(row.getRow(), row.toBuilder().clearRow().build()));
+        exceptions.forEach(
+                row -> results.set(row.getRow(), row.toBuilder().clearRow().build()));
         return results;
     }
 
