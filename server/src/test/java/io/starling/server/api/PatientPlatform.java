@@ -59,6 +59,11 @@ final class PatientPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public long heapBytes() {
+        return real.heapBytes();
+    }
+
+    @Override
     public void close() {
         closed = true;
     }
