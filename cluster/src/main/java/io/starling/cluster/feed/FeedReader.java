@@ -167,6 +167,7 @@ public final class FeedReader {
                     region.ready = true;
                     region.sink.ready();
                 }
+                region.sink.reached(snapshot);
             }
         }
         onSnapshot.accept(snapshot);

@@ -16,6 +16,9 @@ public interface RegionSink {
     /** The region is exact at the snapshot that is about to be announced, and at each later one. */
     void ready();
 
+    /** The region has just had its rows up to the snapshot, which is announced once the other regions have had theirs. */
+    default void reached(long snapshot) {}
+
     /** The region's feed has broken for good, and is closed. */
     void lost();
 }
