@@ -145,7 +145,9 @@ public final class RaftConsensus implements Consensus {
 
     private void onPacket(String from, RaftPacket packet) {
         if (member != null && packet.getGroup() == group() && packet.getToSeat() == seat().getId()) {
-            member.onPacket(from, packet);
+            if (!member.isAlone() || member.seats(from, packet.getFromSeat())) {
+                member.onPacket(from, packet);
+            }
             if (member.leads() && !member.seats(from, packet.getFromSeat())) {
                 send(from, standing()); // It was removed while it was away.
             }
@@ -170,6 +172,11 @@ public final class RaftConsensus implements Consensus {
             }
             standBy(heard); // Our own founding came to nothing.
         }
+        if (isOfAFork(heard)) {
+            send(from, standing());
+            return;
+        }
+        stopIfForked(from, heard);
         boolean answersProbe = heard.getEcho() == env.incarnation();
         if (heard.getGroup() != 0) {
             onGroup(from, heard);
@@ -184,13 +191,35 @@ public final class RaftConsensus implements Consensus {
             member.doubt(from);
         }
         if (member != null && heard.getOffer() != 0) {
-            member.onOffer(Rosters.seatFor(from, heard.getOffer(), env.random().nextLong()));
+            member.onOffer(Rosters.seatFor(from, heard.getOffer(), env.random().nextLong()), heard.getOfferRoster());
         }
-        if (heard.getInvite() && mayVote && seat().getId() == 0) {
-            send(from, standing().setOffer(freshId()));
+        if (heard.getInvite() && heard.hasSettled() && mayVote && seat().getId() == 0) {
+            send(
+                    from,
+                    standing()
+                            .setOffer(freshId())
+                            .setOfferRoster(heard.getSettled().getRoster().getIndex()));
         } else if (heard.getProbe() != 0) {
             fence(heard.getFence());
             send(from, standing().setEcho(heard.getProbe()));
+        }
+    }
+
+    /** In one history, what is committed later never has an older roster. */
+    private boolean isOfAFork(Standing heard) {
+        Claim told = file.identity().getTold();
+        return heard.hasSettled()
+                && !Rosters.behind(heard.getSettled(), told)
+                && heard.getSettled().getRoster().getIndex() < told.getRoster().getIndex();
+    }
+
+    /** Only a sole voter's own log can change its roster, so a newer roster shows that it runs on an old disk. */
+    private void stopIfForked(String from, Standing heard) {
+        if (member != null
+                && member.isAlone()
+                && heard.getClaim().getRoster().getIndex()
+                        > file.last().getRoster().getIndex()) {
+            file.condemn(from);
         }
     }
 

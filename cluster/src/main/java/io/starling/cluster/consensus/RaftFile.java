@@ -62,6 +62,7 @@ final class RaftFile {
                 "The sequencer's log has format %d, and this version reads format %d. Run the version that wrote it.",
                 identity.getFormat(),
                 FORMAT);
+        checkNotForked();
         // A log that ends early is a rolled-back disk, which other voters outweigh. A sole voter has none to do so.
         check(
                 !(reader.torn() && last().getRoster().getVotersCount() == 1 && recordFollows(existing, end)),
@@ -140,6 +141,21 @@ final class RaftFile {
     /** Starts afresh with an empty log, durably. */
     void become(RaftIdentity.Builder next) {
         replace(RaftRecord.newBuilder().setIdentity(next.setFormat(FORMAT)).build());
+    }
+
+    /** Stops the node, now and at each later start: all of its data may be from a history that its cluster lacks. */
+    void condemn(String witness) {
+        become(identity.toBuilder().setForkWitness(witness));
+        checkNotForked();
+    }
+
+    private void checkNotForked() {
+        check(
+                identity.getForkWitness().isEmpty(),
+                "This node's disk was rolled back to when it was the only voter, and it has led alone from there, while"
+                        + " %s belongs to the cluster as it had grown. What this node acknowledged since is not in that"
+                        + " cluster. Empty its data folder, and give it that cluster's nodes as seeds.",
+                identity.getForkWitness());
     }
 
     /** Is durable on return. */

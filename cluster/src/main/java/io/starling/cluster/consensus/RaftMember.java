@@ -116,6 +116,11 @@ final class RaftMember implements RaftThread.Owner {
         stopLeading();
     }
 
+    /** Whether this node is the only voter, so that it needs nothing from a node without a seat. */
+    boolean isAlone() {
+        return state.votingMemberCount() == 1 && state.isVotingMember(state.localEndpoint());
+    }
+
     void onPacket(String from, RaftPacket packet) {
         thread.execute(() -> link.receive(node, from, packet));
     }
@@ -150,8 +155,9 @@ final class RaftMember implements RaftThread.Owner {
         stopLeading(); // The library takes no entries during a hand-over.
     }
 
-    void onOffer(Seat offer) {
-        if (steering != null) {
+    /** An offer that answers an older roster says nothing of the seat that its node may have taken since. */
+    void onOffer(Seat offer, long rosterIndex) {
+        if (steering != null && rosterIndex == roster().getIndex()) {
             steering.onOffer(offer);
             tick();
         }
@@ -175,6 +181,7 @@ final class RaftMember implements RaftThread.Owner {
         Set<String> lagging = new TreeSet<>(steering.wanted());
         lagging.addAll(voters());
         roster().getVotersList().stream()
+                .filter(voter -> state.committedGroupMembers().isVotingMember(RaftCodec.endpoint(voter)))
                 .filter(voter -> health(voter) == Health.CURRENT)
                 .forEach(voter -> lagging.remove(voter.getNode()));
         return List.copyOf(lagging);

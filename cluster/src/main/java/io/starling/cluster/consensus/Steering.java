@@ -3,6 +3,7 @@ package io.starling.cluster.consensus;
 import io.starling.cluster.wire.Roster;
 import io.starling.cluster.wire.RosterChange.Mode;
 import io.starling.cluster.wire.Seat;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import java.util.function.Function;
 final class Steering {
     private static final int MAX_LEARNERS = 2;
 
-    /** How a member keeps up with the leader. */
+    /** How a member keeps up with the leader, from best to worst. */
     enum Health {
         CURRENT,
         CATCHING_UP,
@@ -47,7 +48,7 @@ final class Steering {
         return wanted;
     }
 
-    /** A node that has no seat offers to take this one. */
+    /** A node that had no seat when it heard of the present roster offers to take this one. */
     void onOffer(Seat offer) {
         if (wanted.contains(offer.getNode())) {
             offers.put(offer.getNode(), offer);
@@ -78,10 +79,11 @@ final class Steering {
                 ready = learner;
             }
         }
-        for (Seat voter : roster.getVotersList()) {
-            if (shouldGo(voter, roster, ready != null) && majorityRemains(roster, voter)) {
-                return Optional.of(new Step(Mode.REMOVE, voter));
-            }
+        Optional<Seat> leaving = roster.getVotersList().stream()
+                .filter(voter -> shouldGo(voter, roster) && majorityRemains(roster, voter))
+                .max(Comparator.comparing(health));
+        if (leaving.isPresent()) {
+            return Optional.of(new Step(Mode.REMOVE, leaving.get()));
         }
         if (ready != null) {
             return Optional.of(new Step(Mode.PROMOTE, ready));
@@ -95,18 +97,16 @@ final class Steering {
     }
 
     /**
-     * A live voter goes after its replacement has been promoted, so that the group can lose a node at every step. A
-     * silent one goes just before, since an even group with a silent voter could not recover from a restart.
+     * A voter goes only after its replacement has been promoted, even a silent one: it may come back, and the two that
+     * would be left without it could not outlive a bad disk. A seat that its node has lost is that bad disk already.
      */
-    private boolean shouldGo(Seat voter, Roster roster, boolean replacementReady) {
-        boolean silent = health.apply(voter) == Health.SILENT;
+    private boolean shouldGo(Seat voter, Roster roster) {
         if (voter.equals(self)) {
             return false;
         } else if (isWanted(voter)) {
-            // An offer means that its node has lost this seat.
             return health.apply(voter) != Health.CURRENT && offers.containsKey(voter.getNode());
         }
-        return roster.getVotersCount() > wanted.size() || (silent && replacementReady);
+        return roster.getVotersCount() > wanted.size();
     }
 
     private boolean majorityRemains(Roster roster, Seat leaving) {

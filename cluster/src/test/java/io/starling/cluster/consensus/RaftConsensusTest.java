@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.ConsensusMessage;
+import io.starling.cluster.wire.RaftEntry;
+import io.starling.cluster.wire.Roster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +188,35 @@ class RaftConsensusTest {
         assertThat(group.settlesWithin(3_000)).isTrue();
     }
 
+    /** Nothing can keep it from leading alone while it is cut off. It must not then take the others with it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aVoterThatLedAloneFromAnOldDiskStopsWhenItHearsOfTheOthers(long seed) {
+        Group group = running(seed, 1);
+        SimNode node = group.world.node("a");
+        Runnable rollBack = node.backUp();
+        group.wanted = THREE;
+        assertThat(group.settlesWithin(2_000)).isTrue();
+        rollBack.run();
+        group.world.network().isolate(List.of("a"));
+        var fork = new Group(seed, List.of("a"));
+        node.boot().spawn(Address.SEQUENCER, env -> fork.new Replica(env));
+        group.world.runFor(millis(2_000));
+        assertThat(fork.elections).isOne();
+        group.world.expectStops(stop -> stop.node().equals("a"));
+
+        group.world.network().heal();
+        group.world.runFor(millis(500));
+
+        assertThat(group.world.stops()).singleElement().asString().contains("rolled back");
+        assertThat(group.commitsWithin(100)).isTrue();
+        assertThatThrownBy(() -> group.start("a")).hasMessageContaining("rolled back");
+        node.wipe();
+        group.seedless.add("a");
+        group.start("a");
+        assertThat(group.settlesWithin(3_000)).isTrue();
+    }
+
     @Test
     void aSoleVoterStopsAtACorruptLog() {
         Group group = running(1, 1);
@@ -207,7 +241,7 @@ class RaftConsensusTest {
                 new ArrayList<>(world.nodes().stream().map(SimNode::backUp).toList());
         for (int round = 0; round < 6; round++) {
             boolean badDisk = random.nextBoolean();
-            if (!badDisk) {
+            if (!badDisk || random.nextBoolean()) {
                 List<String> names = new ArrayList<>(ALL);
                 Collections.shuffle(names, random);
                 group.wanted = names.subList(0, random.nextBoolean() ? 3 : 5);
@@ -228,6 +262,68 @@ class RaftConsensusTest {
                     .as("round %d settles: %s", round, group)
                     .isTrue();
         }
+    }
+
+    /** One voter is away, and a disk goes bad as the leader sends one of the changes that replace or drop it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void outlivesABadDiskAtEachStepOfAChangeOfVoters(long seed) {
+        Group group = running(seed, seed % 4 == 0 ? 5 : 3);
+        World world = group.world;
+        var random = new Random(world.random().nextLong());
+        List<String> staying = new ArrayList<>(group.wanted);
+        Collections.shuffle(staying, random);
+        world.node(staying.remove(0)).powerLoss();
+        SimNode victim = world.node(staying.get(0));
+        Runnable spoil = random.nextInt(3) == 0 ? victim.backUp() : victim::wipe;
+        world.runFor(millis(1_000));
+        staying.add("f");
+        group.wanted = staying.size() == 5 && random.nextBoolean() ? staying.subList(2, 5) : staying;
+        Set<Roster> rosters = new HashSet<>();
+        world.network().tap((from, to, message) -> {
+            message.getConsensus().getRaft().getEntriesList().stream()
+                    .filter(RaftEntry::hasChange)
+                    .forEach(entry -> rosters.add(entry.getChange().getRoster()));
+            return message;
+        });
+        int step = 1 + random.nextInt(3);
+        assertThat(world.runUntil(() -> rosters.size() >= step, millis(2_000))).isTrue();
+        assertThat(rosters).allMatch(roster -> roster.getVotersCount() >= 3);
+        world.runFor(random.nextLong(millis(1)));
+
+        spoil.run();
+
+        world.runFor(random.nextLong(millis(1_000)));
+        mend(group);
+        assertThat(group.settlesWithin(10_000)).as("%s", group).isTrue();
+    }
+
+    @Test
+    void anOldOfferDoesNotUnseatAVoterThatIsOnlySilent() {
+        Group group = running(1, 1);
+        List<ConsensusMessage> offers = new ArrayList<>();
+        group.world.network().tap((from, to, message) -> {
+            boolean offer = from.node().equals("c")
+                    && message.getConsensus().getStanding().getOffer() != 0;
+            if (offer) {
+                offers.add(message.getConsensus());
+            }
+            return offer ? null : message;
+        });
+        group.wanted = THREE;
+        group.world.runFor(millis(500));
+        group.world.node("c").crash();
+        group.world.network().tap((from, to, message) -> message);
+        group.start("c");
+        assertThat(group.settlesWithin(2_000)).isTrue();
+        group.world.node("c").pause();
+        group.world.runFor(millis(1_000));
+
+        Consensus leader = group.replicas.get("a").consensus;
+        leader.onMessage("c", offers.get(0));
+        group.world.runFor(millis(500));
+
+        assertThat(leader.voters()).containsExactlyInAnyOrderElementsOf(THREE);
     }
 
     /** A bad disk matters most when the only other copy of an entry is out of reach. */
