@@ -26,7 +26,6 @@ final class Planner {
     private final ClusterState state;
     private final Roster roster;
     private final Consensus consensus;
-    private final NodeSettings settings;
     private final Primaries primaries;
     private final RegionLifecycle regions;
     private final Stragglers stragglers;
@@ -45,7 +44,6 @@ final class Planner {
         this.state = state;
         this.roster = roster;
         this.consensus = consensus;
-        this.settings = settings;
         pace = new Pace(MICROSECONDS.toNanos(settings.feedMicros()));
         loads = new RegionLoads(state, roster);
         replicas = new Replicas(state, roster, commits, nowNanos);
@@ -53,7 +51,7 @@ final class Planner {
         regions = new RegionLifecycle(state, loads);
         stragglers = new Stragglers(state);
         gateways = new Gateways(state, roster, nowNanos);
-        voters = new Voters(state, roster, consensus);
+        voters = new Voters(state, roster, consensus, settings.name());
         repairedNanos = nowNanos;
         balancedNanos = nowNanos - BALANCE_NANOS;
     }
@@ -99,7 +97,7 @@ final class Planner {
             stragglers.plan(present, new Relays(state, consensus.voters()), change);
         }
         gateways.plan(change, consensus.voters(), nowNanos);
-        voters.steer(settings.name(), nowNanos);
+        voters.steer(nowNanos);
         if (change.getShardsCount() == 0) {
             primaries.balance(change, replicas.plan(change, nowNanos), nowNanos);
         }

@@ -1,17 +1,19 @@
 package io.starling.cluster.sequencer;
 
 import io.starling.cluster.env.Shards;
+import io.starling.cluster.sequencer.Spread.Will;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.ShardRecord;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,12 @@ final class Replicas {
     private final Commits commits;
     private final LedgerNodes ledgerNodes;
     private final Map<String, Integer> copiesByNode = new HashMap<>();
-    private List<NodeRecord> nodes = List.of();
+
+    /** The draining nodes whose copies no other node can take. */
+    private final Set<String> irreplaceable = new HashSet<>();
+
+    /** The shards that are taking a new copy. */
+    private int copying;
 
     Replicas(ClusterState state, Roster roster, Commits commits, long nowNanos) {
         this.state = state;
@@ -39,47 +46,35 @@ final class Replicas {
         ledgerNodes = new LedgerNodes(state, roster, nowNanos);
     }
 
-    /** Whether there are enough other nodes to take every copy of one that drains. */
-    boolean canReplace() {
-        return Spread.machines(nodes) >= COPIES || (Spread.machines(nodes) == 1 && nodes.size() >= COPIES);
+    /** Whether all copies that the draining node still has are to stay on it. */
+    boolean isIrreplaceable(String node) {
+        return irreplaceable.contains(node);
     }
 
     /** Adds or drops one copy of some shards, and returns the nodes whose copies are on their way out. */
     Map<Integer, List<String>> plan(Reconfiguration.Builder change, long nowNanos) {
-        copiesByNode.clear();
-        int copying = 0;
-        for (ShardRecord shard : state.shards()) {
-            List<String> replicas = shard.getShard().getReplicasList();
-            replicas.forEach(node -> copiesByNode.merge(node, 1, Integer::sum));
-            copying += replicas.stream().anyMatch(node -> catchingUp(node, shard)) ? 1 : 0;
-        }
-        nodes = ledgerNodes.choose(
-                state.shards().stream().anyMatch(shard -> shard.getShard().getReplicasCount() > COPIES), nowNanos);
+        countCopies();
+        List<NodeRecord> drained = state.members().values().stream()
+                .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL)
+                .toList();
+        irreplaceable.clear();
+        irreplaceable.addAll(Spread.names(drained));
+        List<NodeRecord> able = new ArrayList<>(drained);
+        able.addAll(ledgerNodes.choose(
+                state.shards().stream().anyMatch(shard -> shard.getShard().getReplicasCount() > COPIES), nowNanos));
         Map<Integer, List<String>> leaving = new TreeMap<>();
         for (ShardRecord shard : state.shards()) {
-            List<String> replicas = new ArrayList<>(shard.getShard().getReplicasList());
-            long live = replicas.stream().filter(state.members()::containsKey).count();
-            List<String> wanted = wanted(replicas, live >= 2, nowNanos);
-            List<String> missing =
-                    wanted.stream().filter(node -> !replicas.contains(node)).toList();
-            List<String> surplus =
-                    replicas.stream().filter(node -> !wanted.contains(node)).toList();
-            if (shard.getShard().getEpoch() == 0 && !missing.isEmpty()) {
-                replicas.forEach(node -> copiesByNode.merge(node, -1, Integer::sum));
-                wanted.forEach(node -> copiesByNode.merge(node, 1, Integer::sum));
-                change.addShards(with(shard, wanted));
+            List<String> replicas = shard.getShard().getReplicasList();
+            List<String> wanted = wanted(shard, able, nowNanos);
+            List<String> missing = without(wanted, replicas);
+            List<String> surplus = without(replicas, wanted);
+            surplus.forEach(irreplaceable::remove);
+            if (!missing.isEmpty() && shard.getShard().getEpoch() == 0) {
+                assign(shard, wanted, change);
             } else if (!missing.isEmpty()) {
-                int limit = live < 2 ? Shards.COUNT : live < COPIES ? REPAIRS_AT_ONCE : MOVES_AT_ONCE;
-                boolean room = copying < limit || shard.getCut().getLength() == 0;
-                if (room && mayAdd(missing.get(0), shard, wanted)) {
-                    copying++;
-                    copiesByNode.merge(missing.get(0), 1, Integer::sum);
-                    replicas.add(missing.get(0));
-                    change.addShards(with(shard, replicas));
-                    LOG.debug("Adding a copy of shard {} on {}", shard.getNumber(), missing.get(0));
-                }
+                add(shard, missing.get(0), wanted, change);
             } else if (mayDrop(shard, wanted)) {
-                List<String> unwanted = toDrop(surplus, wanted, replicas.size() - COPIES);
+                List<String> unwanted = surplus.subList(0, replicas.size() - COPIES);
                 leaving.put(shard.getNumber(), unwanted);
                 drop(shard, unwanted, change);
             }
@@ -92,31 +87,60 @@ final class Replicas {
         return leaving;
     }
 
-    /** With only two machines to choose from, a third copy stays. It had better not be beside one of the other two. */
-    private List<String> toDrop(List<String> surplus, List<String> wanted, int count) {
-        List<String> machines = wanted.stream().map(this::machineOf).toList();
-        return surplus.stream()
-                .sorted(Comparator.comparing(node -> !machines.contains(machineOf(node))))
-                .limit(count)
-                .toList();
+    private void countCopies() {
+        copiesByNode.clear();
+        copying = 0;
+        for (ShardRecord shard : state.shards()) {
+            List<String> replicas = shard.getShard().getReplicasList();
+            replicas.forEach(node -> copiesByNode.merge(node, 1, Integer::sum));
+            copying += replicas.stream().anyMatch(node -> catchingUp(node, shard)) ? 1 : 0;
+        }
     }
 
-    private String machineOf(String node) {
-        NodeRecord member = state.members().get(node);
-        return member == null ? node : member.getMachine();
+    private List<String> wanted(ShardRecord shard, List<NodeRecord> able, long nowNanos) {
+        List<String> replicas = shard.getShard().getReplicasList();
+        List<NodeRecord> candidates = new ArrayList<>(able);
+        // The copy of a node that has just gone can wait for it, unless the shard could not commit meanwhile.
+        List<String> awaited = liveCopies(shard) < 2
+                ? List.of()
+                : without(replicas, state.members().keySet());
+        awaited.forEach(node -> roster.expectedBack(node, nowNanos).ifPresent(candidates::add));
+        // A copy moves only to a node that would still have fewer than the one that it leaves.
+        Comparator<NodeRecord> lightest = Comparator.comparingDouble(node -> {
+            String name = Spread.name(node);
+            return awaited.contains(name)
+                    ? -2
+                    : copiesByNode.getOrDefault(name, 0) - (replicas.contains(name) ? 1.5 : 0);
+        });
+        return Spread.names(Spread.pick(candidates, COPIES, node -> Will.of(node, replicas, state), lightest));
     }
 
-    private void drop(ShardRecord shard, List<String> surplus, Reconfiguration.Builder change) {
-        List<String> replicas = new ArrayList<>(shard.getShard().getReplicasList());
-        for (String node : surplus) {
-            if (!node.equals(shard.getShard().getPrimary().getNode())) {
-                replicas.remove(node);
-                copiesByNode.merge(node, -1, Integer::sum);
-            }
+    private void add(ShardRecord shard, String node, List<String> wanted, Reconfiguration.Builder change) {
+        int live = liveCopies(shard);
+        int limit = live < 2 ? Shards.COUNT : live < COPIES ? REPAIRS_AT_ONCE : MOVES_AT_ONCE;
+        if ((copying < limit || shard.getCut().getLength() == 0) && mayAdd(node, shard, wanted)) {
+            LOG.debug("Adding a copy of shard {} on {}", shard.getNumber(), node);
+            copying++;
+            List<String> replicas = new ArrayList<>(shard.getShard().getReplicasList());
+            replicas.add(node);
+            assign(shard, replicas, change);
         }
-        if (replicas.size() < shard.getShard().getReplicasCount()) {
-            change.addShards(with(shard, replicas));
+    }
+
+    /** A primary keeps its copy until it has handed over. */
+    private void drop(ShardRecord shard, List<String> unwanted, Reconfiguration.Builder change) {
+        List<String> going =
+                without(unwanted, List.of(shard.getShard().getPrimary().getNode()));
+        if (!going.isEmpty()) {
+            assign(shard, without(shard.getShard().getReplicasList(), going), change);
         }
+    }
+
+    private void assign(ShardRecord shard, List<String> replicas, Reconfiguration.Builder change) {
+        shard.getShard().getReplicasList().forEach(node -> copiesByNode.merge(node, -1, Integer::sum));
+        replicas.forEach(node -> copiesByNode.merge(node, 1, Integer::sum));
+        change.addShards(shard.toBuilder()
+                .setShard(shard.getShard().toBuilder().clearReplicas().addAllReplicas(replicas)));
     }
 
     private boolean mayAdd(String node, ShardRecord shard, List<String> wanted) {
@@ -142,36 +166,13 @@ final class Replicas {
         return presence != null && !presence.follows(shard);
     }
 
-    private List<String> wanted(List<String> replicas, boolean mayWait, long nowNanos) {
-        List<NodeRecord> candidates = new ArrayList<>();
-        for (NodeRecord node : nodes) {
-            if (replicas.contains(Spread.name(node)) || node.getDrain() == NodeRecord.Drain.NONE) {
-                candidates.add(node);
-            }
-        }
-        Set<String> absent = new TreeSet<>();
-        for (String node : replicas) {
-            if (mayWait && !state.members().containsKey(node)) {
-                absent.add(node);
-                roster.expectedBack(node, nowNanos).ifPresent(candidates::add);
-            }
-        }
-        // Copies share a machine only when the whole cluster does.
-        int machines = Spread.machines(candidates);
-        int count = machines == 1 ? COPIES : Math.min(COPIES, machines);
-        // A copy moves only to a node that would still have fewer than the one that it leaves.
-        Comparator<NodeRecord> lightest = Comparator.comparingDouble(node -> {
-            String name = Spread.name(node);
-            return absent.contains(name)
-                    ? -2
-                    : copiesByNode.getOrDefault(name, 0) - (replicas.contains(name) ? 1.5 : 0);
-        });
-        return Spread.names(Spread.pick(candidates, count, lightest));
+    private int liveCopies(ShardRecord shard) {
+        return (int) shard.getShard().getReplicasList().stream()
+                .filter(state.members()::containsKey)
+                .count();
     }
 
-    private static ShardRecord with(ShardRecord shard, List<String> replicas) {
-        return shard.toBuilder()
-                .setShard(shard.getShard().toBuilder().clearReplicas().addAllReplicas(replicas))
-                .build();
+    private static List<String> without(List<String> nodes, Collection<String> others) {
+        return nodes.stream().filter(node -> !others.contains(node)).toList();
     }
 }

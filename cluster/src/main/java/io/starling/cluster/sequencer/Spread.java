@@ -1,5 +1,8 @@
 package io.starling.cluster.sequencer;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.starling.cluster.wire.NodeRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,19 +11,48 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Picks nodes that are unlikely to fail together. */
 final class Spread {
+    /** How gladly a node takes a vote or a copy, from most to least. */
+    enum Will {
+        WILLING,
+        RESTING,
+        DRAINING_HOLDER,
+        DRAINED;
+
+        static Will of(NodeRecord node, List<String> holders, ClusterState state) {
+            boolean holds = holders.contains(Spread.name(node));
+            if (node.getDrain() == NodeRecord.Drain.FULL) {
+                return holds ? DRAINING_HOLDER : DRAINED;
+            }
+            return holds || !state.isResting(node) ? WILLING : RESTING;
+        }
+    }
+
     private Spread() {}
 
-    /** Picks up to {@code count}, each on the least used machine, then in the least used zone, then by preference. */
     static List<NodeRecord> pick(Collection<NodeRecord> candidates, int count, Comparator<NodeRecord> preference) {
+        return pick(candidates, count, node -> Will.WILLING, preference);
+    }
+
+    /**
+     * Picks up to {@code count}, each on the least used machine, then by its will, then in the least used zone, then by
+     * preference. So a node that rests or drains is picked only for its machine, or when no other is left.
+     */
+    static List<NodeRecord> pick(
+            Collection<NodeRecord> candidates,
+            int count,
+            Function<NodeRecord, Will> will,
+            Comparator<NodeRecord> preference) {
         List<NodeRecord> left = new ArrayList<>(candidates);
         List<NodeRecord> picked = new ArrayList<>();
         Map<String, Integer> byMachine = new HashMap<>();
         Map<String, Integer> byZone = new HashMap<>();
         Comparator<NodeRecord> order = Comparator.<NodeRecord>comparingInt(
                         node -> byMachine.getOrDefault(node.getMachine(), 0))
+                .thenComparing(will)
                 .thenComparingInt(node -> byZone.getOrDefault(node.getZone(), 0))
                 .thenComparing(preference)
                 .thenComparing(Spread::name);
@@ -32,6 +64,12 @@ final class Spread {
             byZone.merge(best.getZone(), 1, Integer::sum);
         }
         return picked;
+    }
+
+    /** Whether some of these nodes share a machine, and are half of them or more. */
+    static boolean isShort(Collection<NodeRecord> nodes) {
+        return nodes.stream().collect(groupingBy(NodeRecord::getMachine, counting())).values().stream()
+                .anyMatch(count -> count > 1 && 2 * count >= nodes.size());
     }
 
     static int machines(Collection<NodeRecord> nodes) {

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -74,10 +75,32 @@ final class StatusReport {
                 .distinct()
                 .filter(state.members()::containsKey)
                 .forEach(voter -> problems.add("Voter " + voter + " is not up to date yet."));
+        reviewSpread();
         state.regions().values().forEach(region -> status.addRegions(describe(region)));
         state.members().values().forEach(member -> status.addNodes(describe(member)));
         return status.addAllProblems(problems.subList(0, Math.min(problems.size(), MOST_PROBLEMS)))
                 .build();
+    }
+
+    /** A cluster on one machine is not meant to outlive it. */
+    private void reviewSpread() {
+        if (Spread.machines(state.members().values()) == 1) {
+            return;
+        }
+        String remedy = " If that lasts, add a node on another machine.";
+        long crowded = state.shards().stream()
+                .filter(shard -> Spread.isShort(members(shard.getShard().getReplicasList())))
+                .count();
+        if (crowded > 0) {
+            problems.add(crowded + " shards have half of their copies or more on one machine." + remedy);
+        }
+        if (Spread.isShort(members(voters))) {
+            problems.add("One machine has half of the votes or more." + remedy);
+        }
+    }
+
+    private List<NodeRecord> members(List<String> nodes) {
+        return nodes.stream().map(state.members()::get).filter(Objects::nonNull).toList();
     }
 
     private ShardStatus describe(ShardRecord record) {
@@ -169,7 +192,7 @@ final class StatusReport {
             return false;
         }
         // What no other node could take stays where it is.
-        boolean copiesToMove = keeping.contains(name) && planner.replicas.canReplace();
+        boolean copiesToMove = keeping.contains(name) && !planner.replicas.isIrreplaceable(name);
         boolean voteToMove = voters.contains(name)
                 && !planner.voters.wanted(voters, nowNanos).contains(name);
         return member.getDrain() == NodeRecord.Drain.BRIEF || (!copiesToMove && !voteToMove);

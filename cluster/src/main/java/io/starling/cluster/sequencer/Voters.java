@@ -1,6 +1,7 @@
 package io.starling.cluster.sequencer;
 
 import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.sequencer.Spread.Will;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,24 +9,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 
 /** Chooses the Raft group's voters, and moves its leadership off a node that is resting. */
 final class Voters {
-    /** Each voter syncs every cut, so a small cluster makes do with three. */
-    private static final int MEMBERS_FOR_FIVE = 7;
+    private static final int FEW = 3;
+
+    /** Five outlive the loss of two, and restart with one missing. */
+    private static final int MANY = 5;
 
     private final ClusterState state;
     private final Roster roster;
     private final Consensus consensus;
+    private final String self;
 
-    Voters(ClusterState state, Roster roster, Consensus consensus) {
+    Voters(ClusterState state, Roster roster, Consensus consensus, String self) {
         this.state = state;
         this.roster = roster;
         this.consensus = consensus;
+        this.self = self;
     }
 
-    void steer(String self, long nowNanos) {
+    void steer(long nowNanos) {
         List<String> voters = consensus.voters();
         NodeRecord own = state.members().get(self);
         Optional<String> successor = voters.stream()
@@ -40,37 +45,27 @@ final class Voters {
     }
 
     List<String> wanted(List<String> voters, long nowNanos) {
-        List<NodeRecord> candidates = new ArrayList<>();
-        for (NodeRecord member : state.members().values()) {
-            boolean stays = voters.contains(Spread.name(member)) && member.getDrain() != NodeRecord.Drain.FULL;
-            if (member.getMayVote() && (stays || !state.isResting(member))) {
-                candidates.add(member);
-            }
-        }
-        voters.stream()
+        List<NodeRecord> able = new ArrayList<>();
+        state.members().values().stream().filter(NodeRecord::getMayVote).forEach(able::add);
+        List<String> absent = voters.stream()
                 .filter(voter -> !state.members().containsKey(voter))
-                .forEach(voter -> roster.expectedBack(voter, nowNanos).ifPresent(candidates::add));
+                .toList();
+        absent.forEach(voter -> roster.expectedBack(voter, nowNanos).ifPresent(able::add));
+        Function<NodeRecord, Will> will = node -> Will.of(node, voters, state);
         Comparator<NodeRecord> preference = Comparator.<NodeRecord, Boolean>comparing(
                         node -> !voters.contains(Spread.name(node)))
+                .thenComparing(node -> !Spread.name(node).equals(self))
                 .thenComparing(Gateways::serves);
-        // With two machines to choose from, the third vote stays where it is rather than move beside another.
-        int count = Spread.machines(candidates) == 2 ? 2 : candidates.size() >= MEMBERS_FOR_FIVE ? 5 : 3;
-        Set<String> wanted = new TreeSet<>(Spread.names(Spread.pick(candidates, count, preference)));
-        // A voter that nobody can replace keeps its seat, for when it returns. An empty seat goes to a resting node
-        // rather than to none, since two voters do not survive the loss of one.
-        List<String> reserves = new ArrayList<>(voters);
-        Set<String> seated = candidates.stream()
-                .filter(node -> wanted.contains(Spread.name(node)))
-                .map(NodeRecord::getMachine)
-                .collect(Collectors.toSet());
-        reserves.sort(Comparator.comparing(voter -> state.members().containsKey(voter)
-                && seated.contains(state.members().get(voter).getMachine())));
-        state.members().values().stream()
-                .filter(member -> member.getMayVote() && member.getDrain() != NodeRecord.Drain.FULL)
-                .forEach(member -> reserves.add(Spread.name(member)));
-        for (String reserve : reserves) {
-            if (wanted.size() < 3) {
-                wanted.add(reserve);
+        List<NodeRecord> picked = Spread.pick(
+                able.stream().filter(node -> will.apply(node) == Will.WILLING).toList(), MANY, preference);
+        if (picked.size() < MANY || (Spread.isShort(picked) && Spread.machines(able) > 1)) {
+            picked = Spread.pick(able, FEW, will, preference);
+        }
+        Set<String> wanted = new TreeSet<>(Spread.names(picked));
+        // A voter that nobody can replace keeps its seat, for when it returns.
+        for (String voter : absent) {
+            if (wanted.size() < FEW) {
+                wanted.add(voter);
             }
         }
         return List.copyOf(wanted);

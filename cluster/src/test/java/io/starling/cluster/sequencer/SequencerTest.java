@@ -68,6 +68,44 @@ class SequencerTest {
     }
 
     @Test
+    void fiveNodesOutliveTheLossOfAnyTwoAndRestartWithoutOne() {
+        var cluster = new TestCluster(5);
+        cluster.place(500, 10);
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+        IntStream.of(0, 2, 3, 4).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 4);
+        cluster.start(1);
+        cluster.await(s -> voters(s).size() == 5 && s.getProblemsCount() == 0);
+
+        IntStream.of(1, 2).forEach(node -> cluster.world.node(name(node)).wipe());
+
+        cluster.await(s -> s.getNodesCount() == 3 && s.getProblemsCount() == 0);
+        assertThat(cluster.seqsNear(10)).hasSize(500);
+        assertThat(cluster.place(500, 11)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void aDrainedNodeKeepsWhatOnlyItsMachineCanTakeAndStatusTellsWhenItHasGone() {
+        var cluster = new TestCluster(6, node -> "machine" + (node < 4 ? node % 2 : node), node -> "");
+        cluster.place(500, 10);
+        cluster.drain(4);
+        cluster.await(s -> s.getNodes(4).getDrained() && !mentions(s, name(4)));
+
+        cluster.drain(5);
+
+        ClusterStatus status = cluster.await(s -> s.getNodes(5).getDrained() && s.getProblemsCount() == 0);
+        assertThat(voters(status)).hasSize(3).contains(name(5));
+        assertThat(status.getShardsList())
+                .allMatch(shard -> shard.getReplicasList().contains(name(5)));
+        IntStream.of(4, 5).forEach(node -> cluster.world.node(name(node)).crash());
+        assertThat(cluster.await(s -> !mentions(s, name(5)) && s.getProblemsCount() == 2)
+                        .getProblemsList())
+                .allMatch(problem -> problem.contains("add a node on another machine"));
+        cluster.start(4);
+        cluster.await(s -> s.getProblemsCount() == 0 && voters(s).contains(name(4)));
+    }
+
+    @Test
     void aLostNodesCopiesAndVoteAreReplaced() {
         var cluster = new TestCluster(5);
         cluster.place(500, 10);
