@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The watch protocol with one gateway: sends watches and pings, and reads frames where they lie. */
 final class WatchStream extends Link {
+    /** Frames come every 100 ms at most, so a stream that is quiet for this long gets no more queries. */
+    static final long QUIET_NANOS = 300 * Loop.MILLI;
+
     /** Keeps the pings from queueing behind a flood of watches. */
     private static final int MAX_WITHOUT_RECEIPT = 2048;
 
@@ -34,8 +37,10 @@ final class WatchStream extends Link {
     long progressCount;
     long progressSnapshot;
 
-    /** Since when it has been fresh without a break, if it is. */
-    long freshSinceNanos;
+    /** How many queries leave it in one tick, or 0 while it is not being left. */
+    int leavingPerTick;
+
+    boolean wasBehindWhenLastHeard;
 
     private final Watcher watcher;
     private final Results results;
@@ -51,16 +56,36 @@ final class WatchStream extends Link {
     private boolean staleByGateway;
     private boolean toldStale = true;
 
+    /** When it last turned stale or fresh. */
+    private long turnedNanos;
+
     WatchStream(Watcher watcher, Results results, int id, String gateway) {
         super(watcher.loop, gateway, StarlingGrpc.getWatchMethod());
         this.watcher = watcher;
         this.results = results;
         this.id = id;
         this.pings = new Pings(openedNanos);
+        this.turnedNanos = openedNanos;
     }
 
     long freshUntilNanos() {
         return staleByGateway ? 0 : pings.freshUntilNanos();
+    }
+
+    boolean speaks(long now) {
+        return wasHeard() && now - heardNanos() < QUIET_NANOS;
+    }
+
+    boolean isFresh(long now) {
+        return now < freshUntilNanos();
+    }
+
+    boolean hasBeenFreshFor(long nanos, long now) {
+        return !toldStale && isFresh(now) && now - turnedNanos >= nanos;
+    }
+
+    boolean hasBeenStaleFor(long nanos, long now) {
+        return toldStale && now - turnedNanos >= nanos;
     }
 
     Registration register(StandingQuery query) {
@@ -210,6 +235,7 @@ final class WatchStream extends Link {
             return !registration.listedAsStaged;
         });
         noteStaleness();
+        wasBehindWhenLastHeard = toldStale;
     }
 
     private void onProgress(Progress progress) {
@@ -245,7 +271,7 @@ final class WatchStream extends Link {
             return false;
         }
         toldStale = stale;
-        freshSinceNanos = now;
+        turnedNanos = now;
         registrations.forEach(registration -> results.recheck(registration.query));
         return true;
     }

@@ -2,28 +2,20 @@ package io.starling.client;
 
 import io.grpc.Status;
 import io.starling.api.v1.Query;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /**
- * Keeps a share of the standing queries on streams to good gateways. A query that moves is registered at the new
- * gateway before the old one lets go. A gateway is left only for one that does better, so trouble of the whole cluster
- * moves nothing.
+ * Keeps a share of the standing queries on streams to good gateways. A gateway is given up only for one that does
+ * better.
  */
 final class Watcher {
     /** Each intake wakes this thread and every gateway's, so a busy caller's changes are gathered for this long. */
     private static final long INTAKE_NANOS = 4 * Loop.MILLI;
-
-    /** Frames come every 100 ms at most, so a stream that is quiet for this long gets no more queries. */
-    private static final long QUIET_NANOS = 300 * Loop.MILLI;
 
     /** How long a stream must have been fresh to show that another's trouble is its own. */
     private static final long PROVEN_NANOS = 300 * Loop.MILLI;
@@ -33,10 +25,8 @@ final class Watcher {
 
     private static final int QUERIES_PER_EXTRA_STREAM = 50;
 
-    /** Queries moved in one tick: quickly from a gateway that is to be left, and gently to even out the load. */
-    private static final int LEAVING_PER_TICK = 256;
-
-    private static final int BALANCING_PER_TICK = 2;
+    /** How long a gateway that was behind already may be silent, while no other is fresh. */
+    private static final long OVERLOADED_SILENCE_NANOS = 2_500 * Loop.MILLI;
 
     final Loop loop;
 
@@ -56,7 +46,7 @@ final class Watcher {
 
     private final Results results;
     private final List<WatchStream> streams = new ArrayList<>();
-    private final Queue<StandingQuery> homeless = new ArrayDeque<>();
+    private final Placement placement = new Placement(streams);
     private final Backoff backoff = new Backoff();
     private boolean ticking;
 
@@ -138,13 +128,13 @@ final class Watcher {
                 }
                 if (query.home == registration) {
                     query.home = null;
-                    homeless.add(query);
+                    placement.add(query);
                 }
             }
         }
         if (StarlingException.isDenial(status) && streams.stream().noneMatch(Link::wasHeard)) {
             var error = new StarlingException(stream.gateway, status);
-            homeless.forEach(query -> fail(query, error));
+            placement.homeless().forEach(query -> fail(query, error));
         }
     }
 
@@ -163,7 +153,7 @@ final class Watcher {
                 query.home.stream.update(query.home);
             } else if (!query.admitted) {
                 query.admitted = true;
-                homeless.add(query);
+                placement.add(query);
             }
         }
         if (!ticking) {
@@ -171,7 +161,7 @@ final class Watcher {
             loop.startTicking(Loop.TICK_NANOS, this::tick);
             openStreams(loop.now());
         }
-        placeHomeless(targets(loop.now()));
+        placement.placeHomeless(directory.addresses(), queryCount, loop.now());
         streams.forEach(WatchStream::flush);
     }
 
@@ -193,9 +183,8 @@ final class Watcher {
             review(stream, wanted, now);
         }
         openStreams(now);
-        List<WatchStream> targets = targets(now);
-        placeHomeless(targets);
-        balance(targets, wanted, now);
+        placement.placeHomeless(wanted, queryCount, now);
+        placement.balance(wanted, now);
         results.tick();
         streams.forEach(WatchStream::flush);
     }
@@ -205,16 +194,19 @@ final class Watcher {
         boolean otherSpeaks = false;
         boolean otherIsProven = false;
         for (WatchStream other : streams) {
-            if (other != stream && speaks(other, now)) {
+            if (other != stream && other.speaks(now)) {
                 otherSpeaks = true;
-                otherIsProven |= now < other.freshUntilNanos() && now - other.freshSinceNanos >= PROVEN_NANOS;
+                otherIsProven |= other.hasBeenFreshFor(PROVEN_NANOS, now);
             }
         }
         long silentNanos = loop.awakeNanosSince(stream.heardNanos());
         boolean idle = stream.registrations.isEmpty();
         boolean stuck = loop.awakeNanosSince(stream.pings.advancedNanos()) >= Link.SILENCE_NANOS;
+        // Registering its queries again would only add to an overload.
+        boolean overloaded = stream.wasBehindWhenLastHeard && !otherIsProven;
+        long silenceLimitNanos = overloaded ? OVERLOADED_SILENCE_NANOS : Link.SILENCE_NANOS;
         if (silentNanos >= Link.PATIENCE_NANOS
-                || (silentNanos >= Link.SILENCE_NANOS && otherSpeaks && (stream.wasHeard() || !idle))
+                || (silentNanos >= silenceLimitNanos && otherSpeaks && (stream.wasHeard() || !idle))
                 || (stuck && otherIsProven && stream.wasHeard())) {
             stream.end(Status.DEADLINE_EXCEEDED);
         } else if (idle && !wanted.contains(stream.gateway)) {
@@ -225,7 +217,8 @@ final class Watcher {
     private void openStreams(long now) {
         List<String> wanted = directory.addresses();
         long useful = streams.stream()
-                .filter(stream -> wanted.contains(stream.gateway) && now - stream.pings.advancedNanos() < QUIET_NANOS)
+                .filter(stream ->
+                        wanted.contains(stream.gateway) && now - stream.pings.advancedNanos() < WatchStream.QUIET_NANOS)
                 .count();
         long missing = queryCount == 0 ? 0 : LEAST_STREAMS + queryCount / QUERIES_PER_EXTRA_STREAM - useful;
         for (String gateway : wanted) {
@@ -238,94 +231,5 @@ final class Watcher {
                 missing--;
             }
         }
-    }
-
-    /** The streams that should get queries: the best kind that there is. */
-    private List<WatchStream> targets(long now) {
-        List<String> wanted = directory.addresses();
-        List<WatchStream> best = new ArrayList<>();
-        int bestScore = 1;
-        for (WatchStream stream : streams) {
-            int score = 0;
-            if (speaks(stream, now)) {
-                score = 1 + (now < stream.freshUntilNanos() ? 2 : 0) + (wanted.contains(stream.gateway) ? 1 : 0);
-            }
-            if (score > bestScore) {
-                best.clear();
-                bestScore = score;
-            }
-            if (score == bestScore) {
-                best.add(stream);
-            }
-        }
-        return best;
-    }
-
-    private static boolean speaks(WatchStream stream, long now) {
-        return stream.wasHeard() && now - stream.heardNanos() < QUIET_NANOS;
-    }
-
-    private void placeHomeless(List<WatchStream> targets) {
-        if (targets.isEmpty()) {
-            if (homeless.size() > 2 * queryCount) {
-                homeless.removeIf(query -> query.closed);
-            }
-            return;
-        }
-        while (!homeless.isEmpty()) {
-            StandingQuery query = homeless.remove();
-            if (!query.closed) {
-                rehome(query, targets);
-            }
-        }
-    }
-
-    private void balance(List<WatchStream> targets, List<String> wanted, long now) {
-        if (targets.isEmpty()) {
-            return;
-        }
-        WatchStream lightest = leastLoaded(targets);
-        if (!wanted.contains(lightest.gateway) || now >= lightest.freshUntilNanos()) {
-            return;
-        }
-        for (WatchStream stream : streams) {
-            int load = stream.registrations.size();
-            if (!wanted.contains(stream.gateway)) {
-                moveSome(stream, targets, LEAVING_PER_TICK);
-            } else if (load - load / 5 > lightest.registrations.size() + 64) {
-                moveSome(stream, List.of(lightest), BALANCING_PER_TICK);
-            }
-        }
-    }
-
-    /** Looks at a bounded part of the stream's queries, so that few are ever under way at once. */
-    private void moveSome(WatchStream from, List<WatchStream> targets, int most) {
-        int size = from.registrations.size();
-        int moved = 0;
-        for (int at = size - 1; at >= Math.max(0, size - 16 * most) && moved < most; at--) {
-            Registration old = from.registrations.get(at);
-            StandingQuery query = old.query;
-            if (query.home == old) {
-                moved++;
-                if (query.source == old) {
-                    query.home = leastLoaded(targets).register(query);
-                } else {
-                    from.release(old);
-                    rehome(query, targets);
-                }
-            }
-        }
-    }
-
-    /** Finds a home for a query that has lost its own. One that was on its way there goes back to its source. */
-    private static void rehome(StandingQuery query, List<WatchStream> targets) {
-        Registration home =
-                query.source != null ? query.source : leastLoaded(targets).register(query);
-        home.stream.update(home);
-        query.home = home;
-    }
-
-    private static WatchStream leastLoaded(List<WatchStream> targets) {
-        return Collections.min(targets, Comparator.comparingInt(stream -> stream.registrations.size()));
     }
 }

@@ -27,6 +27,9 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     /** Gateways that still send progress, but hear nothing from the cluster. */
     private final Set<ScriptedGateway> stuck = new HashSet<>();
 
+    /** Gateways whose progress is 600 ms behind. */
+    private final Set<ScriptedGateway> lagging = new HashSet<>();
+
     private final List<Integer> except = new ArrayList<>();
     private long snapshot = 1000;
     private StandingQuery query;
@@ -166,6 +169,34 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void bearsWithASilentGatewayWhileTheWholeClusterIsBehind() {
+        stuck.addAll(both);
+        pass(1000);
+        home.silent = true;
+        pass(2400);
+        assertThat(streamOf(spare).watches).isEmpty();
+
+        pass(200);
+        assertThat(streamOf(spare).watches).hasSize(1);
+    }
+
+    @Test
+    void leavesAGatewayThatLagsWhileAnotherKeepsUp() {
+        stuck.addAll(both);
+        pass(600);
+        stuck.clear();
+        lagging.add(home);
+        pass(1000);
+        assertThat(streamOf(spare).watches).isEmpty();
+        pass(100);
+
+        streamOf(spare).send(accepted(1, snapshot, reset("a", "c")));
+        expect("stale", "+[c] ~[] -[b]", "fresh");
+        time.advance(10);
+        assertThat(streamOf(home).unwatches).containsExactly("rider");
+    }
+
+    @Test
     void staysPutAfterAPauseOfItsOwn() {
         time.jump(6000);
         assertThat(query.isStale()).isTrue();
@@ -252,7 +283,8 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
             snapshot += 10;
             for (ScriptedGateway gateway : both) {
                 for (Subscriber stream : gateway.silent ? List.<Subscriber>of() : gateway.subscribers) {
-                    stream.pong = stuck.contains(gateway) ? stream.pong : stream.ping;
+                    long covered = stream.ping - (lagging.contains(gateway) ? 12 : 0);
+                    stream.pong = stuck.contains(gateway) ? stream.pong : Math.max(stream.pong, covered);
                     stream.send(WatchFrame.newBuilder()
                             .setProgress(stream.progress(snapshot).addAllExcept(except)));
                 }
