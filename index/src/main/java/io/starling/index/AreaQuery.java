@@ -57,13 +57,13 @@ final class AreaQuery extends StandingQuery {
     }
 
     @Override
-    void settle(long first, Workbench bench, PartialSink sink) {
+    void settle(IntArrayList changes, Workbench bench, PartialSink sink) {
         if (!announced) {
             announced = true;
             bench.writer.reset();
         }
-        for (long cursor = first; Hits.change(cursor) != Hits.END; cursor = bench.hits.next(cursor)) {
-            apply(Hits.change(cursor), bench);
+        for (int i = 0; i < changes.size(); i++) {
+            apply(changes.getInt(i), bench);
         }
         boolean wasGathered = isGathered();
         if (!wasGathered) {
@@ -135,7 +135,9 @@ final class AreaQuery extends StandingQuery {
         }
         boolean was = accepts(log.oldLabels(change), fleet)
                 && contains(log.oldPlace(change), log.oldMotion(change), bench.projection);
-        if (!holds(slot, bench)) {
+        boolean is =
+                accepts(log.labels(change), fleet) && contains(log.place(change), log.motion(change), bench.projection);
+        if (!is) {
             if (was) {
                 members--;
                 bench.writer.left(slot);

@@ -66,28 +66,31 @@ final class Cover {
         into[HANDLE] = query.handle;
     }
 
-    static boolean areSame(int[] list, int at, int[] other, int otherAt) {
-        return list[at + HANDLE] == other[otherAt + HANDLE]
-                && list[at + LON] == other[otherAt + LON]
-                && list[at + LAT] == other[otherAt + LAT];
+    static void copy(int[] list, int at, int[] target, int targetAt) {
+        for (int i = 0; i < INTS; i++) {
+            target[targetAt + i] = list[at + i];
+        }
+    }
+
+    static boolean areSame(int[] list, int at, int[] cover) {
+        return list[at + HANDLE] == cover[HANDLE] && list[at + LON] == cover[LON] && list[at + LAT] == cover[LAT];
     }
 
     static int handle(int[] list, int at) {
         return list[at + HANDLE];
     }
 
-    static int lonE7(int[] cover) {
-        return cover[LON];
+    static int lonE7(int[] list, int at) {
+        return list[at + LON];
     }
 
-    static int latE7(int[] cover) {
-        return cover[LAT];
+    static int latE7(int[] list, int at) {
+        return list[at + LAT];
     }
 
-    /** Returns the size, as a power of 2, of the least cell of {@link QueryCells} that holds the cover with room to spare. */
-    static int sharedBits(int[] cover) {
-        return Quadtree.bitsToSpan(
-                differences(cover[LON], cover[LON_SCALE]) | differences(cover[LAT], cover[LAT_SCALE]));
+    /** Returns the size, as a power of 2, of the least cells that are wider than the longer half axis. */
+    static int cellBits(int[] cover) {
+        return Quadtree.bitsToSpan((int) (1.001 / Float.intBitsToFloat(cover[LON_SCALE])) + 2);
     }
 
     /**
@@ -120,19 +123,9 @@ final class Cover {
         return Float.intBitsToFloat(list[at + EXTRA]);
     }
 
-    /** Whether the longer half axis is at least this long. */
-    static boolean spans(int[] list, int at, double lengthE7) {
-        return Float.intBitsToFloat(list[at + LON_SCALE]) * lengthE7 <= 1;
-    }
-
     private static int scaled(int[] list, int at, float dx, float dy) {
         float x = dx * Float.intBitsToFloat(list[at + LON_SCALE]);
         float y = dy * Float.intBitsToFloat(list[at + LAT_SCALE]);
         return Float.floatToRawIntBits(x * x + y * y);
-    }
-
-    private static int differences(int centre, int scale) {
-        double half = 1.001 / Float.intBitsToFloat(scale) + 2;
-        return (int) (centre - half) ^ (int) (centre + half);
     }
 }

@@ -1,16 +1,15 @@
 package io.starling.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
  * For one settle: the queries that have work to do, and for each the changes that may affect it. The matchers append
- * hits, each a change and a handle, in the order of the changes. {@link #chain} then links those of each query.
+ * hits, each a change and a handle, in any order and with repeats. {@link #chain} then links those of each query.
  */
 final class Hits {
-    static final int END = -1;
-
-    private static final long IDLE = Packed.of(END, -1);
-    private static final long AWAKE = Packed.of(END, 0);
+    private static final int IDLE = -1;
+    private static final int END = Integer.MAX_VALUE;
     private static final int KEPT_HITS = 1 << 15;
 
     /** The handles of the queries with work, in the order found. */
@@ -18,11 +17,22 @@ final class Hits {
 
     private int awakeCount;
 
-    /** By handle, and by chained hit: a change, and the hit that holds the one before it. */
-    private long[] newest = {};
+    /** By handle, the query's newest hit. */
+    private int[] newest = {};
 
+    /** Once chained, a hit holds the query's hit before it in place of the handle. */
     private long[] hits = {};
+
     private int size;
+
+    /** By change, the handle of the last query that took it. */
+    private int[] takers = {};
+
+    private final IntArrayList taken = new IntArrayList();
+
+    /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
 
     void allowHandle(int handle) {
         int known = newest.length;
@@ -37,7 +47,7 @@ final class Hits {
     void wake(int handle) {
         if (newest[handle] == IDLE) {
             awake[awakeCount++] = handle;
-            newest[handle] = AWAKE;
+            newest[handle] = END;
         }
     }
 
@@ -65,41 +75,45 @@ final class Hits {
         size = newSize;
     }
 
-    /** Returns the change of a hit that has not been chained. */
-    int changeAt(int hit) {
-        return Packed.high(hits[hit]);
-    }
-
-    /** Drops repeats too. It uses masks for branches, which would be mispredicted half the time. */
-    void chain() {
+    /** It uses masks for branches, which would be mispredicted half the time. */
+    void chain(int changes) {
+        if (takers.length < changes || takers.length > 4 * changes + KEPT_HITS) {
+            takers = new int[2 * changes];
+        }
+        Arrays.fill(takers, 0, changes, IDLE);
+        int sum = 0;
+        for (int hit = 0; hit < size; hit++) {
+            sum += newest[Packed.low(hits[hit])];
+        }
+        touched = sum;
         int count = awakeCount;
         for (int hit = 0; hit < size; hit++) {
-            int change = Packed.high(hits[hit]);
             int handle = Packed.low(hits[hit]);
-            long last = newest[handle];
+            int before = newest[handle];
             awake[count] = handle;
-            count += Packed.low(last) >>> 31;
-            hits[hit] = last;
-            long isNew = ((long) Packed.high(last) - change) >> 63;
-            newest[handle] = (Packed.of(change, hit) & isNew) | (last & ~isNew);
+            count += before >>> 31;
+            hits[hit] = Packed.of(Packed.high(hits[hit]), before & END);
+            newest[handle] = hit;
         }
         awakeCount = count;
     }
 
-    /** Returns a cursor at the query's first change, and marks the query idle. */
-    long take(int handle) {
-        long cursor = newest[handle];
+    /** Returns the query's changes, each once, in a list that the next call refills. It marks the query idle. */
+    IntArrayList take(int handle) {
+        taken.clear();
+        for (int hit = newest[handle]; hit != END; hit = Packed.low(hits[hit])) {
+            int change = Packed.high(hits[hit]);
+            if (takers[change] != handle) {
+                takers[change] = handle;
+                taken.add(change);
+            }
+        }
         newest[handle] = IDLE;
-        return cursor;
+        return taken;
     }
 
-    /** Returns {@link #END} after the last change. */
-    static int change(long cursor) {
-        return Packed.high(cursor);
-    }
-
-    long next(long cursor) {
-        return hits[Packed.low(cursor)];
+    int changeAt(int hit) {
+        return Packed.high(hits[hit]);
     }
 
     void clear() {

@@ -1,13 +1,17 @@
 package io.starling.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the queries that each changed object may have entered, left or moved in. */
 final class Matcher {
-    private static final int BATCH = 64;
+    private static final int BATCH = 128;
 
     /** A new label set is judged by each of them, so further filters are listed under their tags after all. */
     private static final int MOST_PICKY_FILTERS = 64;
@@ -17,7 +21,6 @@ final class Matcher {
 
     private final Fleet fleet;
     private final Hits hits;
-    private final QueryCells cells = new QueryCells();
     private final MoveMatcher moves;
     private final TrackMatcher tracks;
     private final int[] cover = new int[Cover.INTS];
@@ -27,8 +30,8 @@ final class Matcher {
 
     private long pickyVersion;
 
-    /** The look-ahead slices whose nearest queries may have had the object being matched as a candidate. */
-    private int holdingSlices;
+    /** The layers that have been given changes in this settle. */
+    private final List<QueryLayer> visited = new ArrayList<>();
 
     private int listed;
     private int listedLookAhead;
@@ -40,8 +43,8 @@ final class Matcher {
     Matcher(Fleet fleet, Hits hits) {
         this.fleet = fleet;
         this.hits = hits;
-        moves = new MoveMatcher(cells, hits);
-        tracks = new TrackMatcher(cells, hits);
+        moves = new MoveMatcher(fleet.log, hits);
+        tracks = new TrackMatcher(fleet.log, hits);
     }
 
     /** Lists a query in the cells under its present cover. */
@@ -53,13 +56,13 @@ final class Matcher {
         boolean whole = query.picky && pickyFilters.contains(query.filter);
         query.anchors = whole ? query.filter.whole.alone : query.filter.anchors();
         if (query.anchors.length == 0) {
-            untagged.add(query, cells, cover);
+            untagged.add(query, cover);
         }
         for (Tag tag : query.anchors) {
             if (tag.queries == null) {
                 tag.queries = new QueryLayer();
             }
-            tag.queries.add(query, cells, cover);
+            tag.queries.add(query, cover);
         }
         count(query, 1);
     }
@@ -69,11 +72,11 @@ final class Matcher {
             return;
         }
         if (query.anchors.length == 0) {
-            untagged.remove(query, cells, cover);
+            untagged.remove(query, cover);
         }
         for (Tag tag : query.anchors) {
             QueryLayer layer = Objects.requireNonNull(tag.queries);
-            layer.remove(query, cells, cover);
+            layer.remove(query, cover);
             if (layer.isEmpty()) {
                 tag.queries = null;
             }
@@ -95,62 +98,74 @@ final class Matcher {
             return;
         }
         ChangeLog log = fleet.log;
-        ObjectTable table = fleet.table;
-        for (int change = 0; change < log.size(); change++) {
-            if (change % BATCH == 0) {
-                fetchRecords(change, Math.min(log.size(), change + BATCH));
-            }
-            int slot = log.slot(change);
-            int oldLabels = log.oldLabels(change);
-            int labels = fleet.labelsOf(slot);
-            long oldPlace = log.oldPlace(change);
-            long oldMotion = log.oldMotion(change);
-            long place = table.place(slot);
-            long motion = table.motion(slot);
-            boolean same = place == oldPlace && labels == oldLabels && (motion == oldMotion || listedLookAhead == 0);
-            if (same && !table.is(slot, ObjectTable.HELD)) {
-                continue;
-            }
-            // Each query that still holds the object is about to be hit, and says so again.
-            holdingSlices = table.release(slot);
-            if (labels == oldLabels) {
-                match(change, labels, oldPlace, oldMotion, place, motion, true);
-            } else {
-                match(change, oldLabels, oldPlace, oldMotion, oldPlace, oldMotion, false);
-                match(change, labels, place, motion, place, motion, false);
+        for (int from = 0; from < log.size(); from += BATCH) {
+            int to = Math.min(log.size(), from + BATCH);
+            fetchRecords(from, to);
+            for (int change = from; change < to; change++) {
+                route(change);
             }
         }
-        moves.flush();
-        tracks.flush();
+        for (int i = 0; i < visited.size(); i++) {
+            match(visited.get(i));
+        }
+        visited.clear();
         fetchIds();
-        hits.chain();
+        hits.chain(log.size());
     }
 
-    private void match(int change, int labels, long from, long fromMotion, long to, long toMotion, boolean sameLabels) {
-        if (labels == Labels.ABSENT) {
+    /** Gives the change to the layers of its old and new labels. */
+    private void route(int change) {
+        ChangeLog log = fleet.log;
+        ObjectTable table = fleet.table;
+        int slot = log.slot(change);
+        int labels = fleet.labelsOf(slot);
+        boolean held = table.is(slot, ObjectTable.HELD);
+        // Each query that still holds the object is about to be hit, and says so again.
+        log.complete(change, labels, table.place(slot), table.motion(slot), table.release(slot));
+        if (labels != log.oldLabels(change)) {
+            visitLayers(change, log.oldLabels(change));
+            visitLayers(change, labels);
+        } else if (log.hasMoved(change, listedLookAhead > 0) || held) {
+            visitLayers(change, labels);
+        }
+    }
+
+    private void visitLayers(int change, int labels) {
+        if (labels != Labels.ABSENT) {
+            visit(untagged, change);
+            for (Tag tag : tagsToVisit(fleet.labels.set(labels))) {
+                visit(tag.queries, change);
+            }
+        }
+    }
+
+    private void visit(@Nullable QueryLayer layer, int change) {
+        if (layer == null) {
             return;
         }
-        Tag[] tags = tagsToVisit(fleet.labels.set(labels));
-        for (int i = -1; i < tags.length; i++) {
-            QueryLayer layer = i < 0 ? untagged : tags[i].queries;
-            if (layer == null) {
-                continue;
-            }
-            if (layer.root(QueryLayer.PRESENT) != QueryCells.NO_TREE) {
-                moves.match(layer.root(QueryLayer.PRESENT), change, from, to, sameLabels);
-            }
-            if (!layer.wide.isEmpty()) {
-                layer.wide.match(change, from, fromMotion, hits);
-                layer.wide.match(change, to, toMotion, hits);
-            }
-            if (layer.lookAheadSlices() != 0) {
-                tracks.match(layer, -1, change, to, toMotion);
-                if (from != to || fromMotion != toMotion) {
-                    // A nearest query cares where an object was only if it held it.
-                    tracks.match(layer, holdingSlices | layer.areaSlices(), change, from, fromMotion);
-                }
-            }
+        if (layer.changes.isEmpty()) {
+            visited.add(layer);
+        } else if (layer.changes.size() == BATCH) {
+            match(layer);
         }
+        layer.changes.add(change);
+    }
+
+    private void match(QueryLayer layer) {
+        ChangeLog log = fleet.log;
+        IntArrayList changes = layer.changes;
+        for (int i = 0; i < layer.present.size(); i++) {
+            moves.match(layer.present.get(i), changes);
+        }
+        if (!layer.ahead.isEmpty()) {
+            tracks.match(layer.ahead, changes);
+        }
+        for (int i = 0; i < changes.size() && !layer.wide.isEmpty(); i++) {
+            int change = changes.getInt(i);
+            layer.wide.match(change, log.oldPlace(change), log.oldMotion(change), hits);
+            layer.wide.match(change, log.place(change), log.motion(change), hits);
+        }
+        changes.clear();
     }
 
     /** Returns the set's own tags, and one for each picky filter that it matches. */

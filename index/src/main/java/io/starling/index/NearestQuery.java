@@ -3,6 +3,7 @@ package io.starling.index;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Degrees;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * A standing nearest query. Its candidates are always a prefix of the true ranking that holds every object nearer than
@@ -45,9 +46,9 @@ final class NearestQuery extends StandingQuery {
     }
 
     @Override
-    void settle(long first, Workbench bench, PartialSink sink) {
-        for (long cursor = first; Hits.change(cursor) != Hits.END; cursor = bench.hits.next(cursor)) {
-            rerank(bench.fleet.log.slot(Hits.change(cursor)), bench);
+    void settle(IntArrayList changes, Workbench bench, PartialSink sink) {
+        for (int i = 0; i < changes.size(); i++) {
+            rerank(changes.getInt(i), bench);
         }
         if (!announced || (candidates.size() < k && !seesAll())) {
             refill(bench);
@@ -85,10 +86,12 @@ final class NearestQuery extends StandingQuery {
         return guardMeters > limitMeters || guardMeters == Double.POSITIVE_INFINITY;
     }
 
-    private void rerank(int slot, Workbench bench) {
+    private void rerank(int change, Workbench bench) {
         Fleet fleet = bench.fleet;
-        double meters = accepts(fleet.labelsOf(slot), fleet)
-                ? meters(fleet.table.place(slot), fleet.table.motion(slot), bench.projection)
+        ChangeLog log = fleet.log;
+        int slot = log.slot(change);
+        double meters = accepts(log.labels(change), fleet)
+                ? meters(log.place(change), log.motion(change), bench.projection)
                 : Double.NaN;
         int rank = candidates.find(slot);
         int sent = rank < 0 ? 0 : candidates.flags(rank) & SENT;

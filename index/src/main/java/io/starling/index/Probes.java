@@ -2,52 +2,59 @@ package io.starling.index;
 
 import java.util.Arrays;
 
-/** Cells whose lists are still to be read, each for one move or track. Reading many together overlaps their misses. */
+/** Buckets whose lists are still to be read, each for one move or track. Reading many together overlaps their misses. */
 final class Probes {
-    private static final int INTS_PER_CACHE_LINE = 16;
+    /** For each probe a bucket, and once fetched, its list. */
+    private long[] lists = {};
 
-    private final QueryCells cells;
-    private long[] probes = {};
+    private int[] subjects = {};
     private int size;
 
     /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
     @SuppressWarnings("UnusedVariable")
     private int touched;
 
-    Probes(QueryCells cells) {
-        this.cells = cells;
+    int size() {
+        return size;
     }
 
-    /** Does nothing for a cell that lists no queries. */
-    void add(int cell, int subject) {
-        if (size == probes.length) {
-            probes = Arrays.copyOf(probes, 2 * size + 2);
+    /** Adds a probe if {@code wanted} is 1 and none if it is 0, without a branch to mispredict. */
+    void add(int bucket, int subject, int wanted) {
+        if (size == lists.length) {
+            lists = Arrays.copyOf(lists, 2 * size + 2);
+            subjects = Arrays.copyOf(subjects, lists.length);
         }
-        probes[size] = Packed.of(cell, subject);
-        size += -cells.length(cell) >>> 31;
+        lists[size] = bucket;
+        subjects[size] = subject;
+        size += wanted;
     }
 
-    /** Brings the lists into the cache, and returns how many there are. They can be read until the next add. */
-    int fetch() {
-        int count = size;
+    /** Brings the lists that are not empty into the cache, and returns their number. They can be read until the next add. */
+    int fetch(QueryCells cells) {
+        for (int i = 0; i < size; i++) {
+            lists[i] = cells.list((int) lists[i]);
+        }
+        int count = 0;
+        for (int i = 0; i < size; i++) {
+            long list = lists[i];
+            lists[count] = list;
+            subjects[count] = subjects[i];
+            count += (int) (-list >>> 63);
+        }
         int sum = 0;
         for (int i = 0; i < count; i++) {
-            int[] list = cells.list(cell(i));
-            int last = cells.length(cell(i)) - 1;
-            for (int line = 0; line < 6; line++) {
-                sum += list[Math.min(last, line * INTS_PER_CACHE_LINE)];
-            }
+            sum += cells.touch(lists[i]);
         }
         touched = sum;
         size = 0;
         return count;
     }
 
-    int cell(int probe) {
-        return Packed.high(probes[probe]);
+    long list(int probe) {
+        return lists[probe];
     }
 
     int subject(int probe) {
-        return Packed.low(probes[probe]);
+        return subjects[probe];
     }
 }

@@ -54,11 +54,6 @@ final class Quadtree {
         return parents[cell >>> 2];
     }
 
-    /** Every cell is below this. */
-    int capacity() {
-        return links.length;
-    }
-
     /** Gives a leaf four quarters whose values are 0. */
     void divide(int cell) {
         int first = allocateQuarters();
@@ -66,8 +61,7 @@ final class Quadtree {
         links[cell] = first;
     }
 
-    /** Returns the first of four leaves that have no parent. It can serve as one more root. */
-    int allocateQuarters() {
+    private int allocateQuarters() {
         if (!freeQuarters.isEmpty()) {
             return freeQuarters.popInt();
         }
@@ -77,10 +71,6 @@ final class Quadtree {
             parents = Arrays.copyOf(parents, links.length / 4);
         }
         return cells - 4;
-    }
-
-    void freeQuarters(int first) {
-        freeQuarters.add(first);
     }
 
     boolean hasOnlyLeaves(int cell) {

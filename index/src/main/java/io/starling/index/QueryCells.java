@@ -1,259 +1,213 @@
 package io.starling.index;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * Trees of cells that list the queries which cover them. A crowded cell divides and hands its queries down, but a query
- * stays in cells of about its own size, so it is in few lists and an object meets it on the way from root to leaf.
+ * Equal cells, each with a list of the covers that overlap it. The covers are about as large as the cells, so each is in a
+ * few lists, and a list is a few times as long as the covers lie deep, however dense they are.
+ *
+ * <p>The cells are folded onto a table of buckets, so finding a list takes no search. Distant cells may share a bucket,
+ * which only costs time.
  */
 final class QueryCells {
-    /** No tree has this root. */
-    static final int NO_TREE = 0;
+    /** A cover spans at most three cells each way, and these fall in different buckets of a table this large. */
+    private static final int LEAST_BUCKETS = 16;
 
-    /** A root is centred on longitude and latitude 0, and spans every int. */
-    static final int ROOT_BITS = 32;
+    private static final int BUCKETS_PER_COVER = 3;
+    private static final int LEAST_LIST_BITS = 2;
+    private static final int INTS_PER_CACHE_LINE = 16;
 
-    private static final int[] NO_LIST = {};
-    private static final int DIVIDE_AT = 24;
-    private static final int JOIN_AT = 9;
+    /** The slice of look-ahead time of its queries, or {@link QueryLayer#PRESENT}. */
+    final int slice;
 
-    /** A query is not handed down from a cell that is at most this many times its half width. */
-    private static final double WIDEST_CELL = 2;
+    /** A cell is 2 to this power wide and high. */
+    final int bits;
 
-    /** Walks within one tile, a cell of this size (about 3 km), share their way through the empty cells above it. */
-    private static final int TILE_BITS = 18;
+    /** How many of the covers belong to circles and areas. */
+    int areaCovers;
 
-    private static final int SHORTCUTS = 1024;
+    /** For each bucket, its list: the start in {@code covers} and the length, in ints. */
+    private long[] lists = {};
 
-    /** With fewer cells than this, shortcuts are not worth their memory. */
-    private static final int SHORTCUTS_FROM_CELLS = 256;
+    /** The buckets from a cell to the one north of it. */
+    private int rowStep;
 
-    private final Quadtree cells = new Quadtree(1);
-    private int[][] lists = {};
+    private int[] covers = {};
+    private int usedInts;
 
-    /** By cell, the ints in use in its list. */
-    private int[] lengths = {};
+    /** By the size of a list's room as a power of 2, the starts of unused rooms. */
+    private IntArrayList[] freeRooms = {};
 
-    /** Pairs of a root with a tile, and what {@link #entrance} returns for them. */
-    private long[] shortcuts = {};
+    private int size;
+    private final int[] overlapped = new int[9];
 
-    private boolean shortcutsOutdated;
+    /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
 
-    /** Returns a longitude or latitude as an unsigned distance from the root's corner. */
-    static int coordinate(int e7) {
-        return e7 ^ Integer.MIN_VALUE;
+    QueryCells(int slice, int bits) {
+        this.slice = slice;
+        this.bits = bits;
+        resize(LEAST_BUCKETS);
     }
 
-    /** Returns a cell's first quarter, or 0 for a leaf. */
-    int link(int cell) {
-        return cells.link(cell);
+    boolean isEmpty() {
+        return size == 0;
     }
 
-    /**
-     * Returns where a walk may start that stays in the cell of 2^bits around the coordinates: a cell that holds that one
-     * and has no queries above it, packed with its own size in bits.
-     */
-    long entrance(int root, int x, int y, int bits) {
-        if (bits > TILE_BITS || lists.length < SHORTCUTS_FROM_CELLS) {
-            return skipEmpty(root, x, y, Math.max(bits, TILE_BITS));
+    int buckets() {
+        return lists.length;
+    }
+
+    int bucketAt(long place) {
+        return bucket(Packed.lon(place) >> bits, Packed.lat(place) >> bits);
+    }
+
+    int bucket(int column, int row) {
+        return (column + row * rowStep) & (lists.length - 1);
+    }
+
+    /** Returns a bucket's list, which is 0 if it is empty. */
+    long list(int bucket) {
+        return lists[bucket];
+    }
+
+    /** Holds every list, each from its {@link #start} to its {@link #end}. */
+    int[] covers() {
+        return covers;
+    }
+
+    static int start(long list) {
+        return Packed.high(list);
+    }
+
+    static int end(long list) {
+        return Packed.high(list) + Packed.low(list);
+    }
+
+    /** Reads the first lines of a list that is not empty, to bring them into the cache. */
+    int touch(long list) {
+        int start = start(list);
+        int last = end(list) - 1;
+        return covers[start]
+                + covers[Math.min(last, start + INTS_PER_CACHE_LINE)]
+                + covers[Math.min(last, start + 2 * INTS_PER_CACHE_LINE)]
+                + covers[Math.min(last, start + 3 * INTS_PER_CACHE_LINE)]
+                + covers[last];
+    }
+
+    void add(int[] cover) {
+        if (++size * BUCKETS_PER_COVER > 2 * lists.length) {
+            resize(2 * lists.length);
         }
-        if (shortcutsOutdated) {
-            shortcutsOutdated = false;
-            shortcuts = shortcuts.length == 0 ? new long[2 * SHORTCUTS] : shortcuts;
-            Arrays.fill(shortcuts, 0);
-        }
-        long key = Packed.of(root, (x >>> TILE_BITS) << 16 | y >>> TILE_BITS);
-        int at = 2 * ((int) HashCommon.mix(key) & (SHORTCUTS - 1));
-        if (shortcuts[at] != key) {
-            shortcuts[at] = key;
-            shortcuts[at + 1] = skipEmpty(root, x, y, TILE_BITS);
-        }
-        return shortcuts[at + 1];
+        append(cover, 0);
     }
 
-    private long skipEmpty(int root, int x, int y, int leastBits) {
-        int cell = root;
-        int bits = ROOT_BITS;
-        while (bits > leastBits && lengths[cell] == 0 && cells.link(cell) > 0) {
-            cell = cells.link(cell) + Quadtree.quarter(x, y, bits--);
+    void remove(int[] cover) {
+        int count = findOverlapped(cover, 0);
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += touch(lists[overlapped[i]]);
         }
-        return Packed.of(cell, bits);
-    }
-
-    /** Holds covers, up to {@link #length}. */
-    int[] list(int cell) {
-        return lists[cell];
-    }
-
-    int length(int cell) {
-        return lengths[cell];
-    }
-
-    /** Returns the tree's root, which is new if there was no tree. */
-    int add(int tree, int[] cover) {
-        int root = tree == NO_TREE ? cells.allocateQuarters() : tree;
-        fitLists();
-        update(root, cover, true);
-        return root;
-    }
-
-    /** Returns the tree's root, or {@link #NO_TREE} if that was its last query. */
-    int remove(int root, int[] cover) {
-        long top = update(root, cover, false);
-        int bits = Packed.low(top);
-        for (int cell = Packed.high(top); cell != root && joinIfSparse(cells.parent(cell), ++bits); ) {
-            cell = cells.parent(cell);
-        }
-        if (cells.link(root) > 0 || lengths[root] > 0) {
-            return root;
-        }
-        cells.freeQuarters(root);
-        shortcutsOutdated = true;
-        return NO_TREE;
-    }
-
-    /** Goes straight down to the smallest cell that holds the whole cover, works from there, and returns it and its size. */
-    private long update(int root, int[] cover, boolean adding) {
-        int x = coordinate(Cover.lonE7(cover));
-        int y = coordinate(Cover.latE7(cover));
-        int coverBits = Cover.sharedBits(cover);
-        int cell = root;
-        int bits = ROOT_BITS;
-        while (bits > coverBits && cells.link(cell) > 0) {
-            cell = cells.link(cell) + Quadtree.quarter(x, y, bits--);
-        }
-        double west = (double) (Integer.toUnsignedLong(x) >> bits << bits) + Integer.MIN_VALUE;
-        double south = (double) (Integer.toUnsignedLong(y) >> bits << bits) + Integer.MIN_VALUE;
-        if (adding) {
-            add(cover, 0, cell, west, south, bits);
-        } else {
-            remove(cover, cell, west, south, bits);
-        }
-        return Packed.of(cell, bits);
-    }
-
-    private void add(int[] source, int at, int cell, double west, double south, int bits) {
-        int first = cells.link(cell);
-        if (first == 0 || staysAt(source, at, bits)) {
-            shortcutsOutdated |= bits > TILE_BITS && lengths[cell] == 0;
-            append(cell, source, at);
-            if (first == 0 && size(cell) % DIVIDE_AT == 0 && isWorthDividing(cell, bits)) {
-                divide(cell, west, south, bits);
+        touched = sum;
+        for (int i = 0; i < count; i++) {
+            long list = lists[overlapped[i]];
+            int at = start(list);
+            while (!Cover.areSame(covers, at, cover)) {
+                at += Cover.INTS;
             }
-            return;
+            Cover.copy(covers, end(list) - Cover.INTS, covers, at);
+            lists[overlapped[i]] = withLength(list, Packed.low(list) - Cover.INTS);
         }
-        double half = (double) (1L << (bits - 1));
-        for (int left = overlapped(source, at, west, south, half); left != 0; left &= left - 1) {
-            int quarter = Integer.numberOfTrailingZeros(left);
-            add(source, at, first + quarter, west + half * (quarter & 1), south + half * (quarter >> 1), bits - 1);
-        }
-    }
-
-    private void remove(int[] cover, int cell, double west, double south, int bits) {
-        int first = cells.link(cell);
-        if (first == 0 || staysAt(cover, 0, bits)) {
-            int at = find(cell, cover, 0);
-            lengths[cell] -= Cover.INTS;
-            shortcutsOutdated |= bits > TILE_BITS && lengths[cell] == 0;
-            System.arraycopy(lists[cell], lengths[cell], lists[cell], at, Cover.INTS);
-            return;
-        }
-        double half = (double) (1L << (bits - 1));
-        for (int left = overlapped(cover, 0, west, south, half); left != 0; left &= left - 1) {
-            int quarter = Integer.numberOfTrailingZeros(left);
-            remove(cover, first + quarter, west + half * (quarter & 1), south + half * (quarter >> 1), bits - 1);
-        }
-        joinIfSparse(cell, bits);
-    }
-
-    private boolean isWorthDividing(int cell, int bits) {
-        int small = 0;
-        // The newest entries tell enough, and thousands of queries on one spot must not be counted again and again.
-        for (int at = lengths[cell] - DIVIDE_AT * Cover.INTS; at < lengths[cell]; at += Cover.INTS) {
-            small += staysAt(lists[cell], at, bits) ? 0 : 1;
-        }
-        return 2 * small >= DIVIDE_AT;
-    }
-
-    private void divide(int cell, double west, double south, int bits) {
-        int[] list = lists[cell];
-        int length = lengths[cell];
-        lists[cell] = NO_LIST;
-        lengths[cell] = 0;
-        cells.divide(cell);
-        shortcutsOutdated |= bits > TILE_BITS;
-        fitLists();
-        for (int at = 0; at < length; at += Cover.INTS) {
-            add(list, at, cell, west, south, bits);
+        if (--size * BUCKETS_PER_COVER * 4 < lists.length && lists.length > LEAST_BUCKETS) {
+            resize(lists.length / 2);
         }
     }
 
-    private boolean joinIfSparse(int cell, int bits) {
-        int first = cells.link(cell);
-        if (!cells.hasOnlyLeaves(cell) || size(first) + size(first + 1) + size(first + 2) + size(first + 3) > JOIN_AT) {
-            return false;
+    private void append(int[] source, int at) {
+        for (int i = findOverlapped(source, at) - 1; i >= 0; i--) {
+            long list = lists[overlapped[i]];
+            list = withLength(list, Packed.low(list) + Cover.INTS);
+            lists[overlapped[i]] = list;
+            Cover.copy(source, at, covers, end(list) - Cover.INTS);
         }
-        for (int quarter = first; quarter < first + 4; quarter++) {
-            for (int at = 0; at < lengths[quarter]; at += Cover.INTS) {
-                if (find(cell, lists[quarter], at) < 0) {
-                    append(cell, lists[quarter], at);
+    }
+
+    /** A cell reaches half a unit past its whole coordinates, since a projected place can lie between them. */
+    private int findOverlapped(int[] source, int at) {
+        int middleColumn = Cover.lonE7(source, at) >> bits;
+        int middleRow = Cover.latE7(source, at) >> bits;
+        double side = 1 << bits;
+        int count = 0;
+        int sum = 0;
+        for (int row = middleRow - 1; row <= middleRow + 1; row++) {
+            for (int column = middleColumn - 1; column <= middleColumn + 1; column++) {
+                double midLon = (column + 0.5) * side - 0.5;
+                double midLat = (row + 0.5) * side - 0.5;
+                overlapped[count] = bucket(column, row);
+                sum += start(lists[overlapped[count]]);
+                count += Cover.isWithin(Cover.leastReach(source, at, midLon, midLat, side / 2, side / 2));
+            }
+        }
+        touched = sum;
+        return count;
+    }
+
+    /** Moves the list if its new length calls for a room of another size. */
+    private long withLength(long list, int length) {
+        int oldBits = roomBits(Packed.low(list));
+        int newBits = roomBits(length);
+        if (oldBits == newBits) {
+            return Packed.of(start(list), length);
+        }
+        int start = length == 0 ? 0 : takeRoom(newBits);
+        if (list != 0) {
+            System.arraycopy(covers, start(list), covers, start, Math.min(length, Packed.low(list)));
+            freeRooms[oldBits].add(start(list));
+        }
+        return Packed.of(start, length);
+    }
+
+    private static int roomBits(int length) {
+        return length == 0 ? 0 : Math.max(LEAST_LIST_BITS, Quadtree.bitsToSpan(length / Cover.INTS - 1));
+    }
+
+    private int takeRoom(int roomBits) {
+        for (int known = freeRooms.length; known <= roomBits; known++) {
+            freeRooms = Arrays.copyOf(freeRooms, known + 1);
+            freeRooms[known] = new IntArrayList();
+        }
+        if (!freeRooms[roomBits].isEmpty()) {
+            return freeRooms[roomBits].popInt();
+        }
+        int start = usedInts;
+        usedInts += Cover.INTS << roomBits;
+        if (usedInts > covers.length) {
+            covers = Arrays.copyOf(covers, usedInts + usedInts / 2);
+        }
+        return start;
+    }
+
+    private void resize(int buckets) {
+        int[] all = new int[size * Cover.INTS];
+        int length = 0;
+        for (int bucket = 0; bucket < lists.length; bucket++) {
+            for (int at = start(lists[bucket]); at < end(lists[bucket]); at += Cover.INTS) {
+                if (bucket == bucketAt(Packed.of(Cover.lonE7(covers, at), Cover.latE7(covers, at)))) {
+                    Cover.copy(covers, at, all, length);
+                    length += Cover.INTS;
                 }
             }
-            lists[quarter] = NO_LIST;
-            lengths[quarter] = 0;
         }
-        cells.join(cell);
-        shortcutsOutdated |= bits > TILE_BITS;
-        return true;
-    }
-
-    private void fitLists() {
-        int known = lists.length;
-        if (known < cells.capacity()) {
-            lengths = Arrays.copyOf(lengths, cells.capacity());
-            lists = Arrays.copyOf(lists, cells.capacity());
-            Arrays.fill(lists, known, lists.length, NO_LIST);
+        lists = new long[buckets];
+        // Half the golden section, which spreads a row, a column and a block of cells evenly alike.
+        rowStep = (int) (0.309 * buckets) | 1;
+        covers = new int[Math.min(covers.length, 32 * length)];
+        usedInts = 0;
+        freeRooms = new IntArrayList[0];
+        for (int at = 0; at < length; at += Cover.INTS) {
+            append(all, at);
         }
-    }
-
-    private void append(int cell, int[] source, int at) {
-        if (lengths[cell] == lists[cell].length) {
-            lists[cell] = Arrays.copyOf(lists[cell], (size(cell) * 3 / 2 + 4) * Cover.INTS);
-        }
-        System.arraycopy(source, at, lists[cell], lengths[cell], Cover.INTS);
-        lengths[cell] += Cover.INTS;
-    }
-
-    private int size(int cell) {
-        return lengths[cell] / Cover.INTS;
-    }
-
-    private int find(int cell, int[] source, int sourceAt) {
-        int[] list = lists[cell];
-        for (int at = 0; at < lengths[cell]; at += Cover.INTS) {
-            if (Cover.areSame(list, at, source, sourceAt)) {
-                return at;
-            }
-        }
-        return -1;
-    }
-
-    private static boolean staysAt(int[] list, int at, int bits) {
-        return bits == 0 || Cover.spans(list, at, (double) (1L << bits) / WIDEST_CELL);
-    }
-
-    /**
-     * Returns a bit for each quarter that the cover overlaps. A cell reaches half a unit past its whole coordinates, since
-     * a projected place can lie between them.
-     */
-    private static int overlapped(int[] list, int at, double west, double south, double half) {
-        int quarters = 0;
-        for (int quarter = 0; quarter < 4; quarter++) {
-            double midLon = west + half * ((quarter & 1) + 0.5) - 0.5;
-            double midLat = south + half * ((quarter >> 1) + 0.5) - 0.5;
-            quarters |= Cover.isWithin(Cover.leastReach(list, at, midLon, midLat, half / 2, half / 2)) << quarter;
-        }
-        return quarters;
     }
 }

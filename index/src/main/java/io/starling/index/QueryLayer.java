@@ -1,77 +1,79 @@
 package io.starling.index;
 
-import io.starling.model.Limits;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The standing queries that one tag's objects must look at, or that all must. Look-ahead queries are kept apart in
- * slices of time, so that an object looks in each slice only along that piece of its track.
+ * The standing queries that one tag's objects must look at, or that all must. They are listed in cells of their own size.
+ * Look-ahead queries are also kept apart in slices of time, so that an object looks in each slice only along that piece of
+ * its track.
  */
 final class QueryLayer {
     static final int SLICE_SECONDS = 10;
 
     /** In place of a slice: the queries that do not look ahead. */
-    static final int PRESENT = Limits.AHEAD_SECONDS / SLICE_SECONDS + 1;
+    static final int PRESENT = -1;
+
+    // Each size in use costs every change a look. These are 45 m, and 180 m where a piece of track is about that long.
+    private static final int LEAST_CELL_BITS = 12;
+    private static final int LEAST_AHEAD_CELL_BITS = 14;
 
     final WideCovers wide = new WideCovers();
+    final List<QueryCells> present = new ArrayList<>();
+    final List<QueryCells> ahead = new ArrayList<>();
 
-    private final int[] roots = new int[PRESENT + 1];
-
-    /** A bit for each slice that has queries. */
-    private int slices;
-
-    /** The same for those that have had a circle or an area since they were last empty. */
-    private int areaSlices;
+    /** The changes that are still to be matched with these queries. */
+    final IntArrayList changes = new IntArrayList();
 
     boolean isEmpty() {
-        return slices == 0 && wide.isEmpty();
-    }
-
-    /** Returns a bit for each look-ahead slice that has queries. */
-    int lookAheadSlices() {
-        return slices & ~(1 << PRESENT);
-    }
-
-    int areaSlices() {
-        return areaSlices;
-    }
-
-    /** Returns the root of the slice's tree in {@link QueryCells}. */
-    int root(int slice) {
-        return roots[slice];
+        return present.isEmpty() && ahead.isEmpty() && wide.isEmpty();
     }
 
     /** The cover is scratch space. */
-    void add(StandingQuery query, QueryCells cells, int[] cover) {
+    void add(StandingQuery query, int[] cover) {
         if (!Cover.fits(query)) {
             wide.add(query);
             return;
         }
-        int slice = slice(query.aheadSeconds);
         for (int i = 0; i < Cover.count(query); i++) {
             Cover.write(query, i, cover);
-            roots[slice] = cells.add(roots[slice], cover);
+            QueryCells cells = cellsFor(query, cover);
+            cells.add(cover);
+            cells.areaCovers += query instanceof AreaQuery ? 1 : 0;
         }
-        slices |= 1 << slice;
-        areaSlices |= query instanceof AreaQuery ? 1 << slice : 0;
     }
 
-    void remove(StandingQuery query, QueryCells cells, int[] cover) {
+    void remove(StandingQuery query, int[] cover) {
         if (!Cover.fits(query)) {
             wide.remove(query);
             return;
         }
-        int slice = slice(query.aheadSeconds);
         for (int i = 0; i < Cover.count(query); i++) {
             Cover.write(query, i, cover);
-            roots[slice] = cells.remove(roots[slice], cover);
-        }
-        if (roots[slice] == QueryCells.NO_TREE) {
-            slices &= ~(1 << slice);
-            areaSlices &= slices;
+            QueryCells cells = cellsFor(query, cover);
+            cells.remove(cover);
+            cells.areaCovers -= query instanceof AreaQuery ? 1 : 0;
+            if (cells.isEmpty()) {
+                (cells.slice == PRESENT ? present : ahead).remove(cells);
+            }
         }
     }
 
     static int slice(double aheadSeconds) {
         return aheadSeconds > 0 ? (int) (aheadSeconds / SLICE_SECONDS) : PRESENT;
+    }
+
+    private QueryCells cellsFor(StandingQuery query, int[] cover) {
+        int slice = slice(query.aheadSeconds);
+        int bits = Math.max(slice == PRESENT ? LEAST_CELL_BITS : LEAST_AHEAD_CELL_BITS, Cover.cellBits(cover));
+        List<QueryCells> all = slice == PRESENT ? present : ahead;
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i).bits == bits && all.get(i).slice == slice) {
+                return all.get(i);
+            }
+        }
+        all.add(new QueryCells(slice, bits));
+        return all.get(all.size() - 1);
     }
 }

@@ -15,7 +15,7 @@ final class StandingQueries {
     private static final double LOOSEST_COVER = 1.4;
 
     /** This many queries are fetched into the cache together, ahead of their turns. */
-    private static final int BATCH = 16;
+    private static final int BATCH = 64;
 
     private final Fleet fleet;
     private final Workbench bench;

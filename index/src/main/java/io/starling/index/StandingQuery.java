@@ -6,6 +6,7 @@ import io.starling.model.geo.Box;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -58,8 +59,8 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
                         .toArray(byte[][]::new);
     }
 
-    /** Applies the changes at the cursor, does any searching that is due, and reports if the result has changed. */
-    abstract void settle(long cursor, Workbench bench, PartialSink sink);
+    /** Applies the changes, does any searching that is due, and reports if the result has changed. */
+    abstract void settle(IntArrayList changes, Workbench bench, PartialSink sink);
 
     /** Whether the first result is complete. */
     abstract boolean isGathered();

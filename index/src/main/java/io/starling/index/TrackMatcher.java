@@ -3,10 +3,13 @@ package io.starling.index;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 
 /** Finds the look-ahead queries whose cover holds an object at the time that they look to. */
 final class TrackMatcher {
-    private static final int BATCH = 16;
+    private static final int MOST_PROBES = 256;
+    private static final int ALL_SLICES = -1;
 
     // A track is a straight line in 1e-7 degrees and seconds, and the most by which the great circle strays from it.
     private static final int LON = 0;
@@ -15,67 +18,65 @@ final class TrackMatcher {
     private static final int LAT_PER_SECOND = 3;
     private static final int LON_SLACK = 4;
     private static final int LAT_SLACK = 5;
-    private static final int CHANGE = 6;
-    private static final int DOUBLES = 7;
+    private static final int DOUBLES = 6;
 
-    private final QueryCells cells;
+    private final ChangeLog log;
     private final Hits hits;
-    private final Probes probes;
+    private final Probes probes = new Probes();
     private double[] tracks = {};
-    private int waiting;
 
-    // The box around the track's piece in one slice, in the cells' coordinates.
-    private long west;
-    private long east;
-    private long south;
-    private long north;
+    /** For each track: its change, and a bit for each slice to look in. */
+    private long[] purposes = {};
 
-    TrackMatcher(QueryCells cells, Hits hits) {
-        this.cells = cells;
+    private int size;
+
+    TrackMatcher(ChangeLog log, Hits hits) {
+        this.log = log;
         this.hits = hits;
-        probes = new Probes(cells);
     }
 
-    /** @param wantedSlices a bit for each slice to look in */
-    void match(QueryLayer layer, int wantedSlices, int change, long place, long motion) {
-        int slices = layer.lookAheadSlices() & wantedSlices;
-        if (slices == 0) {
-            return;
+    void match(List<QueryCells> all, IntArrayList changes) {
+        int lastSlice = 0;
+        int areaSlices = 0;
+        for (int i = 0; i < all.size(); i++) {
+            lastSlice = Math.max(lastSlice, all.get(i).slice);
+            areaSlices |= all.get(i).areaCovers > 0 ? 1 << all.get(i).slice : 0;
         }
-        if (tracks.length == 0) {
-            tracks = new double[DOUBLES * BATCH];
-        }
-        int at = DOUBLES * waiting;
-        tracks[at + CHANGE] = change;
-        lay(at, place, motion, Quadtree.bitsToSpan(slices) * (double) QueryLayer.SLICE_SECONDS);
-        for (; slices != 0; slices &= slices - 1) {
-            int slice = Integer.numberOfTrailingZeros(slices);
-            double halfSeconds = QueryLayer.SLICE_SECONDS / 2.0;
-            double midSeconds = (2 * slice + 1) * halfSeconds;
-            double midLon = tracks[at + LON] + tracks[at + LON_PER_SECOND] * midSeconds - Integer.MIN_VALUE;
-            double midLat = tracks[at + LAT] + tracks[at + LAT_PER_SECOND] * midSeconds - Integer.MIN_VALUE;
-            double halfWidth = Math.abs(tracks[at + LON_PER_SECOND]) * halfSeconds + tracks[at + LON_SLACK] + 2;
-            double halfHeight = Math.abs(tracks[at + LAT_PER_SECOND]) * halfSeconds + tracks[at + LAT_SLACK] + 2;
-            west = (long) (midLon - halfWidth);
-            east = (long) (midLon + halfWidth);
-            south = (long) (midLat - halfHeight);
-            north = (long) (midLat + halfHeight);
-            walk(layer.root(slice));
-        }
-        if (++waiting == BATCH) {
-            flush();
+        layTracks(changes, (lastSlice + 1.0) * QueryLayer.SLICE_SECONDS, areaSlices);
+        for (int i = 0; i < all.size(); i++) {
+            QueryCells cells = all.get(i);
+            for (int track = 0; track < size; track++) {
+                if ((Packed.low(purposes[track]) >> cells.slice & 1) != 0) {
+                    probe(cells, track);
+                }
+            }
+            scanProbes(cells);
         }
     }
 
-    void flush() {
-        int count = probes.fetch();
-        for (int i = 0; i < count; i++) {
-            scan(probes.cell(i), DOUBLES * probes.subject(i));
+    private void layTracks(IntArrayList changes, double seconds, int areaSlices) {
+        if (purposes.length < 2 * changes.size()) {
+            purposes = new long[4 * changes.size()];
+            tracks = new double[DOUBLES * purposes.length];
         }
-        waiting = 0;
+        size = 0;
+        for (int i = 0; i < changes.size(); i++) {
+            int change = changes.getInt(i);
+            lay(change, ALL_SLICES, log.place(change), log.motion(change), seconds);
+        }
+        for (int i = 0; i < changes.size(); i++) {
+            int change = changes.getInt(i);
+            // A nearest query cares where an object was only if it held it.
+            int slices = log.holdingSlices(change) | areaSlices;
+            if (slices != 0 && log.hasMoved(change, true)) {
+                lay(change, slices, log.oldPlace(change), log.oldMotion(change), seconds);
+            }
+        }
     }
 
-    private void lay(int at, long place, long motion, double seconds) {
+    private void lay(int change, int slices, long place, long motion, double seconds) {
+        int at = DOUBLES * size;
+        purposes[size++] = Packed.of(change, slices);
         double cosLat = Trig.cos(Packed.lat(place));
         double meters = Motion.speed(motion) * seconds;
         tracks[at + LON] = Packed.lon(place);
@@ -95,57 +96,54 @@ final class TrackMatcher {
         }
     }
 
-    private void walk(int root) {
-        long differences = (west ^ east) | (south ^ north);
-        int sharedBits = Math.min(QueryCells.ROOT_BITS, Long.SIZE - Long.numberOfLeadingZeros(differences));
-        long entrance = cells.entrance(root, (int) west, (int) south, sharedBits);
-        int bits = Packed.low(entrance);
-        long half = 1L << (bits - 1);
-        long cornerMask = (1L << QueryCells.ROOT_BITS) - 2 * half;
-        visit(Packed.high(entrance), (west & cornerMask) + half, (south & cornerMask) + half, half);
-    }
-
-    /** The middle is where the cell's north-east quarter starts. */
-    private void visit(int top, long topMidX, long topMidY, long topHalf) {
-        int cell = top;
-        long midX = topMidX;
-        long midY = topMidY;
-        for (long half = topHalf; ; half /= 2) {
-            probes.add(cell, waiting);
-            int first = cells.link(cell);
-            if (first == 0) {
-                return;
+    /** Looks in the cells under the box around the track's piece in their slice. */
+    private void probe(QueryCells cells, int track) {
+        int at = DOUBLES * track;
+        double halfSeconds = QueryLayer.SLICE_SECONDS / 2.0;
+        double midSeconds = (2 * cells.slice + 1) * halfSeconds;
+        double midLon = tracks[at + LON] + tracks[at + LON_PER_SECOND] * midSeconds;
+        double midLat = tracks[at + LAT] + tracks[at + LAT_PER_SECOND] * midSeconds;
+        double halfWidth = Math.abs(tracks[at + LON_PER_SECOND]) * halfSeconds + tracks[at + LON_SLACK] + 2;
+        double halfHeight = Math.abs(tracks[at + LAT_PER_SECOND]) * halfSeconds + tracks[at + LAT_SLACK] + 2;
+        int west = (int) (midLon - halfWidth) >> cells.bits;
+        int south = (int) (midLat - halfHeight) >> cells.bits;
+        int columns = ((int) (midLon + halfWidth) >> cells.bits) - west + 1;
+        int rows = ((int) (midLat + halfHeight) >> cells.bits) - south + 1;
+        if ((long) columns * rows > cells.buckets()) {
+            columns = cells.buckets(); // A row this long has every bucket.
+            rows = 1;
+        }
+        for (int row = south; row < south + rows; row++) {
+            for (int column = west; column < west + columns; column++) {
+                probes.add(cells.bucket(column, row), track, 1);
             }
-            int quarters = Quadtree.quartersUnder(west - midX, east - midX, south - midY, north - midY);
-            for (; (quarters & (quarters - 1)) != 0; quarters &= quarters - 1) {
-                int quarter = Integer.numberOfTrailingZeros(quarters);
-                visit(
-                        first + quarter,
-                        midX - half / 2 + half * (quarter & 1),
-                        midY - half / 2 + half * (quarter >> 1),
-                        half / 2);
-            }
-            int quarter = Integer.numberOfTrailingZeros(quarters);
-            cell = first + quarter;
-            midX += half * (quarter & 1) - half / 2;
-            midY += half * (quarter >> 1) - half / 2;
+        }
+        if (probes.size() >= MOST_PROBES) {
+            scanProbes(cells);
         }
     }
 
-    private void scan(int cell, int track) {
-        int[] list = cells.list(cell);
-        int length = cells.length(cell);
-        int change = (int) tracks[track + CHANGE];
-        long[] found = hits.reserve(length / Cover.INTS);
-        int size = hits.size();
-        for (int at = 0; at < length; at += Cover.INTS) {
-            double seconds = Cover.aheadSeconds(list, at);
-            double lon = tracks[track + LON] + tracks[track + LON_PER_SECOND] * seconds;
-            double lat = tracks[track + LAT] + tracks[track + LAT_PER_SECOND] * seconds;
-            found[size] = Packed.of(change, Cover.handle(list, at));
-            size += Cover.isWithin(
-                    Cover.leastReach(list, at, lon, lat, tracks[track + LON_SLACK], tracks[track + LAT_SLACK]));
+    private void scanProbes(QueryCells cells) {
+        int count = probes.fetch(cells);
+        for (int i = 0; i < count; i++) {
+            scan(cells.covers(), probes.list(i), probes.subject(i));
         }
-        hits.setSize(size);
+    }
+
+    private void scan(int[] covers, long list, int track) {
+        int change = Packed.high(purposes[track]);
+        int from = DOUBLES * track;
+        int end = QueryCells.end(list);
+        long[] found = hits.reserve(end - QueryCells.start(list));
+        int count = hits.size();
+        for (int at = QueryCells.start(list); at < end; at += Cover.INTS) {
+            double seconds = Cover.aheadSeconds(covers, at);
+            double lon = tracks[from + LON] + tracks[from + LON_PER_SECOND] * seconds;
+            double lat = tracks[from + LAT] + tracks[from + LAT_PER_SECOND] * seconds;
+            found[count] = Packed.of(change, Cover.handle(covers, at));
+            count += Cover.isWithin(
+                    Cover.leastReach(covers, at, lon, lat, tracks[from + LON_SLACK], tracks[from + LAT_SLACK]));
+        }
+        hits.setSize(count);
     }
 }

@@ -9,11 +9,18 @@ public final class Trig {
     public static final double HALF_TURN_E7 = 2 * QUARTER_TURN_E7;
     public static final double RADIANS_PER_E7 = Math.PI / HALF_TURN_E7;
 
+    /** Below this, which is 22 km on the ground, three terms of the sine's series are right to the last bit. */
+    private static final double SMALL_E7 = 2_000_000;
+
     private Trig() {}
 
     /** The angle lies within 180 degrees of zero. */
     public static double sin(double angleE7) {
         double size = Math.abs(angleE7);
+        if (size < SMALL_E7) {
+            double x = angleE7 * RADIANS_PER_E7;
+            return x * (1 - x * x * (1.0 / 6 - x * x * (1.0 / 120)));
+        }
         return Math.copySign(sinOfAcute(QUARTER_TURN_E7 - Math.abs(QUARTER_TURN_E7 - size)), angleE7);
     }
 
