@@ -21,6 +21,9 @@ public final class Limits {
     public static final int NAME_BYTES = 256;
 
     public static final int K = 1_000;
+    /** The greatest k of a query that shares the gRPC stream {@code Ask} with others. */
+    public static final int SMALL_K = 100;
+
     public static final int EXCLUDES = 10_000;
 
     /** The corners of all an area's rings together. */

@@ -39,6 +39,11 @@ public final class QueryRules {
         }
     }
 
+    /** Whether a valid query's answer is sure to fit one message, and to take less time to assemble than to hand over. */
+    public static boolean isSmall(Query query) {
+        return query.hasNearest() && query.getNearest().getK() <= Limits.SMALL_K;
+    }
+
     public static void checkFilter(Filter filter) {
         checkKnown("the filter", filter);
         checkTexts("the filter's all", filter.getAllList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);

@@ -4,7 +4,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
-import io.starling.api.v1.WriteOrBuilder;
+import io.starling.api.v1.Write;
 import java.util.List;
 
 /** What makes a write valid, whichever interface it came through. Each check throws {@link BadInput}. */
@@ -13,34 +13,38 @@ public final class WriteRules {
 
     private WriteRules() {}
 
-    public static void check(WriteOrBuilder write) {
-        checkId(write.getId());
-        if (!write.getUnknownFields().isEmpty()
-                || (write.hasMark() && !write.getMark().getUnknownFields().isEmpty())) {
-            // A newer client's field may be a condition, so to skip it could apply what must not be applied.
-            throw new BadInput("the write has fields that this server does not know");
+    public static void check(Write write) {
+        check(WriteFields.of(write));
+    }
+
+    public static void check(WriteFields write) {
+        if (write.idLength() == 0 || write.idLength() > Limits.ID_BYTES) {
+            checkId(write.getId());
         }
-        switch (write.getOp()) {
-            case UPDATE -> checkUpdate(write);
-            case REMOVE -> {
+        if (write.hasMark() && !write.getMark().getUnknownFields().isEmpty()) {
+            throw WriteFields.unknownField();
+        }
+        switch (write.getOpValue()) {
+            case Write.Op.UPDATE_VALUE -> checkUpdate(write);
+            case Write.Op.REMOVE_VALUE -> {
                 checkOrder(write);
                 forbidReport(write, "remove");
                 forbidOthers(write, "remove");
             }
-            case MARK -> {
+            case Write.Op.MARK_VALUE -> {
                 forbidOrder(write, "mark");
                 forbidReport(write, "mark");
                 forbid(write.hasStored(), "stored", "mark");
                 checkMark(write.getMark());
             }
-            case RESTORE -> {
+            case Write.Op.RESTORE_VALUE -> {
                 forbidOrder(write, "restore");
                 forbidReport(write, "restore");
                 forbid(write.hasMark(), "mark", "restore");
                 require(write.hasStored(), "stored");
                 checkStored(write.getId(), write.getStored());
             }
-            case UNRECOGNIZED -> throw BadInput.of("op %d is not known to this server", write.getOpValue());
+            default -> throw BadInput.of("op %d is not known to this server", write.getOpValue());
         }
     }
 
@@ -48,7 +52,7 @@ public final class WriteRules {
         QueryRules.checkText("id", id, Limits.ID_BYTES);
     }
 
-    private static void checkUpdate(WriteOrBuilder write) {
+    private static void checkUpdate(WriteFields write) {
         checkOrder(write);
         forbidOthers(write, "update");
         require(write.hasLon(), "lon");
@@ -66,7 +70,7 @@ public final class WriteRules {
                     "ttlSeconds must be above 0 and at most %d, but is %s", Limits.TTL_SECONDS, write.getTtlSeconds());
         }
         if (write.hasTags()) {
-            checkLabels("tags", write.getTags().getValuesList());
+            checkLabels("tags", write.getTags());
         }
     }
 
@@ -115,7 +119,7 @@ public final class WriteRules {
         }
     }
 
-    private static void checkOrder(WriteOrBuilder write) {
+    private static void checkOrder(WriteFields write) {
         require(write.hasSeq(), "seq");
         checkCount("seq", write.getSeq());
         checkCount("epoch", write.getEpoch());
@@ -138,12 +142,12 @@ public final class WriteRules {
         QueryRules.checkTexts(field, labels, Limits.TAGS, Limits.TAG_BYTES);
     }
 
-    private static void forbidOrder(WriteOrBuilder write, String op) {
+    private static void forbidOrder(WriteFields write, String op) {
         forbid(write.hasSeq(), "seq", op);
         forbid(write.getEpoch() != 0, "epoch", op);
     }
 
-    private static void forbidReport(WriteOrBuilder write, String op) {
+    private static void forbidReport(WriteFields write, String op) {
         forbid(write.hasLon(), "lon", op);
         forbid(write.hasLat(), "lat", op);
         forbid(write.hasSpeed(), "speed", op);
@@ -152,7 +156,7 @@ public final class WriteRules {
         forbid(write.hasTags(), "tags", op);
     }
 
-    private static void forbidOthers(WriteOrBuilder write, String op) {
+    private static void forbidOthers(WriteFields write, String op) {
         forbid(write.hasMark(), "add, drop, if or key", op);
         forbid(write.hasStored(), "stored", op);
     }

@@ -1,7 +1,6 @@
 package io.starling.cluster.port;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Answer;
 import java.util.Iterator;
 
@@ -15,10 +14,6 @@ public interface Answers extends Iterator<Answer> {
 
     @Override
     default Answer next() {
-        try {
-            return Answer.parseFrom(nextEncoded());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A region sent a broken member", e);
-        }
+        return Encodings.parse(Answer.parser(), nextEncoded());
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.cluster.port;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.WriteReply;
@@ -9,13 +10,13 @@ import java.util.function.Consumer;
 /** A gateway's way to the ledger. */
 public interface WritePort {
     /**
-     * Checks and encodes the writes on the caller's thread, and replies exactly once, on any thread. Requests from one
-     * thread reach each shard in order.
+     * Checks and packs the writes on the caller's thread, after which their bytes may change. Replies exactly once, on
+     * any thread, with an encoded {@link WriteReply}. Requests from one thread reach each shard in order.
      */
-    void write(Writes writes, Consumer<WriteReply> reply);
+    void write(Writes writes, Consumer<ByteString> reply);
 
     default void write(WriteRequest request, Consumer<WriteReply> reply) {
-        write(Writes.of(request), reply);
+        write(Writes.of(request), encoded -> reply.accept(Encodings.parse(WriteReply.parser(), encoded)));
     }
 
     /** Looks up a valid id, at a snapshot that covers every write acknowledged before the call. */

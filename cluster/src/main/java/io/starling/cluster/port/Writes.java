@@ -1,39 +1,85 @@
 package io.starling.cluster.port;
 
-import io.starling.api.v1.WriteOrBuilder;
+import com.google.protobuf.WireFormat;
+import io.starling.api.Cursor;
+import io.starling.api.Fields;
+import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
-import io.starling.model.BadInput;
 
-/** The writes of one request. They may still be encoded, so that a request that is refused is never parsed. */
-public interface Writes {
+/** An encoded {@link WriteRequest}. Its writes are only counted here, so that a request that is refused costs little. */
+public final class Writes {
+    /** Takes the bytes of one entry, which need not be a valid write. */
+    public interface Reader {
+        void read(int index, byte[] bytes, int from, int to);
+    }
+
+    private final byte[] bytes;
+    private final int length;
+    private long number;
+    private int count;
+
+    /** Throws {@link Cursor.Broken} if the bytes do not divide into entries. */
+    public Writes(byte[] bytes, int length) {
+        this.bytes = bytes;
+        this.length = length;
+        for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
+            if (isEntry(field)) {
+                count++;
+            } else if (field.number() == WriteRequest.NUMBER_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                number = field.value();
+            }
+        }
+    }
+
+    public static Writes of(WriteRequest request) {
+        return new Writes(request.toByteArray(), request.getSerializedSize());
+    }
+
     /** The request's number, which its reply echoes. */
-    long number();
+    public long number() {
+        return number;
+    }
 
-    int count();
+    public int count() {
+        return count;
+    }
 
-    /**
-     * The write is valid until the next call.
-     *
-     * @throws BadInput if its bytes are no write
-     */
-    WriteOrBuilder get(int index);
-
-    static Writes of(WriteRequest request) {
-        return new Writes() {
-            @Override
-            public long number() {
-                return request.getNumber();
+    public void forEach(Reader reader) {
+        int index = 0;
+        for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
+            if (isEntry(field)) {
+                reader.read(index++, bytes, field.start(), field.end());
             }
+        }
+    }
 
-            @Override
-            public int count() {
-                return request.getWritesCount();
+    /** Whether any write names this op, which must not be the default. */
+    public boolean mentions(Write.Op op) {
+        Fields write = new Fields();
+        for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
+            if (isEntry(field) && mentions(field.inside(write), op)) {
+                return true;
             }
+        }
+        return false;
+    }
 
-            @Override
-            public WriteOrBuilder get(int index) {
-                return request.getWrites(index);
+    private static boolean mentions(Fields write, Write.Op op) {
+        try {
+            while (write.next()) {
+                if (write.number() == Write.OP_FIELD_NUMBER && (int) write.value() == op.getNumber()) {
+                    return true;
+                }
             }
-        };
+            return false;
+        } catch (Cursor.Broken invalid) {
+            return false; // The entry will be refused by itself.
+        }
+    }
+
+    private static boolean isEntry(Fields field) {
+        return field.number() == WriteRequest.WRITES_FIELD_NUMBER
+                && field.type() == WireFormat.WIRETYPE_LENGTH_DELIMITED;
     }
 }

@@ -1,17 +1,13 @@
 package io.starling.cluster.writes;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
-import io.starling.api.v1.WriteOrBuilder;
-import io.starling.api.v1.WriteReply;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.RowResult;
-import io.starling.model.BadInput;
-import io.starling.model.WriteRules;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,23 +15,17 @@ import java.util.function.Consumer;
 final class PackedRequest {
     static final int RETRY_AFTER_MS = 100;
 
-    private static final byte INVALID = -1;
-
     final Door.Ticket ticket;
     final List<Chunk> chunks = new ArrayList<>();
 
-    private final long number;
-    private final Consumer<WriteReply> reply;
+    private final EncodedReply outcomes;
+    private final Consumer<ByteString> reply;
     private final Listener listener;
     private final byte[] rows;
 
     /** For each row, the index of its write. */
     private final int[] writeOfRow;
 
-    private final byte[] outcomes;
-    private final long[] snapshots;
-    private final List<WriteDetail> details = new ArrayList<>();
-    private String reason = "";
     private int failedWrites;
     private int unanswered;
     private int unsettled;
@@ -48,23 +38,20 @@ final class PackedRequest {
     }
 
     /** Checks and packs the writes. */
-    PackedRequest(Writes request, Door.Ticket ticket, Listener listener, Consumer<WriteReply> reply) {
-        this.number = request.number();
+    PackedRequest(Writes request, Door.Ticket ticket, Packer packer, Listener listener, Consumer<ByteString> reply) {
         this.ticket = ticket;
         this.listener = listener;
         this.reply = reply;
         int count = request.count();
-        outcomes = new byte[count];
-        snapshots = new long[count];
-        var writer = new RowWriter(count);
-        byte[] shards = new byte[count];
-        int[] ends = new int[count + 1];
+        outcomes = new EncodedReply(request);
+        packer.pack(request, outcomes);
+        RowWriter writer = packer.rows;
+        byte[] shards = packer.shards;
+        int[] ends = packer.ends;
         int[] nextRow = new int[Shards.COUNT];
         int[] nextByte = new int[Shards.COUNT];
         for (int i = 0; i < count; i++) {
-            shards[i] = pack(request, i, writer);
-            ends[i + 1] = writer.size();
-            if (shards[i] != INVALID) {
+            if (shards[i] != Packer.INVALID) {
                 nextRow[shards[i]]++;
                 nextByte[shards[i]] += ends[i + 1] - ends[i];
             }
@@ -73,7 +60,7 @@ final class PackedRequest {
         rows = new byte[writer.size()];
         writeOfRow = new int[count];
         for (int i = 0; i < count; i++) {
-            if (shards[i] != INVALID) {
+            if (shards[i] != Packer.INVALID) {
                 int length = ends[i + 1] - ends[i];
                 System.arraycopy(writer.bytes(), ends[i], rows, nextByte[shards[i]], length);
                 nextByte[shards[i]] += length;
@@ -84,15 +71,6 @@ final class PackedRequest {
         unsettled = chunks.size();
     }
 
-    /** The reply to a request that was not let in. Its writes are not looked at, so that a refusal costs little. */
-    static WriteReply refusal(Writes request, String reason, int retryAfterMs) {
-        var refusal = WriteReply.newBuilder().setNumber(request.number());
-        for (int i = 0; i < request.count(); i++) {
-            refusal.addOutcomesValue(Outcome.REFUSED_VALUE).addSnapshots(0);
-        }
-        return refusal.setReason(reason).setRetryAfterMs(retryAfterMs).build();
-    }
-
     int bytes() {
         return rows.length;
     }
@@ -101,21 +79,6 @@ final class PackedRequest {
     void finishEmpty() {
         listener.onSettled(ticket);
         reply();
-    }
-
-    private byte pack(Writes request, int index, RowWriter writer) {
-        try {
-            WriteOrBuilder write = request.get(index);
-            WriteRules.check(write);
-            return (byte) writer.add(write);
-        } catch (BadInput bad) {
-            outcomes[index] = Outcome.INVALID_VALUE;
-            details.add(WriteDetail.newBuilder()
-                    .setIndex(index)
-                    .setError(bad.getMessage())
-                    .build());
-            return INVALID;
-        }
     }
 
     /** Makes the chunks, and turns each shard's sizes into the positions at which it starts. */
@@ -135,16 +98,8 @@ final class PackedRequest {
     }
 
     private void reply() {
-        listener.onAnswered(ticket, outcomes.length, failedWrites);
-        var built = WriteReply.newBuilder().setNumber(number);
-        for (int i = 0; i < outcomes.length; i++) {
-            built.addOutcomesValue(outcomes[i]).addSnapshots(snapshots[i]);
-        }
-        details.sort(Comparator.comparingInt(WriteDetail::getIndex));
-        if (failedWrites > 0) {
-            built.setReason(reason).setRetryAfterMs(RETRY_AFTER_MS);
-        }
-        reply.accept(built.addAllDetails(details).build());
+        listener.onAnswered(ticket, writeOfRow.length, failedWrites);
+        reply.accept(outcomes.finish());
     }
 
     /** The request's writes for one shard. They are never parted, so they apply in order and share their fate. */
@@ -184,15 +139,13 @@ final class PackedRequest {
             fill(Outcome.APPLIED, snapshot);
             for (RowResult result : exceptions) {
                 int index = writeOfRow[firstRow + result.getRow() - firstRowInBatch];
-                outcomes[index] = (byte) result.getOutcomeValue();
-                snapshots[index] = result.getSnapshot();
+                outcomes.set(index, result.getOutcomeValue(), result.getSnapshot());
                 if (result.getOutcome() == Outcome.SUPERSEDED || result.getOutcome() == Outcome.INVALID) {
-                    details.add(WriteDetail.newBuilder()
+                    outcomes.add(WriteDetail.newBuilder()
                             .setIndex(index)
                             .setEpoch(result.getEpoch())
                             .setSeq(result.getSeq())
-                            .setError(result.getError())
-                            .build());
+                            .setError(result.getError()));
                 }
             }
             markAnswered();
@@ -202,7 +155,7 @@ final class PackedRequest {
         void fail(Outcome outcome, String why) {
             if (!answered) {
                 fill(outcome, 0);
-                reason = why;
+                outcomes.setFailure(why, RETRY_AFTER_MS);
                 failedWrites += rowCount;
                 markAnswered();
             }
@@ -216,10 +169,9 @@ final class PackedRequest {
         }
 
         private void fill(Outcome outcome, long snapshot) {
-            byte value = (byte) outcome.getNumber();
+            int value = outcome.getNumber();
             for (int row = firstRow; row < firstRow + rowCount; row++) {
-                outcomes[writeOfRow[row]] = value;
-                snapshots[writeOfRow[row]] = snapshot;
+                outcomes.set(writeOfRow[row], value, snapshot);
             }
         }
 

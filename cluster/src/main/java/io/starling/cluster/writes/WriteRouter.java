@@ -1,8 +1,8 @@
 package io.starling.cluster.writes;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
-import io.starling.api.v1.WriteReply;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -50,6 +50,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final Pacer pacer;
     private final ShardStream[] streams = new ShardStream[Shards.COUNT];
     private final Map<Peer, Bundle> bundles = new LinkedHashMap<>();
+    private final Packer.Pool packers = new Packer.Pool();
     private final Lookups lookups;
     private final List<Exporter> exporters = new ArrayList<>();
     private final Accounts accounts;
@@ -73,10 +74,10 @@ public final class WriteRouter implements Actor, WritePort {
     }
 
     @Override
-    public void write(Writes request, Consumer<WriteReply> reply) {
+    public void write(Writes request, Consumer<ByteString> reply) {
         int count = request.count();
         if (count == 0) {
-            reply.accept(WriteReply.newBuilder().setNumber(request.number()).build());
+            reply.accept(new EncodedReply(request).finish());
             return;
         }
         long nowNanos = env.nanos();
@@ -84,13 +85,15 @@ public final class WriteRouter implements Actor, WritePort {
         Door.Ticket ticket = outage.isPresent() ? null : door.admit(count, nowNanos);
         if (ticket == null) {
             accounts.refused.accept(count);
-            reply.accept(PackedRequest.refusal(
+            reply.accept(EncodedReply.refusal(
                     request,
                     outage.orElse("The cluster is overloaded. Send the writes again after the delay."),
                     outage.isPresent() ? UNAVAILABLE_RETRY_MS : PackedRequest.RETRY_AFTER_MS));
             return;
         }
-        var packed = new PackedRequest(request, ticket, accounts, reply);
+        Packer packer = packers.take();
+        var packed = new PackedRequest(request, ticket, packer, accounts, reply);
+        packers.give(packer);
         door.onPacked(ticket, packed.bytes());
         env.execute(() -> route(packed));
     }

@@ -5,6 +5,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.port.Ports;
@@ -20,11 +21,20 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP and gRPC on one port. */
 public final class ApiServer implements AutoCloseable {
     private static final int WINDOW_BYTES = 4 << 20;
+
+    /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
+    private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+    static {
+        // A caller that gives up leaves a stack trace for each message that waited for it, thousands in an overload.
+        GRPC_LOG.setFilter(line -> !(line.getThrown() instanceof Http2Exception.StreamException));
+    }
 
     private final Server server;
     private final SharedPort port;

@@ -1,8 +1,10 @@
 package io.starling.server.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.starling.server.net.Sockets;
@@ -24,6 +26,10 @@ final class Doorway extends ByteToMessageDecoder {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        // Large reads save system calls, and few in a row let the actor's other senders and timers have their turn.
+        // A channel keeps the policy that it had at its first read.
+        RecvByteBufAllocator reads = new AdaptiveRecvByteBufAllocator(1024, 2048, 256 << 10).maxMessagesPerRead(4);
+        context.channel().config().setRecvByteBufAllocator(reads);
         deadline = context.executor()
                 .schedule(() -> context.close(), Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }

@@ -1,6 +1,5 @@
 package io.starling.server.transport;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -14,13 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** The receiving end of a connection. It has no queue: while the actor is busy, messages wait in the socket. */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
 final class Inbound extends SimpleChannelInboundHandler<byte[]> {
-    /** Large reads save system calls, and few in a row let the actor's other senders and timers have their turn. */
-    private static final AdaptiveRecvByteBufAllocator READS = new AdaptiveRecvByteBufAllocator(1024, 2048, 256 << 10);
-
-    static {
-        READS.maxMessagesPerRead(4);
-    }
-
     private final Transport transport;
     private final Endpoint endpoint;
     private final Channel channel;
@@ -34,7 +26,6 @@ final class Inbound extends SimpleChannelInboundHandler<byte[]> {
     }
 
     static void install(Channel channel, Transport transport, Endpoint endpoint) {
-        channel.config().setRecvByteBufAllocator(READS);
         Tls tls = transport.tls;
         if (tls != null) {
             channel.pipeline().addLast(tls.fromNodes().newHandler(channel.alloc()));

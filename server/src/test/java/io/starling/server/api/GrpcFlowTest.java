@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.UnknownFieldSet;
+import io.grpc.Status;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Answered;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Question;
+import io.starling.api.v1.Questions;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
@@ -18,6 +22,12 @@ import io.starling.cluster.port.QueryPort;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.util.logging.StreamHandler;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +58,74 @@ class GrpcFlowTest {
                     });
             assertThat(members.equals(answer.getMembersList())).isTrue();
         }
+    }
+
+    @Test
+    void eachQuestionOfAStreamGetsItsAnswerWholeOrItsOwnError() throws Exception {
+        cluster.answer = Answer.newBuilder()
+                .setSnapshot(9)
+                .addAllMembers(
+                        Collections.nCopies(5000, Member.newBuilder().setId("x").build()))
+                .build();
+        try (var served = new Served(cluster.ports())) {
+            var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).ask();
+            call.write(Questions.newBuilder()
+                    .addQuestions(question(1, 101))
+                    .addQuestions(question(2, 100))
+                    .build());
+            assertThat(call.read())
+                    .extracting(Answered::getNumber, Answered::getCode)
+                    .containsExactly(1L, Status.Code.INVALID_ARGUMENT.value());
+            assertThat(call.read())
+                    .isEqualTo(Answered.newBuilder()
+                            .setNumber(2)
+                            .setAnswer(cluster.answer)
+                            .build());
+
+            call.write(Questions.getDefaultInstance());
+            assertThat(call.read()).isEqualTo(Answered.getDefaultInstance());
+
+            cluster.outage = Optional.of("cut off");
+            call.write(Questions.newBuilder().addQuestions(question(3, 1)).build());
+            call.halfClose();
+            assertThat(call.read())
+                    .extracting(Answered::getNumber, Answered::getCode, Answered::getError)
+                    .containsExactly(3L, Status.Code.UNAVAILABLE.value(), "cut off");
+            assertThat(call.read()).isNull();
+        }
+    }
+
+    private static Question question(long number, int k) {
+        var question = Question.newBuilder().setNumber(number);
+        question.getQueryBuilder().getNearestBuilder().setLon(0).setLat(0).setK(k);
+        return question.build();
+    }
+
+    @Test
+    void aSubscriberThatGivesUpOnItsBacklogLeavesNothingInTheLog() throws Exception {
+        Queue<String> lines = new ConcurrentLinkedQueue<>();
+        var handler = new StreamHandler() {
+            @Override
+            public synchronized void publish(LogRecord line) {
+                lines.add(line.getMessage());
+            }
+        };
+        Logger log = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+        log.addHandler(handler);
+        try (var served = new Served(cluster.ports())) {
+            var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).watch();
+            QueryPort.Subscriber gateway = cluster.subscribers.take();
+            var frame = WatchFrame.newBuilder().addReceipts(Receipt.newBuilder().setName("x".repeat(100_000)));
+            for (int i = 0; i < 300; i++) {
+                gateway.frame(frame.build().toByteString());
+            }
+            call.read();
+            call.cancel("too late", null);
+            cluster.streamClosed.await();
+        } finally {
+            log.removeHandler(handler);
+        }
+        assertThat(lines).doesNotContain("Stream Error");
     }
 
     @Test

@@ -1,13 +1,18 @@
 package io.starling.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail;
+import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +73,38 @@ class RealNodeTest {
         assertThat(commands)
                 .isEqualTo(
                         reference.lines().filter(line -> line.startsWith("$ ")).count());
+    }
+
+    @Test
+    void aMalformedEntryOfAGrpcRequestFailsAlone() throws Exception {
+        ByteString good = Write.newBuilder()
+                .setId("whole")
+                .setSeq(1)
+                .setLon(-60)
+                .setLat(-60)
+                .build()
+                .toByteString();
+        var entries = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(good.substring(0, good.size() - 1))
+                .addLengthDelimited(good.concat(ByteString.fromHex("1201ff"))) // An id that is no UTF-8.
+                .addLengthDelimited(good.concat(ByteString.fromHex("2801"))) // lon as a varint.
+                .addLengthDelimited(good.concat(ByteString.fromHex("52020a05"))) // A tag that passes its field's end.
+                .addLengthDelimited(good);
+        var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).write();
+        call.write(requestOf(entries));
+        WriteReply reply = call.read();
+        assertThat(reply.getOutcomesList().subList(0, 4)).containsOnly(Outcome.INVALID);
+        assertThat(reply.getOutcomes(4)).isEqualTo(Outcome.APPLIED);
+        assertThat(reply.getDetailsList()).extracting(WriteDetail::getIndex).containsExactly(0, 1, 2, 3);
+        assertThat(reply.getDetails(0).getError()).contains("no valid Write", "middle of a field");
+
+        call.write(requestOf(UnknownFieldSet.Field.newBuilder().addGroup(UnknownFieldSet.getDefaultInstance())));
+        assertThatThrownBy(call::read).hasMessageContainingAll("INVALID_ARGUMENT", "no valid WriteRequest");
+    }
+
+    private static WriteRequest requestOf(UnknownFieldSet.Field.Builder entries) {
+        var fields = UnknownFieldSet.newBuilder().addField(WriteRequest.WRITES_FIELD_NUMBER, entries.build());
+        return WriteRequest.newBuilder().setUnknownFields(fields.build()).build();
     }
 
     /** The reference leaves most progress lines out. */

@@ -18,6 +18,7 @@ import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
+import io.starling.model.WriteFields;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -42,15 +43,15 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     }
 
     @Override
-    public void write(Writes request, Consumer<WriteReply> reply) {
+    public void write(Writes request, Consumer<ByteString> reply) {
         var applied = WriteReply.newBuilder().setNumber(request.number());
-        for (int i = 0; i < request.count(); i++) {
-            applied.addOutcomes(Outcome.APPLIED).addSnapshots(request.get(i).getSeq());
-        }
+        var write = new WriteFields();
+        request.forEach((index, bytes, from, to) -> applied.addOutcomes(Outcome.APPLIED)
+                .addSnapshots(write.read(bytes, from, to).getSeq()));
         writes.addAndGet(request.count());
         acknowledger.execute(() -> {
             acknowledged.addAndGet(applied.getOutcomesCount());
-            reply.accept(applied.build());
+            reply.accept(applied.build().toByteString());
         });
     }
 

@@ -3,10 +3,9 @@ package io.starling.cluster.ledger.rows;
 import com.google.protobuf.ByteString;
 import io.starling.api.Varints;
 import io.starling.api.v1.Write;
-import io.starling.api.v1.WriteOrBuilder;
 import io.starling.model.Limits;
+import io.starling.model.WriteFields;
 import io.starling.model.geo.Degrees;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +36,22 @@ public final class RowWriter {
         return size;
     }
 
+    /** Forgets the rows, and keeps the room that they took. */
+    public void clear() {
+        size = 0;
+        encodedTags.clear();
+    }
+
+    public int add(Write write) {
+        return add(WriteFields.of(write));
+    }
+
     /** Appends a row and returns its shard. */
-    public int add(WriteOrBuilder write) {
+    public int add(WriteFields write) {
         reserve(MOST_FIXED_BYTES);
         int start = size;
-        int idBytes = copyText(write.getId(), start + 2);
+        int idBytes = write.idLength();
+        System.arraycopy(write.bytes(), write.idStart(), bytes, start + 2, idBytes);
         bytes[start + 1] = (byte) idBytes;
         size += 2 + idBytes;
         int flags = switch (write.getOpValue()) {
@@ -51,26 +61,10 @@ public final class RowWriter {
             default -> putPayload(write.getStored().toByteString());
         };
         bytes[start] = (byte) (flags | write.getOpValue());
-        return Ids.shard(bytes, start + 2, idBytes);
+        return Ids.shard(write.bytes(), write.idStart(), idBytes);
     }
 
-    /** Returns the length in UTF-8. ASCII is copied without making an array. */
-    private int copyText(String text, int offset) {
-        int allBits = 0;
-        for (int i = 0; i < text.length(); i++) {
-            char unit = text.charAt(i);
-            allBits |= unit;
-            bytes[offset + i] = (byte) unit;
-        }
-        if (allBits < 0x80) {
-            return text.length();
-        }
-        byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
-        System.arraycopy(encoded, 0, bytes, offset, encoded.length);
-        return encoded.length;
-    }
-
-    private int putOrder(WriteOrBuilder write) {
+    private int putOrder(WriteFields write) {
         putCount(write.getSeq());
         if (write.getEpoch() == 0) {
             return 0;
@@ -79,7 +73,7 @@ public final class RowWriter {
         return Row.EPOCH;
     }
 
-    private int putReport(WriteOrBuilder write) {
+    private int putReport(WriteFields write) {
         int flags = 0;
         putInt(Degrees.toE7(write.getLon()));
         putInt(Degrees.toE7(write.getLat()));
@@ -97,7 +91,7 @@ public final class RowWriter {
             putCount(Math.max(1, Math.round(write.getTtlSeconds() * 1e6)));
         }
         if (write.hasTags()) {
-            flags |= putPayload(encodedTags.computeIfAbsent(write.getTags().getValuesList(), Labels::encodeTags));
+            flags |= putPayload(encodedTags.computeIfAbsent(write.getTags(), Labels::encodeTags));
         }
         return flags;
     }

@@ -57,13 +57,17 @@ public final class GrpcService {
         return ServerServiceDefinition.builder(StarlingGrpc.SERVICE_NAME)
                 .addMethod(method(
                         StarlingGrpc.getWriteMethod(),
-                        EncodedWrites::read,
+                        WriteCall::read,
                         Role.WRITE,
                         (call, roles) -> new WriteCall(call, memory, ports.writes(), roles)))
                 .addMethod(method(
                         StarlingGrpc.getQueryMethod(),
                         Role.READ,
                         (call, roles) -> new QueryCall(call, memory, ports.queries(), workers)))
+                .addMethod(method(
+                        StarlingGrpc.getAskMethod(),
+                        Role.READ,
+                        (call, roles) -> new AskCall(call, memory, ports.queries())))
                 .addMethod(method(
                         StarlingGrpc.getWatchMethod(),
                         Role.READ,

@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
+import io.starling.api.Cursor;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import java.io.ByteArrayInputStream;
@@ -55,7 +56,7 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
             }
             T message = reader.read(checked);
             return () -> message;
-        } catch (IOException | StatusRuntimeException broken) {
+        } catch (IOException | Cursor.Broken | StatusRuntimeException broken) {
             Throwable cause = broken.getCause() == null ? broken : broken.getCause();
             return failing("the message is no valid " + type.getName() + ": " + cause.getMessage());
         }

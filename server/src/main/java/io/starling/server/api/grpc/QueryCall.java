@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** A one-shot query, whose answer goes out in parts that fit any client's default message size. */
 final class QueryCall extends SingleCall<Query> {
 
-    /** An answer this small takes less time to assemble than to hand to another thread. */
-    private static final int SMALL_K = 32;
-
     private final QueryPort queries;
     private final Executor workers;
     private final AtomicReference<@Nullable Answers> paused = new AtomicReference<>();
@@ -30,7 +27,7 @@ final class QueryCall extends SingleCall<Query> {
     @Override
     void answer(Query query) {
         QueryRules.check(query);
-        Executor assembler = query.hasNearest() && query.getNearest().getK() <= SMALL_K ? Runnable::run : workers;
+        Executor assembler = QueryRules.isSmall(query) ? Runnable::run : workers;
         queries.query(query, reply(answer -> assembler.execute(() -> sendSome(answer))));
     }
 

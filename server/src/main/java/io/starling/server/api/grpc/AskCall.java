@@ -1,0 +1,92 @@
+package io.starling.server.api.grpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.starling.api.v1.Answered;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Question;
+import io.starling.api.v1.Questions;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.Reply;
+import io.starling.model.BadInput;
+import io.starling.model.Limits;
+import io.starling.model.QueryRules;
+import io.starling.server.api.guard.Budget;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+
+/** A stream of small one-shot queries. A call for each would cost both ends more than the query does. */
+final class AskCall extends RepliedCall<Questions> {
+    private static final int MOST_UNANSWERED = 10_000;
+
+    private final QueryPort queries;
+
+    AskCall(ServerCall<?, ByteString> call, Budget budget, QueryPort queries) {
+        super(call, budget, MOST_UNANSWERED);
+        this.queries = queries;
+    }
+
+    @Override
+    void start(Questions questions) {
+        if (questions.getQuestionsCount() == 0) {
+            send(ByteString.EMPTY);
+        }
+        for (Question question : questions.getQuestionsList()) {
+            Asked asked = new Asked(question.getNumber(), expectReply(1));
+            try {
+                check(question.getQuery());
+                queries.query(question.getQuery(), asked);
+            } catch (BadInput bad) {
+                asked.fail(Status.Code.INVALID_ARGUMENT, bad.getMessage());
+            }
+        }
+    }
+
+    private static void check(Query query) {
+        QueryRules.check(query);
+        if (!QueryRules.isSmall(query)) {
+            throw BadInput.of("Ask takes nearest queries with k up to %d; send this one with Query", Limits.SMALL_K);
+        }
+    }
+
+    private record Asked(long number, Consumer<ByteString> reply) implements Reply<Answers> {
+        /** Encoded parts that follow each other are the whole answer. */
+        @Override
+        public void done(Answers parts) {
+            ByteString answer = parts.nextEncoded();
+            while (parts.hasNext()) {
+                answer = answer.concat(parts.nextEncoded());
+            }
+            byte[] encoded = new byte
+                    [CodedOutputStream.computeUInt64Size(Answered.NUMBER_FIELD_NUMBER, number)
+                            + CodedOutputStream.computeBytesSize(Answered.ANSWER_FIELD_NUMBER, answer)];
+            CodedOutputStream out = CodedOutputStream.newInstance(encoded);
+            try {
+                out.writeUInt64(Answered.NUMBER_FIELD_NUMBER, number);
+                out.writeBytes(Answered.ANSWER_FIELD_NUMBER, answer);
+            } catch (IOException impossible) {
+                throw new UncheckedIOException(impossible);
+            }
+            reply.accept(UnsafeByteOperations.unsafeWrap(encoded));
+        }
+
+        @Override
+        public void unavailable(String reason) {
+            fail(Status.Code.UNAVAILABLE, reason);
+        }
+
+        void fail(Status.Code code, String error) {
+            reply.accept(Answered.newBuilder()
+                    .setNumber(number)
+                    .setCode(code.value())
+                    .setError(error)
+                    .build()
+                    .toByteString());
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.starling.server.api.grpc;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ServerCall;
+import io.starling.server.api.guard.Budget;
+import java.util.function.Consumer;
+
+/** A stream whose requests each get a reply. It stops reading while too many wait for theirs, or too many replies wait. */
+abstract class RepliedCall<T> extends Call<T> {
+    private static final int MOST_WAITING_BYTES = 8 << 20;
+
+    private final int mostUnanswered;
+    private int unanswered;
+    private boolean paused;
+    private boolean halfClosed;
+
+    RepliedCall(ServerCall<?, ByteString> call, Budget budget, int mostUnanswered) {
+        super(call, budget);
+        this.mostUnanswered = mostUnanswered;
+    }
+
+    /** Starts on what one message asks. */
+    abstract void start(T message);
+
+    /** Returns where the one reply to a request of this weight goes. */
+    final synchronized Consumer<ByteString> expectReply(int weight) {
+        unanswered += weight;
+        return reply -> answered(reply, weight);
+    }
+
+    @Override
+    final void take(T message) {
+        start(message);
+        synchronized (this) {
+            paused = true;
+        }
+        drained();
+    }
+
+    @Override
+    final void drained() {
+        if (resumes()) {
+            requestNext();
+        }
+    }
+
+    @Override
+    public final synchronized void onHalfClose() {
+        halfClosed = true;
+        finishIfAnswered();
+    }
+
+    private void answered(ByteString reply, int weight) {
+        send(reply);
+        synchronized (this) {
+            unanswered -= weight;
+            finishIfAnswered();
+        }
+        drained();
+    }
+
+    private void finishIfAnswered() {
+        if (halfClosed && unanswered == 0) {
+            finish();
+        }
+    }
+
+    private synchronized boolean resumes() {
+        boolean resumes = paused && !isClosed() && unanswered < mostUnanswered && waitingBytes() < MOST_WAITING_BYTES;
+        paused &= !resumes;
+        return resumes;
+    }
+}
