@@ -12,6 +12,8 @@ record Patience(int members, long feedMicros) {
     private static final long LEAST_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
     private static final long TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(600);
     private static final int TIMEOUT_FEEDS = 10;
+    private static final int FEW = 8;
+    private static final int CROWD = 32;
     private static final int MEMBERS_PER_EXTRA_PERIOD = 400;
     private static final long FEED_MICROS_PER_EXTRA_PERIOD = 50_000;
 
@@ -24,11 +26,16 @@ record Patience(int members, long feedMicros) {
     long timeoutNanos() {
         return LEAST_TIMEOUT_NANOS
                 + TIMEOUT_NANOS_PER_MEMBER * members
-                + TIMEOUT_FEEDS * MICROSECONDS.toNanos(feedMicros);
+                + TIMEOUT_FEEDS * MICROSECONDS.toNanos(queueMicros());
     }
 
     /** How many periods longer than usual the hosts' routine timers and Raft's run. */
     int extraPeriods() {
-        return (int) Math.max(members / MEMBERS_PER_EXTRA_PERIOD, feedMicros / FEED_MICROS_PER_EXTRA_PERIOD);
+        return (int) Math.max(members / MEMBERS_PER_EXTRA_PERIOD, queueMicros() / FEED_MICROS_PER_EXTRA_PERIOD);
+    }
+
+    /** How long a node may wait for a core. A crowd needs all of the time between feeds, and a few nodes none of it. */
+    private long queueMicros() {
+        return feedMicros * Math.max(0, Math.min(CROWD, members) - FEW) / (CROWD - FEW);
     }
 }

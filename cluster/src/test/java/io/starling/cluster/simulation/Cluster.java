@@ -22,6 +22,8 @@ import java.util.function.Consumer;
 
 /** The real nodes of one run, as an operator and a client can reach them. */
 final class Cluster {
+    static final int MOST_WHEN_SMALL = 8;
+
     private static final long REFUSE_WITHIN_NANOS = World.millis(1_000);
 
     /** One run of a gateway's process. */
@@ -67,7 +69,11 @@ final class Cluster {
     /** Since when each node has been cut off from the majority. */
     final Map<String, Long> cutOffNanos = new HashMap<>();
 
+    /** Whether it has so many public ports and region hosts that some gateways stand by, and hosts get relays. */
+    final boolean large;
+
     private final SplittableRandom random;
+    private final long feedMicros;
     private final List<String> seeds = new ArrayList<>();
     private final Map<String, NodeSettings> settings = new LinkedHashMap<>();
     private final Map<String, Node> running = new LinkedHashMap<>();
@@ -77,7 +83,9 @@ final class Cluster {
     Cluster(World world, int size) {
         this.world = world;
         this.random = world.random().split();
+        large = size > MOST_WHEN_SMALL;
         sharesMachines = random.nextInt(4) == 0;
+        feedMicros = random.nextInt(8) == 0 ? random.nextInt(1, 3) * 100_000 : 0;
         for (int i = 0; i < Math.min(size, 3); i++) {
             seeds.add("n" + i);
         }
@@ -88,7 +96,7 @@ final class Cluster {
 
     String join() {
         String name = "n" + settings.size();
-        boolean gateway = settings.isEmpty() || random.nextInt(5) < 2;
+        boolean gateway = settings.isEmpty() || random.nextInt(5) < (large ? 4 : 2);
         int machine = sharesMachines && settings.size() >= 3 ? random.nextInt(5) : settings.size();
         settings.put(
                 name,
@@ -98,8 +106,9 @@ final class Cluster {
                         gateway ? name + "-api" : "",
                         "m" + machine,
                         sharesMachines ? "z" + machine % 3 : "",
-                        random.nextInt(1, 3),
-                        EnumSet.allOf(NodeSettings.Role.class)));
+                        large ? random.nextInt(2, 5) : random.nextInt(1, 3),
+                        EnumSet.allOf(NodeSettings.Role.class),
+                        feedMicros));
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
         start(name);
         return name;
@@ -117,7 +126,8 @@ final class Cluster {
         NodeSettings old = settings.get(name);
         settings.put(
                 name,
-                new NodeSettings(name, given, old.api(), old.machine(), old.zone(), old.regionHosts(), old.roles()));
+                new NodeSettings(
+                        name, given, old.api(), old.machine(), old.zone(), old.regionHosts(), old.roles(), feedMicros));
     }
 
     List<String> names() {
@@ -148,6 +158,18 @@ final class Cluster {
 
     List<Gateway> gateways() {
         return gateways.values().stream().filter(Gateway::alive).toList();
+    }
+
+    /** The gateways that must serve. */
+    List<Gateway> servingGateways() {
+        return gateways().stream().filter(gateway -> !isUnlisted(gateway)).toList();
+    }
+
+    /** Whether the status of a large cluster points clients away from the gateway. */
+    boolean isUnlisted(Gateway gateway) {
+        return large
+                && status.getNodesList().stream()
+                        .anyMatch(node -> node.getName().equals(gateway.machine.name()) && node.getStandby());
     }
 
     Optional<Gateway> anyGateway() {

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * second disk goes bad only after the cluster has said that it is whole again.
  */
 final class Faults {
-    private static final int MAX_NODES = 8;
-
     private final World world;
     private final Cluster cluster;
     private final SplittableRandom random;
@@ -176,7 +174,7 @@ final class Faults {
             harm(
                     "drain " + victim,
                     () -> cluster.drain(DrainRequest.newBuilder().setNode(victim)));
-        } else if (size < MAX_NODES) {
+        } else if (cluster.large || size < Cluster.MOST_WHEN_SMALL) {
             log.accept("join " + cluster.join());
         }
     }

@@ -22,7 +22,7 @@ final class LossDrill {
         this.world = cluster.world;
         this.victim = victim;
         startNanos = world.nanos();
-        sessions = cluster.gateways().stream()
+        sessions = cluster.servingGateways().stream()
                 .filter(gateway -> !gateway.machine.name().equals(victim))
                 .map(gateway -> new WatchSession(gateway, world, history))
                 .toList();

@@ -35,9 +35,9 @@ final class Rider {
         }
     }
 
-    /** Reconnects if it must, and pings. */
+    /** Reconnects if it must, or in its own time if it is pointed elsewhere, and pings. */
     void keepUp() {
-        if (session == null || session.broken()) {
+        if (session == null || session.broken() || (cluster.isUnlisted(session.gateway) && random.nextInt(4) == 0)) {
             reconnect();
         }
         if (session != null) {

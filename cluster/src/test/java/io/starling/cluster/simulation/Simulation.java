@@ -26,6 +26,11 @@ final class Simulation {
     record Summary(long fingerprint, long simulatedMillis, int writes, int answers, int regions, int faults) {}
 
     private static final List<Integer> SIZES = List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7);
+    private static final int LARGE = 12;
+
+    /** A large cluster takes as long to simulate as fifteen small ones. */
+    private static final int SEEDS_PER_LARGE = 100;
+
     private static final long RECOVERY_NANOS = millis(20_000);
 
     private final long seed;
@@ -55,7 +60,8 @@ final class Simulation {
         random = world.random().split();
         Network.Tap loads = random.nextInt(4) == 0 ? new RestlessLoads(world) : (from, to, message) -> message;
         world.network().tap((from, to, message) -> tap.pass(from, to, loads.pass(from, to, noteRegions(to, message))));
-        cluster = new Cluster(world, SIZES.get(random.nextInt(SIZES.size())));
+        cluster = new Cluster(
+                world, random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size())));
         inputs = new Inputs(world.random().split());
         history = new History(world, inputs.ids);
         writers = new Writers(cluster, inputs, history);
@@ -248,7 +254,7 @@ final class Simulation {
                 () -> riders.forEach(Rider::keepUp),
                 () -> riders.stream().allMatch(rider -> rider.freshSince(quietNanos)),
                 riders::toString);
-        for (Gateway gateway : cluster.gateways()) {
+        for (Gateway gateway : cluster.servingGateways()) {
             awaitRead(onAnswer -> readers.query(gateway, Inputs.everything(), onAnswer));
         }
         awaitRead(onWhole -> readers.export(cluster.anyGateway().orElseThrow(), onWhole));
