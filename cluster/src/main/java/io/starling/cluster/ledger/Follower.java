@@ -17,6 +17,8 @@ import java.util.TreeMap;
  * counts for a commit goes to the sequencer, after the sync.
  */
 final class Follower {
+    private static final int MOST_QUIET_TICKS = 5;
+
     private final Env env;
     private final Copies copies;
     private final SharedLog log;
@@ -24,6 +26,10 @@ final class Follower {
     private final Rounds rounds;
     private final BitSet gaps = new BitSet();
     private boolean progressDue;
+    private int quietTicks;
+
+    /** Changes when any copy gets on. */
+    private long lastSum;
 
     Follower(Env env, Copies copies, SharedLog log, ImageFetcher images, Rounds rounds) {
         this.env = env;
@@ -62,8 +68,15 @@ final class Follower {
         progressDue = true;
     }
 
+    /** An idle node repeats itself seldom. */
     void tick() {
-        progressDue = true;
+        long sum = 0;
+        for (Copy copy : copies) {
+            sum += copy.log.length() + copy.applied();
+            progressDue |= copy.lacksStep();
+        }
+        progressDue |= sum != lastSum || ++quietTicks >= MOST_QUIET_TICKS;
+        lastSum = sum;
     }
 
     void flush() {
@@ -89,5 +102,6 @@ final class Follower {
                 Mail.toLedger(env, node, LedgerMessage.newBuilder().setProgress(progress)));
         gaps.clear();
         progressDue = false;
+        quietTicks = 0;
     }
 }

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class OpenLedger {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int TICKS_PER_GAUGE = 10;
 
     /** In a large cluster most nodes have no copy, and should sleep. */
     private static final long EMPTY_TICK_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -223,10 +224,12 @@ final class OpenLedger {
         imageServer.tick();
         imageFetcher.tick();
         reads.tick();
-        copiesGauge.accept(copies.count());
-        tableBytesGauge.accept((double) copies.tableBytes());
-        if (nowNanos - reportedNanos >= TICK_NANOS / 2) {
+        if (nowNanos - reportedNanos >= TICK_NANOS * 3 / 2) {
             report();
+        }
+        if (ticks % TICKS_PER_GAUGE == 0 || copies.count() == 0) {
+            copiesGauge.accept(copies.count());
+            tableBytesGauge.accept((double) copies.tableBytes());
         }
     }
 

@@ -15,10 +15,11 @@ import java.util.function.LongConsumer;
  * so that none starves on a saturated node. Primaries go first in a round, since acks and regions wait for them.
  */
 final class Rounds {
-    private static final int SLICE_ROWS = 8_000;
+    /** A write passes this thread several times before its ack, and each time it may wait for a slice. */
+    private static final int SLICE_ROWS = 1_000;
 
-    /** A write passes this thread several times before its ack, and each time it waits for a slice of backups. */
-    private static final int BACKUP_SLICE_ROWS = 1_000;
+    /** A copy that is behind has this many rows applied in a round, and a flush waits for no more than this. */
+    private static final int TURN_ROWS = 8_000;
 
     /** How often new cuts may put the primaries ahead of the backups that are left in a round. */
     private static final int MOST_JUMPS = 2;
@@ -67,19 +68,16 @@ final class Rounds {
         }
         planRound();
         int rows = 0;
-        boolean primaries = !round.isEmpty() && round.getFirst().primary;
-        while (!round.isEmpty()
-                && rows < (primaries ? SLICE_ROWS : BACKUP_SLICE_ROWS)
-                && (rows == 0 || round.getFirst().primary == primaries)) {
+        boolean primaries = isPrimaryNext();
+        while (!round.isEmpty() && rows < SLICE_ROWS && isPrimaryNext() == primaries) {
             Copy copy = round.removeFirst();
             if (copies.get(copy.shard) == copy) {
-                primaries = copy.primary;
                 rows += advance(copy);
                 mayApply |= copy.nextStep() != null;
             }
         }
         unflushedRows += rows;
-        boolean awaited = primaries || round.isEmpty() || unflushedRows >= SLICE_ROWS;
+        boolean awaited = (primaries && !isPrimaryNext()) || round.isEmpty() || unflushedRows >= TURN_ROWS;
         if (awaited && (unflushedRows > 0 || cutUnflushed)) {
             intake.flush();
             watcher.flush();
@@ -93,6 +91,10 @@ final class Rounds {
         }
     }
 
+    private boolean isPrimaryNext() {
+        return !round.isEmpty() && round.getFirst().primary;
+    }
+
     private void planRound() {
         if (round.isEmpty()) {
             for (Copy copy : copies) {
@@ -103,7 +105,7 @@ final class Rounds {
             jumps = 0;
             mayApply = false;
             putPrimariesFirst();
-        } else if (primariesDue && !round.getFirst().primary && jumps < MOST_JUMPS) {
+        } else if (primariesDue && !isPrimaryNext() && jumps < MOST_JUMPS) {
             jumps++;
             putPrimariesFirst();
         }
@@ -127,7 +129,7 @@ final class Rounds {
         };
         copy.reach(onReached);
         int rows = 0;
-        for (LogStep step = copy.nextStep(); step != null && rows < SLICE_ROWS; step = copy.nextStep()) {
+        for (LogStep step = copy.nextStep(); step != null && rows < TURN_ROWS; step = copy.nextStep()) {
             reads.onUnchangedThrough(copy, step.getSnapshot() - 1);
             rows += copy.apply(applier, step, exceptions -> intake.onApplied(copy, exceptions));
             var stepped = StepApplied.newBuilder()

@@ -12,9 +12,7 @@ import java.util.function.DoubleConsumer;
 
 /** The one write-ahead log of all a node's copies. One sync at a time makes all that has gathered durable. */
 final class SharedLog {
-    /** A sync costs much the same whatever it holds, so a busy node lets facts gather for this long. */
-    private static final long SYNC_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
+    private static final long HURRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MOST_WAITING_BYTES = 32 << 20;
     private static final int MOST_SPARES = 2;
     private static final long LEAST_SEGMENT_BYTES = 16 << 10;
@@ -57,7 +55,8 @@ final class SharedLog {
         this.finished = new ArrayDeque<>(segments);
         this.segment = finished.isEmpty() ? 1 : finished.getLast() + 1;
         this.segmentStartNanos = env.nanos();
-        this.pacer = new Pacer(env, SYNC_GAP_NANOS);
+        this.syncStartNanos = segmentStartNanos;
+        this.pacer = new Pacer(env, Pacer.Stage.SYNC);
         syncSeconds = env.meters().histogram("ledger_sync_seconds", "Time to write and sync one group of log entries.");
         bytesCounter = env.meters().counter("ledger_logged_bytes_total", "Bytes written to the ledger's log.");
     }
@@ -71,8 +70,9 @@ final class SharedLog {
         copy.unsavedSegment = Math.min(copy.unsavedSegment, segment);
     }
 
+    /** Asks for a sync of the steps that wait, unless entries keep the log busy anyway. */
     void hurry() {
-        wanted |= waitingBytes > 0;
+        wanted |= waitingBytes > 0 && env.nanos() - syncStartNanos > HURRY_NANOS;
     }
 
     /** Asks for a sync even if nothing waits, so that each copy's durable state is looked at again. */

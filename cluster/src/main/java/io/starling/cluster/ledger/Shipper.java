@@ -19,7 +19,6 @@ final class Shipper {
     private static final long WINDOW_BYTES = 2 << 20;
 
     private static final long RUN_BYTES = 256 << 10;
-    private static final long SHIP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Env env;
@@ -58,7 +57,7 @@ final class Shipper {
     Shipper(Env env, Copies copies) {
         this.env = env;
         this.copies = copies;
-        this.pacer = new Pacer(env, SHIP_GAP_NANOS);
+        this.pacer = new Pacer(env, Pacer.Stage.SHIP);
     }
 
     /** Follows a change of the copies' placements. */

@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The actor that takes a gateway's writes, lookups and exports to the ledger. */
 public final class WriteRouter implements Actor, WritePort {
-    /** Under load, writes gather for this long, so that each primary gets few and large messages. */
-    private static final long SEND_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
     private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int UNAVAILABLE_RETRY_MS = 250;
 
@@ -70,7 +67,7 @@ public final class WriteRouter implements Actor, WritePort {
         Arrays.setAll(streams, shard -> new ShardStream(shard, env.nanos()));
         lookups = new Lookups(env, news);
         accounts = new Accounts();
-        pacer = new Pacer(env, SEND_GAP_NANOS);
+        pacer = new Pacer(env, Pacer.Stage.SEND);
     }
 
     @Override
