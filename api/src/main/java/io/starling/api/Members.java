@@ -38,12 +38,14 @@ public final class Members {
     /** A result may keep this many slots, however few it needs. */
     private static final int SPARE_SLOTS = 64;
 
-    private PackedTable placeByKey = new PackedTable(Integer.SIZE);
-    private byte[] slots = NONE;
+    // Only the prefetcher reads these from outside.
+    PackedTable placeByKey = new PackedTable(Integer.SIZE);
+    byte[] slots = NONE;
+    int capacity;
+    int idWidth;
+    int restWidth;
+
     private @Nullable Map<Integer, byte[]> apartByPlace;
-    private int capacity;
-    private int idWidth;
-    private int restWidth;
 
     /** How many of the places on top of the stack the last change freed. */
     private int departed;
@@ -122,40 +124,6 @@ public final class Members {
         copy.idWidth = idWidth;
         copy.restWidth = restWidth;
         return copy;
-    }
-
-    /**
-     * The first of three steps that read what a change will need into the processor's cache. Each needs what the one
-     * before has read, so take each for many results in a tight loop. They return numbers that mean nothing.
-     */
-    public int fetchArrays() {
-        return placeByKey.capacity() + slots.length;
-    }
-
-    public int fetchKeys(ChangeList changes, int index) {
-        int sum = free() == 0 ? 0 : freePlace(free() - 1);
-        for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
-            sum += placeByKey.fetch(changes.key(entry));
-        }
-        return sum;
-    }
-
-    public int fetchSlots(ChangeList changes, int index) {
-        int sum = 0;
-        int level = free();
-        for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
-            int place = PackedTable.ABSENT;
-            if (changes.kind(entry) == ChangeList.MOVED) {
-                place = placeByKey.get(changes.key(entry));
-            } else if (changes.kind(entry) == ChangeList.ENTERED && level > 0) {
-                place = freePlace(--level);
-                sum += slots[place];
-            }
-            if (place != PackedTable.ABSENT) {
-                sum += slots[place + idWidth] + slots[place + idWidth + restWidth - 1];
-            }
-        }
-        return sum;
     }
 
     private void clear() {
@@ -294,11 +262,11 @@ public final class Members {
         return capacity * Integer.BYTES + slot * (idWidth + restWidth);
     }
 
-    private int free() {
+    int free() {
         return capacity - size();
     }
 
-    private int freePlace(int level) {
+    int freePlace(int level) {
         return (int) INT.get(slots, level * Integer.BYTES);
     }
 

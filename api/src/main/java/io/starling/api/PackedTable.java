@@ -14,7 +14,7 @@ public final class PackedTable {
     private final int valueBits;
 
     /** The key above the value, or 0 in a free slot. Probing is linear. */
-    private long[] slots = new long[8];
+    long[] slots = new long[8];
 
     private int size;
 
@@ -33,7 +33,7 @@ public final class PackedTable {
 
     public void put(long key, int value) {
         if (size * 4L >= slots.length * 3L) {
-            grow();
+            resize(2 * slots.length);
         }
         int at = find(key);
         if (slots[at] == 0) {
@@ -69,8 +69,11 @@ public final class PackedTable {
         return (int) slots[home(key)];
     }
 
-    int capacity() {
-        return slots.length;
+    /** Gives back the room of a peak that is over, so that what is left fits in the processor's cache again. */
+    public void trim() {
+        if (slots.length > 16 * (size + 4096L)) {
+            resize(slots.length / 4);
+        }
     }
 
     void clear() {
@@ -108,13 +111,13 @@ public final class PackedTable {
         return at;
     }
 
-    private int home(long key) {
+    int home(long key) {
         return (int) ((key * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(slots.length - 1L));
     }
 
-    private void grow() {
+    private void resize(int length) {
         long[] old = slots;
-        slots = new long[old.length * 2];
+        slots = new long[length];
         for (long slot : old) {
             if (slot != 0) {
                 slots[find(keyOf(slot))] = slot;

@@ -21,6 +21,7 @@ class MembersTest {
         var random = new Random(seed);
         var members = new Members();
         var changes = new ChangeList();
+        var prefetcher = new MembersPrefetcher(1);
         Map<Integer, Member> expected = new HashMap<>();
         for (int step = 0; step < 1500; step++) {
             var change = Change.newBuilder().setReset(random.nextInt(200) == 0);
@@ -51,8 +52,7 @@ class MembersTest {
             changes.begin();
             changes.read(0, encoded.length);
 
-            members.fetchKeys(changes, 0);
-            members.fetchSlots(changes, 0);
+            prefetcher.fetch(new Members[] {members}, changes);
             members.apply(changes, 0);
 
             assertThat(members.ranked())

@@ -2,11 +2,12 @@ package io.starling.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.starling.api.v1.Answer;
 import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.client.Directory.Gateway;
 import java.util.ArrayList;
@@ -20,16 +21,37 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Calls that are safe to repeat. One that fails goes to the next gateway, and a slow one goes there as well. */
+/**
+ * Calls that are safe to repeat. One that fails goes to the next gateway, and so does one whose gateway is silent.
+ * Repeats have a budget, so that an overloaded cluster gets little more than the callers ask.
+ */
 final class Calls {
     private static final long SECOND_TRY_NANOS = 500 * Loop.MILLI;
+
+    /** A gateway that answers other calls is only slow. It gives up a query by itself before this. */
+    private static final long SLOW_SECOND_TRY_NANOS = 3_500 * Loop.MILLI;
+
+    /** Each call earns a share of a repeat. The most that is saved covers what a lost gateway had under way. */
+    private static final double REPEATS_PER_CALL = 0.2;
+
+    private static final double MOST_SAVED_REPEATS = 5_000;
+
+    /** A few callers can always repeat theirs. */
+    private static final double REPEATS_PER_TICK = 5;
+
     private static final int MAX_ATTEMPTS_AT_ONCE = 2;
     private static final int MAX_CALLS = 100_000;
+
+    /** Starts an attempt, and returns what cancels it. */
+    private interface Sender<A> {
+        Runnable send(Gateway gateway, long timeoutNanos, ClientCall.Listener<A> listener);
+    }
 
     private final Loop loop;
     private final Directory directory;
     private final ClientOptions options;
-    private final Set<Call<?, ?, ?>> open = new HashSet<>();
+    private final Set<Call<?, ?>> open = new HashSet<>();
+    private double repeats = MOST_SAVED_REPEATS;
     private boolean closed;
 
     Calls(Loop loop, Directory directory, ClientOptions options) {
@@ -39,16 +61,30 @@ final class Calls {
     }
 
     void start() {
-        loop.startTicking(5 * Loop.TICK_NANOS, () -> List.copyOf(open).forEach(Call::tick));
+        loop.startTicking(5 * Loop.TICK_NANOS, () -> {
+            earn(REPEATS_PER_TICK);
+            List.copyOf(open).forEach(Call::tick);
+        });
     }
 
     /** Any thread may call. The parts of the first whole answer are assembled on the options' executor. */
     <Q, A, R> CompletableFuture<R> call(MethodDescriptor<Q, A> method, Q request, Function<List<A>, R> assemble) {
-        var call = new Call<>(method, request, assemble);
-        if (!loop.execute(call::start)) {
-            call.result.completeExceptionally(StarlingException.closed());
-        }
-        return call.result;
+        Sender<A> sender = (gateway, timeoutNanos, listener) -> {
+            var callOptions = CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
+            var call = gateway.call(method, callOptions, request, listener);
+            call.request(Integer.MAX_VALUE);
+            return () -> call.cancel("No longer needed", null);
+        };
+        return submit(new Call<>(sender, assemble));
+    }
+
+    /** The same for a query that an {@link AskLink} takes. */
+    CompletableFuture<Answer> ask(Query query) {
+        Sender<Answer> sender = (gateway, timeoutNanos, listener) -> {
+            gateway.ask(query, listener);
+            return () -> {};
+        };
+        return submit(new Call<>(sender, parts -> parts.get(0)));
     }
 
     /** Starts an export at a gateway that has not been tried, or at any once all have. */
@@ -69,6 +105,23 @@ final class Calls {
         List.copyOf(open).forEach(call -> call.fail(StarlingException.closed()));
     }
 
+    private <R> CompletableFuture<R> submit(Call<?, R> call) {
+        if (!loop.execute(call::start)) {
+            call.result.completeExceptionally(StarlingException.closed());
+        }
+        return call.result;
+    }
+
+    private void earn(double share) {
+        repeats = Math.min(MOST_SAVED_REPEATS, repeats + share);
+    }
+
+    private boolean spendRepeat() {
+        boolean affordable = repeats >= 1;
+        repeats -= affordable ? 1 : 0;
+        return affordable;
+    }
+
     private Gateway pick(Set<Gateway> tried) {
         Gateway gateway = directory.next(tried);
         if (gateway == null) {
@@ -86,21 +139,19 @@ final class Calls {
         };
     }
 
-    private final class Call<Q, A, R> {
+    private final class Call<A, R> {
         final CompletableFuture<R> result = new CompletableFuture<>();
-        private final MethodDescriptor<Q, A> method;
-        private final Q request;
+        private final Sender<A> sender;
         private final Function<List<A>, R> assemble;
-        private final Deadline deadline = Deadline.after(options.timeout.toNanos(), TimeUnit.NANOSECONDS);
-        private final Map<Gateway, ClientCall<Q, A>> attempts = new HashMap<>();
+        private final long deadlineNanos = loop.now() + options.timeout.toNanos();
+        private final Map<Gateway, Runnable> attempts = new HashMap<>();
         private final Set<Gateway> tried = new HashSet<>();
         private long heardNanos;
         private int failures;
         private @Nullable StarlingException lastFailure;
 
-        Call(MethodDescriptor<Q, A> method, Q request, Function<List<A>, R> assemble) {
-            this.method = method;
-            this.request = request;
+        Call(Sender<A> sender, Function<List<A>, R> assemble) {
+            this.sender = sender;
             this.assemble = assemble;
         }
 
@@ -112,21 +163,30 @@ final class Calls {
                         Status.Code.RESOURCE_EXHAUSTED, MAX_CALLS + " calls are open already. Wait for some to end"));
             } else {
                 open.add(this);
+                earn(REPEATS_PER_CALL);
                 attempt(pick(tried));
             }
         }
 
         void tick() {
-            if (attempts.isEmpty() || attempts.size() >= MAX_ATTEMPTS_AT_ONCE) {
+            if (attempts.isEmpty()) {
                 return;
             }
-            if (loop.awakeNanosSince(heardNanos) >= SECOND_TRY_NANOS) {
+            Gateway gateway = attempts.keySet().iterator().next();
+            if (loop.now() >= deadlineNanos) {
+                onAttemptEnded(gateway, Status.DEADLINE_EXCEEDED, List.of());
+            } else if (attempts.size() < MAX_ATTEMPTS_AT_ONCE && hasWaitedEnoughFor(gateway)) {
                 Gateway other = directory.next(attempts.keySet());
-                if (other != null) {
-                    attempts.keySet().forEach(directory::suspect);
+                if (other != null && spendRepeat()) {
+                    directory.suspect(gateway);
                     attempt(other);
                 }
             }
+        }
+
+        private boolean hasWaitedEnoughFor(Gateway gateway) {
+            return loop.awakeNanosSince(Math.max(heardNanos, gateway.heardNanos)) >= SECOND_TRY_NANOS
+                    || loop.awakeNanosSince(heardNanos) >= SLOW_SECOND_TRY_NANOS;
         }
 
         private void attempt(Gateway gateway) {
@@ -137,6 +197,7 @@ final class Calls {
                 @Override
                 public void onMessage(A part) {
                     heardNanos = loop.now();
+                    gateway.heardNanos = heardNanos;
                     parts.add(part);
                 }
 
@@ -148,9 +209,7 @@ final class Calls {
                     }
                 }
             };
-            var call = gateway.call(method, CallOptions.DEFAULT.withDeadline(deadline), request, listener);
-            attempts.put(gateway, call);
-            call.request(Integer.MAX_VALUE);
+            attempts.put(gateway, sender.send(gateway, deadlineNanos - heardNanos, listener));
         }
 
         private void onAttemptEnded(Gateway gateway, Status status, List<A> parts) {
@@ -170,7 +229,7 @@ final class Calls {
             directory.suspect(gateway);
             if (attempts.isEmpty()) {
                 long delay = tried.size() < directory.addresses().size() ? 0 : Backoff.delayNanos(++failures, 0);
-                if (delay >= deadline.timeRemaining(TimeUnit.NANOSECONDS)) {
+                if (delay >= deadlineNanos - loop.now() || !spendRepeat()) {
                     fail(failure);
                 } else {
                     loop.schedule(delay, this::retry);
@@ -191,7 +250,7 @@ final class Calls {
 
         private void finish() {
             open.remove(this);
-            attempts.values().forEach(call -> call.cancel("No longer needed", null));
+            attempts.values().forEach(Runnable::run);
         }
     }
 }

@@ -6,14 +6,17 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -30,15 +33,23 @@ final class Directory {
     private static final long POLL_NANOS_PER_NODE = 2 * Loop.MILLI;
     private static final long PROBE_NANOS = 2_000 * Loop.MILLI;
 
-    /** One address, and the connection for one-shot calls to it. */
+    /** Calls go to one gateway for this long, so that they share its messages and wake-ups. */
+    private static final long TURN_NANOS = 50 * Loop.MILLI;
+
+    /** One address, and the connections for one-shot calls to it. */
     final class Gateway {
         final String address;
+
+        /** When a caller's call last got anything from it. */
+        long heardNanos;
+
         private final boolean given;
 
         /** Makes clients that use only a few gateways differ in which. */
         private final int rank = ThreadLocalRandom.current().nextInt();
 
         private @Nullable ManagedChannel channel;
+        private @Nullable AskLink askLink;
         private boolean advertised;
         private boolean draining;
 
@@ -65,11 +76,26 @@ final class Directory {
             return call;
         }
 
-        /** Lets the calls under way finish. The next one connects anew, whatever gRPC's own back-off would say. */
+        void ask(Query query, ClientCall.Listener<Answer> listener) {
+            if (askLink == null || askLink.hasEnded()) {
+                askLink = new AskLink(loop, address);
+                askLink.start();
+            }
+            askLink.ask(query, listener);
+        }
+
+        /** Lets the calls under way finish, and sends the questions elsewhere.
+         * The next one connects anew, whatever gRPC's own back-off would say. */
         private void disconnect() {
             if (channel != null) {
                 channel.shutdown();
                 channel = null;
+            }
+            AskLink old = askLink;
+            askLink = null;
+            if (old != null) {
+                // Later, since its listeners call this directory.
+                loop.execute(() -> old.end(Status.UNAVAILABLE.withDescription("It has gone, or does not answer")));
             }
         }
     }
@@ -83,7 +109,7 @@ final class Directory {
     private String clusterId = "";
     private long pollNanos = POLL_NANOS;
     private long polledNanos;
-    private int turn;
+    private int polls;
     private boolean closed;
 
     Directory(Loop loop, ClientOptions options) {
@@ -103,13 +129,13 @@ final class Directory {
         return addresses;
     }
 
-    /** The next gateway in turn, other than those to avoid. One that answers is preferred. */
+    /** The gateway whose turn it is, other than those to avoid. One that answers is preferred. */
     @Nullable
     Gateway next(Set<Gateway> avoid) {
         Gateway fallback = null;
+        int turn = (int) (loop.now() / TURN_NANOS % inUse.size());
         for (int tried = 0; tried < inUse.size(); tried++) {
-            turn = (turn + 1) % inUse.size();
-            Gateway gateway = inUse.get(turn);
+            Gateway gateway = inUse.get((turn + tried) % inUse.size());
             if (!avoid.contains(gateway)) {
                 if (gateway.answering) {
                     return gateway;
@@ -117,7 +143,6 @@ final class Directory {
                 fallback = gateway;
             }
         }
-        turn++;
         return fallback;
     }
 
@@ -139,23 +164,24 @@ final class Directory {
             return;
         }
         long now = loop.now();
+        where(gateway -> gateway.askLink != null)
+                .forEach(gateway -> Objects.requireNonNull(gateway.askLink).tick());
         boolean anyAnswers = inUse.stream().anyMatch(gateway -> gateway.answering);
         for (Gateway gateway : known.values()) {
             boolean wanted = gateway.advertised || pinned || !anyAnswers || inUse.contains(gateway);
             if (wanted && !gateway.answering && backoff.allows(gateway.address, now)) {
-                ask(gateway);
+                probe(gateway);
             }
         }
         if (anyAnswers && now - polledNanos >= pollNanos) {
             polledNanos = now;
-            Gateway gateway = next(Set.of());
-            if (gateway != null) {
-                ask(gateway);
-            }
+            List<Gateway> answering =
+                    inUse.stream().filter(gateway -> gateway.answering).toList();
+            probe(answering.get(Math.floorMod(polls++, answering.size())));
         }
     }
 
-    private void ask(Gateway gateway) {
+    private void probe(Gateway gateway) {
         if (gateway.asked) {
             return;
         }
@@ -208,7 +234,7 @@ final class Directory {
             if (gateway == null && !pinned && !node.getStandby() && isAddress(node.getApi())) {
                 gateway = new Gateway(node.getApi(), false);
                 known.put(gateway.address, gateway);
-                ask(gateway);
+                probe(gateway);
             }
             if (gateway != null) {
                 gateway.advertised = true;

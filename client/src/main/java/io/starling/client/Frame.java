@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one {@link WatchFrame} after another where it lies, and its results a group at a time. */
 final class Frame {
     /** Enough for their cache misses to overlap, and few enough to be still cached when the listeners hear of them. */
-    static final int GROUP = 64;
+    static final int GROUP = 128;
 
     final List<Receipt> receipts = new ArrayList<>();
     long snapshot;

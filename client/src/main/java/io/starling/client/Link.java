@@ -107,6 +107,10 @@ abstract class Link {
         }
     }
 
+    final boolean hasEnded() {
+        return ended;
+    }
+
     final boolean wasHeard() {
         return heard;
     }

@@ -5,6 +5,8 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -73,6 +75,8 @@ final class NettyLoop extends Loop {
         return NettyChannelBuilder.forAddress(address.getHostString(), address.getPort(), credentials)
                 .eventLoopGroup(thread)
                 .channelType(NioSocketChannel.class)
+                // gRPC's own pool frees a chunk whenever it is empty, and would map a new one for most large messages.
+                .withOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
                 .executor(this::execute)
                 .disableRetry()
                 .disableServiceConfigLookUp()

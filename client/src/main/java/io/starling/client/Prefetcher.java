@@ -2,6 +2,7 @@ package io.starling.client;
 
 import io.starling.api.ChangeList;
 import io.starling.api.Members;
+import io.starling.api.MembersPrefetcher;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,38 +14,32 @@ final class Prefetcher {
     /** Kept so that the compiler cannot drop the reads that make it. */
     long sum;
 
-    private final int[] indexes = new int[Frame.GROUP];
-    private final StandingQuery[] queries = new StandingQuery[Frame.GROUP];
+    private final MembersPrefetcher membersPrefetcher = new MembersPrefetcher(Frame.GROUP);
+    private final Members nobody = new Members();
 
     /** A change has no registration if its query was dropped. */
     void fetchForChanges(@Nullable Registration[] registrations, ChangeList changes) {
+        int count = changes.size();
+        @Nullable StandingQuery[] queries = new StandingQuery[count];
+        Members[] members = new Members[count];
         long read = 0;
-        int count = 0;
-        // An object may straddle two cache lines. Its longs come first and its references last.
-        for (int index = 0; index < changes.size(); index++) {
+        // An object may straddle two cache lines. The JVM puts its first int first, and its last reference last.
+        for (int index = 0; index < count; index++) {
             Registration registration = registrations[index];
-            if (registration != null) {
-                read += registration.sentVersion;
-                indexes[count] = index;
-                queries[count++] = registration.query;
-            }
+            read += registration == null ? 0 : registration.position;
+            queries[index] = registration == null ? null : registration.query;
         }
-        for (int at = 0; at < count; at++) {
-            read += queries[at].shownVersion;
+        for (int index = 0; index < count; index++) {
+            StandingQuery query = queries[index];
+            read += query == null ? 0 : query.untoldAt;
+            members[index] = query == null ? nobody : query.members;
         }
-        for (int at = 0; at < count; at++) {
-            read += members(at).size() + listenerOf(queries[at]);
-        }
-        for (int at = 0; at < count; at++) {
-            read += members(at).fetchArrays();
-        }
-        for (int at = 0; at < count; at++) {
-            read += members(at).fetchKeys(changes, indexes[at]);
-        }
-        for (int at = 0; at < count; at++) {
-            read += members(at).fetchSlots(changes, indexes[at]);
+        for (int index = 0; index < count; index++) {
+            StandingQuery query = queries[index];
+            read += query == null ? 0 : listenerOf(query);
         }
         sum += read;
+        membersPrefetcher.fetch(members, changes);
     }
 
     void fetchForStaleMarks(List<StandingQuery> group) {
@@ -56,10 +51,6 @@ final class Prefetcher {
             read += (query.source == null || query.source.excepted ? 0 : 1) + listenerOf(query);
         }
         sum += read;
-    }
-
-    private Members members(int at) {
-        return queries[at].members;
     }
 
     private static int listenerOf(StandingQuery query) {

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 final class Registration {
     static final int NO_NUMBER = -1;
 
-    final StandingQuery query;
     final WatchStream stream;
 
     /** Its position in the stream's list. */
@@ -33,6 +32,9 @@ final class Registration {
 
     /** The stream's progress counts for this query once there has been more of it than this. */
     private long progressBefore;
+
+    /** Declared last, for the {@link Prefetcher}. */
+    final StandingQuery query;
 
     Registration(StandingQuery query, WatchStream stream) {
         this.query = query;

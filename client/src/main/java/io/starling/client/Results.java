@@ -11,7 +11,7 @@ import java.util.List;
 final class Results {
     final Prefetcher prefetcher = new Prefetcher();
     private final Loop loop;
-    private final List<Changes> untold = new ArrayList<>();
+    private List<Changes> untold = new ArrayList<>();
     private final List<StandingQuery> toRecheck = new ArrayList<>();
 
     /** Queries that nothing feeds and that are still fresh, so that only the clock can turn them stale. */
@@ -122,7 +122,10 @@ final class Results {
             }
             changes.expire();
         }
-        untold.clear();
+        if (!untold.isEmpty()) {
+            // A new one, since G1 makes a store into an old array far dearer.
+            untold = new ArrayList<>(untold.size());
+        }
         for (int from = 0; from < toRecheck.size(); from += Frame.GROUP) {
             List<StandingQuery> group = toRecheck.subList(from, Math.min(toRecheck.size(), from + Frame.GROUP));
             prefetcher.fetchForStaleMarks(group);

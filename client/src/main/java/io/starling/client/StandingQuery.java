@@ -27,7 +27,6 @@ public final class StandingQuery implements AutoCloseable {
     boolean inInbox;
 
     // The result. Written on the watcher's thread under its result lock, which other threads take to read.
-    Members members = new Members();
     long shownVersion;
 
     /** What feeds the result. It differs from {@link #home} while the query moves to another gateway. */
@@ -49,6 +48,9 @@ public final class StandingQuery implements AutoCloseable {
     boolean admitted;
     boolean toldStale;
     boolean listedAsFrozen;
+
+    /** Part of the result. Declared last, for the {@link Prefetcher}. */
+    Members members = new Members();
 
     StandingQuery(Watcher watcher, String name, Query query, boolean moves, WatchListener listener) {
         this.watcher = watcher;

@@ -94,6 +94,9 @@ public final class StarlingClient implements AutoCloseable {
 
     /** Answers a query once, from a snapshot with every write that was acknowledged before this call. */
     public CompletableFuture<Answer> query(Query query) {
+        if (AskLink.takes(query)) {
+            return calls.ask(query);
+        }
         return calls.call(StarlingGrpc.getQueryMethod(), query, parts -> {
             if (parts.size() == 1) {
                 return parts.get(0);

@@ -48,11 +48,11 @@ final class WatchStream extends Link {
     private final Queue<Registration> withoutReceipt = new ArrayDeque<>();
     private final List<Registration> staged = new ArrayList<>();
     private final Frame frame = new Frame();
-    private final @Nullable Registration[] group = new Registration[Frame.GROUP];
     private final List<Runnable> rejections = new ArrayList<>();
     private List<Registration> excepted = List.of();
     private @Nullable Registration[] byNumber = new Registration[16];
     private ByteArrayOutputStream outgoing = new ByteArrayOutputStream();
+    private int unreportedResults;
     private boolean staleByGateway;
     private boolean toldStale = true;
 
@@ -167,12 +167,13 @@ final class WatchStream extends Link {
         }
         for (boolean last = false; !last; ) {
             last = frame.readGroup();
+            @Nullable Registration[] group = new Registration[frame.changes.size()];
             for (int index = 0; index < frame.changes.size(); index++) {
                 group[index] = numbered(frame.numbers[index]);
             }
             results.prefetcher.fetchForChanges(group, frame.changes);
             synchronized (watcher.resultLock) {
-                applyGroup();
+                applyGroup(group);
                 if (last) {
                     onFrameApplied();
                 }
@@ -215,7 +216,8 @@ final class WatchStream extends Link {
         }
     }
 
-    private void applyGroup() {
+    private void applyGroup(@Nullable Registration[] group) {
+        unreportedResults += frame.changes.size();
         for (int index = 0; index < frame.changes.size(); index++) {
             Registration registration = group[index];
             // A query may have been dropped while its result was on its way.
@@ -283,7 +285,9 @@ final class WatchStream extends Link {
                 except.add(registration.query);
             }
         }
-        watcher.report(new StreamProgress(id, gateway, progressSnapshot, toldStale, feeding, except));
+        watcher.report(
+                new StreamProgress(id, gateway, progressSnapshot, toldStale, feeding, unreportedResults, except));
+        unreportedResults = 0;
     }
 
     private @Nullable Registration numbered(int number) {

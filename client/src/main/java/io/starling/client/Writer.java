@@ -193,6 +193,7 @@ final class Writer implements WriteLinks.Listener {
             return;
         }
         links.tick();
+        holderById.trim();
         long now = loop.now();
         while (!resting.isEmpty() && resting.element().notBeforeNanos <= now) {
             ready.addFirst(resting.remove());

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CallsTest extends TwoGateways {
-    private static final Query QUERY = Queries.nearest(13.4, 52.5, 2).build();
+    private static final Query QUERY = Queries.circle(13.4, 52.5, 200).build();
 
     @Test
     void findsAnotherGatewayAndJoinsTheParts() {
@@ -44,13 +44,13 @@ class CallsTest extends TwoGateways {
     @Test
     void doesNotRepeatABadQuery() {
         first.onQuery = answers -> answers.onError(
-                Status.INVALID_ARGUMENT.withDescription("k is 0").asException());
+                Status.INVALID_ARGUMENT.withDescription("no radius").asException());
 
         var answer = connect(options(first).pinned(true)).query(QUERY);
 
         assertThatThrownBy(() -> time.await(answer))
                 .cause()
-                .hasMessage("k is 0")
+                .hasMessage("no radius")
                 .isInstanceOfSatisfying(
                         StarlingException.class, e -> assertThat(e.code()).isEqualTo(Status.Code.INVALID_ARGUMENT));
     }

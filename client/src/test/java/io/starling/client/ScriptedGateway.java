@@ -12,11 +12,14 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Question;
+import io.starling.api.v1.Questions;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Watch;
@@ -30,11 +33,14 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** A gRPC server that says what the test tells it to. */
 final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements AutoCloseable {
@@ -54,6 +60,13 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     volatile BiConsumer<WriteRequest, StreamObserver<WriteReply>> onWrite =
             (request, replies) -> replies.onNext(reply(request, Outcome.APPLIED));
     volatile Consumer<StreamObserver<Answer>> onQuery = answers -> answers.onError(Status.UNAVAILABLE.asException());
+
+    volatile UnaryOperator<Answered.Builder> onQuestion =
+            answered -> answered.setAnswer(Answer.newBuilder().setSnapshot(7));
+    volatile boolean holdsAnswers;
+
+    /** Each answers one question that waits. */
+    final Queue<Runnable> asked = new ConcurrentLinkedQueue<>();
 
     private final Server server;
 
@@ -109,6 +122,19 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         if (!silent) {
             onQuery.accept(answers);
         }
+    }
+
+    @Override
+    public StreamObserver<Questions> ask(StreamObserver<Answered> answers) {
+        return reader(answers, () -> {}, questions -> {
+            for (Question question : questions.getQuestionsList()) {
+                var answered = Answered.newBuilder().setNumber(question.getNumber());
+                asked.add(() -> answers.onNext(onQuestion.apply(answered).build()));
+            }
+            while (!silent && !holdsAnswers && !asked.isEmpty()) {
+                asked.remove().run();
+            }
+        });
     }
 
     @Override
