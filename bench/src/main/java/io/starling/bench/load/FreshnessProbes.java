@@ -58,7 +58,7 @@ final class FreshnessProbes {
             this.report = report;
             this.due = due;
             seat = subscriber.seat;
-            waits = waitsOf(subscriber.asked().question().group());
+            waits = waitsOf(subscriber.asked().group());
             Span second = stage.timeline().at(due);
             waits.forEach(wait -> second.begin(wait, 1));
         }

@@ -85,13 +85,13 @@ final class Inspector {
         Sample.Builder sample = Sample.newBuilder()
                 .setKind(result.snapshot() > subscriber.resultSnapshot() ? Sample.Kind.UNCHANGED : Sample.Kind.RESULT)
                 .setName(subscriber.query().name() + "/" + asked.version())
-                .setQuery(asked.question().query())
+                .setQuery(subscriber.queryOf(asked))
                 .setSnapshot(result.snapshot());
         Samples.submit(sample, result.members(), stage.city(), stage.evidence());
         return true;
     }
 
     private static Group groupOf(Subscriber subscriber) {
-        return subscriber.asked().question().group();
+        return subscriber.asked().group();
     }
 }

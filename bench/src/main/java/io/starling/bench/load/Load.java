@@ -59,7 +59,7 @@ public final class Load implements AutoCloseable {
         client = StarlingClient.connect(options.executor(Runnable::run)
                 .maxPendingBytes(2 * Reporters.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
                 .watchThreads(1 + city.questions().seats() / part.count() / QUERIES_PER_THREAD)
-                .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress.snapshot()))));
+                .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress))));
         double reportsPerSecond = city.fleet().size() / Plan.REPORT_EVERY_SECONDS / part.count();
         double peakRate = reportsPerSecond * (plan.scenario() == Scenario.OVERLOAD ? plan.burst() : 1);
         writers = Stream.generate(() -> StarlingClient.connect(options))

@@ -1,6 +1,7 @@
 package io.starling.bench.load;
 
 import io.starling.bench.load.FreshnessProbes.Probe;
+import io.starling.client.StreamProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -30,9 +31,6 @@ final class ProbeLanes {
 
     /** The probes of one thread. */
     static final class Lane {
-        /** Those heard since the last progress. */
-        int results;
-
         private final BlockingQueue<Probe> arrivals = new ArrayBlockingQueue<>(MOST_IN_LANE);
         private final List<Probe> probes = new ArrayList<>();
         private final List<Runnable> deferred = new ArrayList<>();
@@ -55,17 +53,16 @@ final class ProbeLanes {
         }
     }
 
-    void observeOwn(long progressSnapshot) {
+    void observeOwn(StreamProgress progress) {
         Lane lane = ofThread.get();
         lane.arrivals.drainTo(lane.probes);
-        lane.probes.removeIf(probe -> probe.mayBeCoveredBy(progressSnapshot) && finishes(probe));
+        lane.probes.removeIf(probe -> probe.mayBeCoveredBy(progress.snapshot()) && finishes(probe));
         List<Probe> oldest = lane.probes.subList(0, Math.max(0, lane.probes.size() - MOST_IN_LANE));
         oldest.forEach(this::addStray);
         oldest.clear();
         lane.deferred.forEach(Runnable::run);
         lane.deferred.clear();
-        results.add(lane.results);
-        lane.results = 0;
+        results.add(progress.results());
     }
 
     /** Call every few milliseconds. */

@@ -1,5 +1,7 @@
 package io.starling.bench.load;
 
+import io.starling.api.v1.Query;
+import io.starling.bench.city.Questions.Group;
 import io.starling.bench.city.Questions.Question;
 import io.starling.bench.measure.Wait;
 import io.starling.bench.record.Finding;
@@ -13,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** The holder of one standing query, from its start through its moves to its end. */
 final class Subscriber implements WatchListener {
     /** One version of the query, and the newest snapshot that had been acknowledged when it was sent. */
-    record Asked(long version, Question question, double due, long ackedBefore) {
+    record Asked(long version, Group group, double due, long ackedBefore) {
         Wait firstAnswer() {
-            return switch (question.group()) {
+            return switch (group) {
                 case STADIUM -> Wait.STADIUM_FIRST_ANSWER;
                 case DISTRICT -> Wait.DISTRICT_FIRST_ANSWER;
                 case ORDINARY, HOTTEST -> Wait.FIRST_ANSWER;
@@ -40,26 +42,27 @@ final class Subscriber implements WatchListener {
     private double staleSince = FRESH;
     private boolean ended;
 
-    Subscriber(Subscribers all, Stage stage, int seat, int occupant, double due) {
+    Subscriber(Subscribers all, Stage stage, int seat, int occupant, Question question, double due) {
         this.all = all;
         this.stage = stage;
         this.seat = seat;
         this.occupant = occupant;
         name = "q" + seat + "-" + occupant;
-        asked = ask(1, due);
+        asked = ask(1, question, due);
     }
 
     /** No other thread may know of this subscriber before. */
-    void start() {
-        query = stage.client().watch(name, asked.question.query(), false, this);
+    void start(Query first) {
+        query = stage.client().watch(name, first, false, this);
     }
 
     /** Returns the call that tells the library. */
     Runnable move(double due) {
-        Asked next = ask(asked.version + 1, due);
+        Question question = stage.city().questions().standing(seat, occupant, due);
+        Asked next = ask(asked.version + 1, question, due);
         return () -> {
             asked = next;
-            query().replace(next.question.query());
+            query().replace(question.query());
         };
     }
 
@@ -84,6 +87,11 @@ final class Subscriber implements WatchListener {
         return asked;
     }
 
+    /** Derived again, since keeping it would give the collector several more objects for each query. */
+    Query queryOf(Asked version) {
+        return stage.city().questions().standing(seat, occupant, version.due).query();
+    }
+
     ProbeLanes.@Nullable Lane lane() {
         return lane;
     }
@@ -93,9 +101,8 @@ final class Subscriber implements WatchListener {
         return resultSnapshot;
     }
 
-    private Asked ask(long version, double due) {
-        Question question = stage.city().questions().standing(seat, occupant, due);
-        Asked next = new Asked(version, question, due, stage.promises().newestAcked());
+    private Asked ask(long version, Question question, double due) {
+        Asked next = new Asked(version, question.group(), due, stage.promises().newestAcked());
         stage.timeline().at(due).begin(next.firstAnswer(), 1);
         return next;
     }
@@ -103,16 +110,18 @@ final class Subscriber implements WatchListener {
     @Override
     public void onResult(StandingQuery standing, Changes changes) {
         long snapshot = changes.snapshot();
-        stage.promises().onNextResult(name, snapshot, resultSnapshot);
-        resultSnapshot = snapshot;
-        ProbeLanes.Lane own = lane;
-        if (own == null) {
-            own = all.lanes.ofThisThread();
-            lane = own;
-            onStale(standing, false); // From here on the library announces each change, starting from fresh.
+        // A usual result reads one field, which lies in the cache line that the library has fetched.
+        if (snapshot < resultSnapshot) {
+            stage.promises().onNextResult(name, snapshot, resultSnapshot);
         }
-        own.results++;
+        resultSnapshot = snapshot;
         if (changes.first()) {
+            ProbeLanes.Lane own = lane;
+            if (own == null) {
+                own = all.lanes.ofThisThread();
+                lane = own;
+                onStale(standing, false); // From here on the library announces each change, starting from fresh.
+            }
             Asked newest = asked;
             long version = standing.version();
             double now = stage.clock().now();

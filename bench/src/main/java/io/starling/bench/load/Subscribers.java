@@ -97,9 +97,10 @@ final class Subscribers {
     }
 
     private void seat(int place, int occupant, double due) {
-        Subscriber subscriber = new Subscriber(this, stage, seatOf(place), occupant, due);
+        Questions.Question question = questions.standing(seatOf(place), occupant, due);
+        Subscriber subscriber = new Subscriber(this, stage, seatOf(place), occupant, question, due);
         calls.add(() -> {
-            subscriber.start();
+            subscriber.start(question.query());
             seated.setRelease(place, subscriber);
         });
         newcomers.add(new Newcomer(subscriber, due));
