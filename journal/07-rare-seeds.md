@@ -30,7 +30,7 @@ life, fails in 51 of 200 seeds without the fix and in none of 4,000 with it.
 
 A node that is rolled back to when it was the whole cluster, and has no other seeds, has the disk and flags of a cluster of one.
 If it waited for others, no cluster of one could restart. So it waits only for its seeds, the manual says to give it
-some, and the simulation does so for that one kind of rollback.
+some, and the simulation does so for that one kind of rollback. [The next entry](08-voter-changes.md) limits the damage.
 
 ## Wrong guesses
 
@@ -46,10 +46,10 @@ some, and the simulation does so for that one kind of rollback.
 |---|---|---|---|
 | 4067321 | A claim's retry got another outcome | The cluster was founded on two clocks, and took the one that was hours behind. The next restart jumped ahead and ended the key. | Fixed: two clocks that disagree wait for a third |
 | 3028482 | No progress in a cluster of two | A restarted sole seed had nobody to ask, and the leader took it for known | Fixed: the leader announces itself to silent members |
-| 3029627 | No leader | A voter was wiped while the removal of a lost one was being committed, which left one of two | Open |
-| 4061771 | No leader | Not traced | Open |
-| Seven | Two copies or votes on one machine | Five were in the last sweep. Those traced elsewhere followed drains that left two machines. | Open |
+| 3029627 | No leader | A voter was wiped while the removal of a lost one was being committed, which left one of two | [Fixed later](08-voter-changes.md) |
+| 4061771 | No leader | The same | Fixed with it |
+| Seven | Two copies or votes on one machine | Five were in the last sweep. Those traced elsewhere followed drains that left two machines. | [Fixed later](08-voter-changes.md#one-rule-for-placement) |
 
-The open ones gave no wrong answer and lost no write. Since then two copies on one machine count as one towards a commit,
+The last three rows gave no wrong answer and lost no write. Since then two copies on one machine count as one towards a commit,
 so a poor placement can no longer put an acknowledged write on a single machine while another of its copies is a member.
 Before that change, 20,000 more seeds had two failures, both of placement.

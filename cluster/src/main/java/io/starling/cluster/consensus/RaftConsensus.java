@@ -159,9 +159,7 @@ public final class RaftConsensus implements Consensus {
     private void onStanding(String from, Standing heard) {
         if (heard.getGroup() != 0 && group() != 0 && heard.getGroup() != group()) {
             check(
-                    !(Rosters.voterNames(claim().getRoster()).equals(List.of(self))
-                            && Rosters.voterNames(heard.getFounders()).equals(List.of(self))
-                            && !Rosters.voterNames(heard.getClaim().getRoster()).equals(List.of(self))),
+                    !Forks.foundedTwice(self, claim(), heard),
                     "This node has founded a second cluster: %s belongs to one that this node founded with another disk."
                             + " To rejoin that one, empty this node's data folder and list %s among its seeds.",
                     from,
@@ -172,11 +170,19 @@ public final class RaftConsensus implements Consensus {
             }
             standBy(heard); // Our own founding came to nothing.
         }
-        if (isOfAFork(heard)) {
+        if (Forks.leadsFromOldDisk(heard, file.identity().getTold())) {
             send(from, standing());
             return;
+        } else if (member != null
+                && member.isAlone()
+                && Forks.isOutgrown(file.last().getRoster(), heard)) {
+            file.condemn(from);
         }
-        stopIfForked(from, heard);
+        takeNote(from, heard);
+        answer(from, heard);
+    }
+
+    private void takeNote(String from, Standing heard) {
         boolean answersProbe = heard.getEcho() == env.incarnation();
         if (heard.getGroup() != 0) {
             onGroup(from, heard);
@@ -193,6 +199,9 @@ public final class RaftConsensus implements Consensus {
         if (member != null && heard.getOffer() != 0) {
             member.onOffer(Rosters.seatFor(from, heard.getOffer(), env.random().nextLong()), heard.getOfferRoster());
         }
+    }
+
+    private void answer(String from, Standing heard) {
         if (heard.getInvite() && heard.hasSettled() && mayVote && seat().getId() == 0) {
             send(
                     from,
@@ -202,24 +211,6 @@ public final class RaftConsensus implements Consensus {
         } else if (heard.getProbe() != 0) {
             fence(heard.getFence());
             send(from, standing().setEcho(heard.getProbe()));
-        }
-    }
-
-    /** In one history, what is committed later never has an older roster. */
-    private boolean isOfAFork(Standing heard) {
-        Claim told = file.identity().getTold();
-        return heard.hasSettled()
-                && !Rosters.behind(heard.getSettled(), told)
-                && heard.getSettled().getRoster().getIndex() < told.getRoster().getIndex();
-    }
-
-    /** Only a sole voter's own log can change its roster, so a newer roster shows that it runs on an old disk. */
-    private void stopIfForked(String from, Standing heard) {
-        if (member != null
-                && member.isAlone()
-                && heard.getClaim().getRoster().getIndex()
-                        > file.last().getRoster().getIndex()) {
-            file.condemn(from);
         }
     }
 
@@ -358,6 +349,7 @@ public final class RaftConsensus implements Consensus {
         if (member != null) {
             member.tick();
             announce();
+            warnIfOnlySeed(member);
         }
         if (recovery != null) {
             Set<String> asked = new TreeSet<>(seeds);
@@ -436,6 +428,16 @@ public final class RaftConsensus implements Consensus {
 
     private Seat seat() {
         return Rosters.seat(self, file.identity().getSeat());
+    }
+
+    private void warnIfOnlySeed(RaftMember seated) {
+        if (!warned
+                && seeds.stream().allMatch(self::equals)
+                && Rosters.voterNames(file.identity().getFounders()).equals(List.of(self))
+                && seated.voters().size() > 1) {
+            warnOnce("This node was once the whole cluster, and still has no other seed. Give it three --seeds for its"
+                    + " next start. Without them it could lead alone if its disk were rolled back to that time.");
+        }
     }
 
     private void warnOnce(String warning) {

@@ -1,0 +1,38 @@
+package io.starling.cluster.consensus;
+
+import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.Roster;
+import io.starling.cluster.wire.Standing;
+import java.util.List;
+
+/**
+ * Recognises a second history. Only a node that once was the whole cluster can start one: by founding again on an empty
+ * disk, or by leading alone from a disk of that time. Neither can be seen until the two sides meet.
+ */
+final class Forks {
+    private Forks() {}
+
+    /** Whether the sender is of a grown group that this node founded before the one in which it is now alone. */
+    static boolean foundedTwice(String self, Claim own, Standing heard) {
+        return isAlone(self, own.getRoster())
+                && isAlone(self, heard.getFounders())
+                && !isAlone(self, heard.getClaim().getRoster());
+    }
+
+    /** Whether a sole voter runs on an old disk. Only its own log can change its roster, so none can be newer. */
+    static boolean isOutgrown(Roster own, Standing heard) {
+        return heard.getClaim().getRoster().getIndex() > own.getIndex();
+    }
+
+    /** Whether the sender leads from an old disk. In one history, what is committed later never has an older roster. */
+    static boolean leadsFromOldDisk(Standing heard, Claim committed) {
+        return heard.hasSettled()
+                && !Rosters.behind(heard.getSettled(), committed)
+                && heard.getSettled().getRoster().getIndex()
+                        < committed.getRoster().getIndex();
+    }
+
+    private static boolean isAlone(String node, Roster roster) {
+        return Rosters.voterNames(roster).equals(List.of(node));
+    }
+}
