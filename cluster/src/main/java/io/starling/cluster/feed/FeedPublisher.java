@@ -39,6 +39,9 @@ public final class FeedPublisher implements ShardWatcher {
     /** 40 MB a second to each host from each ledger node. */
     private static final long NANOS_PER_CONTENTS_BYTE = 25;
 
+    /** A host may be this far ahead of that pace, so that hosts which ask together share each pass over a table. */
+    private static final long CONTENTS_CREDIT_NANOS = MILLISECONDS.toNanos(50);
+
     private final Env env;
     private final @Nullable ShardFeed[] feeds = new ShardFeed[Shards.COUNT];
     private final Map<Address, Subscription> subscriptions = new LinkedHashMap<>();
@@ -172,7 +175,7 @@ public final class FeedPublisher implements ShardWatcher {
         stepScheduled = false;
         long now = env.nanos();
         List<Target> due = loading.stream()
-                .filter(target -> target.subscription().nextContentsNanos - now <= 0)
+                .filter(target -> target.subscription().nextContentsNanos - now <= CONTENTS_CREDIT_NANOS)
                 .toList();
         int slots = 0;
         for (int shard = 0; shard < Shards.COUNT && slots < SLOTS_PER_STEP; shard++) {

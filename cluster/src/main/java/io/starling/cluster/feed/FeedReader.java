@@ -45,6 +45,9 @@ public final class FeedReader {
     /** About two milliseconds of loading, between which the ready regions go on. */
     private static final int CONTENTS_BYTES_PER_STEP = 200_000;
 
+    /** A host with long turns loads more in each: for about as long as its changes took. */
+    private static final int CONTENTS_BYTES_PER_CHANGE_BYTE = 6;
+
     /** Merging any sooner would often leave two hosts with no snapshot in common until the next anchor. */
     private static final int BACKLOG_TO_MERGE = 4;
 
@@ -141,6 +144,7 @@ public final class FeedReader {
         for (long snapshot : through) {
             complete = Math.min(complete, snapshot);
         }
+        long queuedBytes = queuedBytes();
         NavigableSet<Long> due = known.headSet(complete, true);
         boolean merge = due.size() >= BACKLOG_TO_MERGE;
         while (!due.isEmpty()) {
@@ -150,12 +154,21 @@ public final class FeedReader {
                 moveTo(snapshot);
             }
         }
+        long contentsBytes = CONTENTS_BYTES_PER_STEP + CONTENTS_BYTES_PER_CHANGE_BYTE * (queuedBytes - queuedBytes());
         for (RegionQueue region : regions.values()) {
-            if (!region.ready && !region.applyThrough(position, CONTENTS_BYTES_PER_STEP)) {
+            if (!region.ready && !region.applyThrough(position, contentsBytes)) {
                 env.execute(() -> {}); // The host calls again when it is next idle.
                 return;
             }
         }
+    }
+
+    private long queuedBytes() {
+        long bytes = 0;
+        for (RegionQueue region : regions.values()) {
+            bytes += region.bytes();
+        }
+        return bytes;
     }
 
     private void moveTo(long snapshot) {
@@ -211,7 +224,7 @@ public final class FeedReader {
             reconcile();
         }
         new TreeMap<>(sessions).forEach((node, session) -> keepUp(node, session, now));
-        if (regions.values().stream().mapToLong(RegionQueue::bytes).sum() > MAX_QUEUED_BYTES) {
+        if (queuedBytes() > MAX_QUEUED_BYTES) {
             loseAll("over " + (MAX_QUEUED_BYTES >> 20) + " MB of changes were waiting");
         }
     }

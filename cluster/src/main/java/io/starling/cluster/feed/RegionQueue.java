@@ -46,17 +46,17 @@ final class RegionQueue {
      * Applies the rows up to the snapshot in their order of arrival, which is right for each shard and so for each
      * object. Returns false if it stopped early, having applied about {@code contentsBytes} of contents.
      */
-    boolean applyThrough(long snapshot, int contentsBytes) {
+    boolean applyThrough(long snapshot, long contentsBytes) {
         if (pieces.isEmpty()) {
             return true;
         }
         sink.begin();
-        int budget = contentsBytes;
+        long budget = contentsBytes;
         boolean finished = true;
         int kept = 0;
         for (Piece piece : pieces) {
             if (finished && piece.snapshot <= snapshot) {
-                int done = apply(piece, piece.contentsOf == 0 ? Integer.MAX_VALUE : budget);
+                int done = apply(piece, piece.contentsOf == 0 ? Long.MAX_VALUE : budget);
                 bytes -= done;
                 budget -= piece.contentsOf == 0 ? 0 : done;
                 finished = piece.at == piece.rows.to();
@@ -73,9 +73,9 @@ final class RegionQueue {
     }
 
     /** Applies rows until it has had enough bytes, and returns how many. */
-    private int apply(Piece piece, int enoughBytes) {
+    private int apply(Piece piece, long enoughBytes) {
         int from = piece.at;
-        int stop = from + Math.min(piece.rows.to() - from, enoughBytes);
+        int stop = from + (int) Math.min(piece.rows.to() - from, enoughBytes);
         int at = from;
         while (at < stop) {
             at = Rows.apply(piece.rows.array(), at, piece.snapshot, scratch, sink);

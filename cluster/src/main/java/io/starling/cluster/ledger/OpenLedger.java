@@ -34,7 +34,6 @@ final class OpenLedger {
 
     // Applied entries wait for a late backup for this long, unless an image would be smaller.
     private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long LEAST_KEPT_BYTES = 1 << 20;
     private static final long KEPT_BYTES_BEHIND_IMAGE = 64 << 20;
 
     private final Env env;
@@ -237,7 +236,8 @@ final class OpenLedger {
         if (imageServer.isServing(copy.shard, nowNanos)) {
             copy.log.dropOld(copy.applied(), Long.MIN_VALUE, KEPT_BYTES_BEHIND_IMAGE);
         } else {
-            copy.log.dropOld(copy.applied(), nowNanos - KEPT_NANOS, Math.max(LEAST_KEPT_BYTES, copy.table.bytes()));
+            copy.log.dropOld(
+                    copy.applied(), nowNanos - KEPT_NANOS, Math.max(ShardLog.LEAST_KEPT_BYTES, copy.table.bytes()));
         }
     }
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The recent part of one shard's log, in memory: entries, numbered from 1, and the steps that commit them. */
 final class ShardLog {
+    /** So much of what has been applied may wait for a late backup, however small its table is. */
+    static final long LEAST_KEPT_BYTES = 1 << 20;
+
     /** Beyond this many, the oldest are forgotten. A copy that still needs them gets an image. */
     private static final int MOST_STEPS = 4096;
 
@@ -78,11 +81,16 @@ final class ShardLog {
 
     /** Forgets entries, up to {@code limit} at most, that came before the time or make the rest exceed the size. */
     void dropOld(long limit, long beforeNanos, long keptBytes) {
+        dropThrough(lastOld(limit, beforeNanos, keptBytes));
+    }
+
+    /** The last entry that {@link #dropOld} would forget, or the base. */
+    long lastOld(long limit, long beforeNanos, long keptBytes) {
         long number = base;
         while (number < limit && (entry(number + 1).nanos() < beforeNanos || bytes(number, limit) > keptBytes)) {
             number++;
         }
-        dropThrough(number);
+        return number;
     }
 
     /** Steps are committed facts, so any source will do. */

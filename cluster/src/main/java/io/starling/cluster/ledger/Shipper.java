@@ -21,6 +21,10 @@ final class Shipper {
     private static final long RUN_BYTES = 256 << 10;
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    // Entries that wait for a dead backup would lengthen every collection, just when the others have its work to do.
+    private static final long GONE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int TABLE_BYTES_PER_BYTE_KEPT = 8;
+
     private final Env env;
     private final Copies copies;
     private final Pacer pacer;
@@ -41,6 +45,7 @@ final class Shipper {
         /** Since when the oldest unconfirmed entry has waited. */
         long waitingNanos;
 
+        long heardNanos;
         long rewoundTo = -1;
         boolean lacksStep;
         boolean heard;
@@ -51,6 +56,7 @@ final class Shipper {
             this.sent = copy.log.length();
             this.confirmed = sent;
             this.waitingNanos = nowNanos;
+            this.heardNanos = nowNanos;
         }
     }
 
@@ -104,6 +110,7 @@ final class Shipper {
             backup.applied = progress.getApplied();
             backup.lacksStep = progress.getLacksStep();
             backup.heard = true;
+            backup.heardNanos = nowNanos;
             wanted = true;
         }
         release();
@@ -111,15 +118,27 @@ final class Shipper {
 
     /** Lets go of the entries that no backup needs. The sooner that is, the fewer of them a collection has to copy. */
     void release() {
+        long nowNanos = env.nanos();
         Arrays.fill(leastApplied, Long.MAX_VALUE);
         for (Map<Integer, Backup> ofNode : backups.values()) {
-            ofNode.forEach((shard, backup) -> leastApplied[shard] = Math.min(leastApplied[shard], backup.applied));
+            ofNode.forEach(
+                    (shard, backup) -> leastApplied[shard] = Math.min(leastApplied[shard], needless(backup, nowNanos)));
         }
         for (Copy copy : copies) {
             if (copy.primary) {
                 copy.onAppliedByAll(Math.min(copy.applied(), leastApplied[copy.shard]));
             }
         }
+    }
+
+    /** Up to which number no entry is kept for this backup. */
+    private static long needless(Backup backup, long nowNanos) {
+        if (nowNanos - backup.heardNanos < GONE_NANOS) {
+            return backup.applied;
+        }
+        Copy copy = backup.copy;
+        long keptBytes = Math.max(ShardLog.LEAST_KEPT_BYTES, copy.table.bytes() / TABLE_BYTES_PER_BYTE_KEPT);
+        return Math.max(backup.applied, copy.log.lastOld(copy.applied(), Long.MIN_VALUE, keptBytes));
     }
 
     /** There may be new entries. */
