@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /**
  * A local cluster's names and ports, which its folder remembers.
  *
- * @param founders how many nodes are seeds. It is fixed when the cluster is made.
+ * @param founders how many nodes it was made with, up to three. Their names depend on it.
  */
 record Layout(String cluster, int port, int founders, int nodes) {
     static final int MOST_GATEWAYS = 8;
@@ -79,8 +79,11 @@ record Layout(String cluster, int port, int founders, int nodes) {
         return cramped ? "127.0.0.2:" + (port + node) : "127.0.0.1:" + (port + MOST_GATEWAYS + node);
     }
 
+    /** A cluster that has grown gets more seeds, so that its first node never leads alone from an old disk. */
     List<String> seeds() {
-        return IntStream.range(0, founders).mapToObj(this::name).toList();
+        return IntStream.range(0, Math.min(nodes, MOST_FOUNDERS))
+                .mapToObj(this::name)
+                .toList();
     }
 
     /** The addresses for clients, by node. */

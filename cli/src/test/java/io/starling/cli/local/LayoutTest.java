@@ -24,7 +24,7 @@ class LayoutTest {
                 Layout grown = made.withNodes(nodes);
                 List<String> addresses = new ArrayList<>(grown.gateways());
                 IntStream.range(0, nodes).mapToObj(grown::name).forEach(addresses::add);
-                assertThat(grown.seeds()).isEqualTo(made.seeds());
+                assertThat(grown.seeds()).containsAll(made.seeds()).hasSize(Math.min(3, grown.nodes()));
                 assertThat(addresses)
                         .doesNotHaveDuplicates()
                         .allSatisfy(address ->

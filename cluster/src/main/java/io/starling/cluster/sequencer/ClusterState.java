@@ -33,6 +33,7 @@ final class ClusterState {
     private long snapshot;
     private long version;
     private long lastRegion;
+    private int ledgerNodes;
     private boolean solo;
     private String outage = "The cluster is starting.";
 
@@ -56,6 +57,7 @@ final class ClusterState {
                 .setSolo(solo)
                 .setOutage(outage)
                 .setLastRegion(lastRegion)
+                .setLedgerNodes(ledgerNodes)
                 .addAllJoined(members.values())
                 .addAllShards(shards)
                 .addAllRegions(regions.values());
@@ -90,6 +92,7 @@ final class ClusterState {
         solo = change.hasSolo() ? change.getSolo() : solo;
         outage = change.hasOutage() ? change.getOutage() : outage;
         lastRegion = change.hasLastRegion() ? change.getLastRegion() : lastRegion;
+        ledgerNodes = change.hasLedgerNodes() ? change.getLedgerNodes() : ledgerNodes;
         change.getRemovedList().forEach(members::remove);
         change.getJoinedList().forEach(node -> members.put(node.getPeer().getNode(), node));
         change.getRemovedList().forEach(membersByName::remove);
@@ -167,6 +170,10 @@ final class ClusterState {
 
     long lastRegion() {
         return lastRegion;
+    }
+
+    int ledgerNodes() {
+        return ledgerNodes;
     }
 
     boolean solo() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +29,6 @@ final class LedgerNodes {
     private final ClusterState state;
     private final Roster roster;
     private Set<String> chosen = new TreeSet<>();
-    private int count;
     private double busy;
     private long resizedNanos;
 
@@ -36,7 +36,6 @@ final class LedgerNodes {
         this.state = state;
         this.roster = roster;
         state.shards().forEach(shard -> chosen.addAll(shard.getShard().getReplicasList()));
-        count = Math.max(LEAST, chosen.size());
         resizedNanos = nowNanos;
     }
 
@@ -44,7 +43,7 @@ final class LedgerNodes {
      * Returns the nodes that should keep copies now.
      *
      * @param moving whether copies are on the move, which makes the ledger look busier than its load does */
-    List<NodeRecord> choose(boolean moving, long nowNanos) {
+    List<NodeRecord> choose(Reconfiguration.Builder change, boolean moving, long nowNanos) {
         List<NodeRecord> able = state.members().values().stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() != NodeRecord.Drain.FULL)
                 .toList();
@@ -55,7 +54,8 @@ final class LedgerNodes {
         if (Spread.machines(dedicated) >= 3) {
             nodes = dedicated;
         } else if (able.size() > ALL_UP_TO) {
-            resize(moving, nowNanos);
+            int count = Math.max(LEAST, state.ledgerNodes());
+            resize(change, count, moving, nowNanos);
             // Moving copies is dear, so only a cluster with nodes to spare leaves a ledger node for a better one.
             boolean choosy = able.size() >= MEMBERS_TO_BE_CHOOSY;
             nodes = Spread.pick(
@@ -71,7 +71,7 @@ final class LedgerNodes {
         return nodes;
     }
 
-    private void resize(boolean moving, long nowNanos) {
+    private void resize(Reconfiguration.Builder change, int count, boolean moving, long nowNanos) {
         double now = chosen.stream()
                 .map(roster::of)
                 .mapToDouble(presence -> presence == null || presence.ledger == null ? 0 : presence.ledger.getBusy())
@@ -84,9 +84,9 @@ final class LedgerNodes {
             resizedNanos = nowNanos;
             double feeding = FEEDING_BUSY * Math.min(1, state.members().size() / 1000.0);
             if (busy > GROW_ABOVE_BUSY + feeding && count <= chosen.size()) {
-                count = Math.min(Shards.COUNT / 2, count + (count + 1) / 2);
-            } else if (busy < SHRINK_BELOW_BUSY) {
-                count = Math.max(LEAST, count - 1);
+                change.setLedgerNodes(Math.min(Shards.COUNT / 2, count + (count + 1) / 2));
+            } else if (busy < SHRINK_BELOW_BUSY && count > LEAST) {
+                change.setLedgerNodes(count - 1);
             }
         }
     }

@@ -14,11 +14,8 @@ final class Pace {
 
     private static final long QUICKEST_NANOS = MILLISECONDS.toNanos(10);
 
-    /**
-     * Each cut costs every ledger node and gateway work for each host. Past this many hosts, the time between
-     * cuts grows with the square root of their number, so that delay and messages share the growth.
-     */
-    private static final double HOSTS_AT_QUICKEST = 96;
+    /** Each cut costs every ledger node and gateway some work for each host. Past this many, cuts slow down in step. */
+    private static final double HOSTS_AT_QUICKEST = 320;
 
     private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
     private static final double SATURATED_BUSY = 0.7;
@@ -88,7 +85,7 @@ final class Pace {
                 .mapToDouble(host -> host.report().getBusy())
                 .average()
                 .orElse(0);
-        double forSize = Math.sqrt(Math.max(1, hosts.size() / HOSTS_AT_QUICKEST));
+        double forSize = Math.max(1, hosts.size() / HOSTS_AT_QUICKEST);
         nanos = (long) (QUICKEST_NANOS * Math.max(slowdown * forSize, 1 + Math.min(MOST_STRETCH, busy)));
     }
 

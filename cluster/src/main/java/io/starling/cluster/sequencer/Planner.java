@@ -94,7 +94,7 @@ final class Planner {
         List<Presence> present = roster.present();
         pace.review(present);
         if (!roster.patience().crowded()) {
-            stragglers.plan(present, new Relays(state, consensus.voters()), change);
+            stragglers.plan(present, new Relays(state, consensus.voters()), pace.nanos(), change);
         }
         gateways.plan(change, consensus.voters(), nowNanos);
         voters.steer(nowNanos);

@@ -61,7 +61,9 @@ final class Replicas {
         irreplaceable.addAll(Spread.names(drained));
         List<NodeRecord> able = new ArrayList<>(drained);
         able.addAll(ledgerNodes.choose(
-                state.shards().stream().anyMatch(shard -> shard.getShard().getReplicasCount() > COPIES), nowNanos));
+                change,
+                state.shards().stream().anyMatch(shard -> shard.getShard().getReplicasCount() > COPIES),
+                nowNanos));
         Map<Integer, List<String>> leaving = new TreeMap<>();
         for (ShardRecord shard : state.shards()) {
             List<String> replicas = shard.getShard().getReplicasList();

@@ -149,13 +149,17 @@ final class Roster {
     }
 
     Patience patience() {
-        return new Patience(state.members().size(), feedMicros);
+        return new Patience(crowd(), feedMicros);
     }
 
     /** A member that gets no cuts hears this often that the leader is there: at each heartbeat in a small cluster. */
     long greetNanos() {
-        return MILLISECONDS.toNanos(
-                Math.min(MOST_GREET_MILLIS, Math.max(0, state.members().size() - FEW_MEMBERS)));
+        return MILLISECONDS.toNanos(Math.min(MOST_GREET_MILLIS, Math.max(0, crowd() - FEW_MEMBERS)));
+    }
+
+    /** Counts those that wait to be admitted too, or their heartbeats could keep the leader from admitting them. */
+    private int crowd() {
+        return Math.max(state.members().size(), heard.size());
     }
 
     /** How long ago the leader was last in touch with a majority. Only meaningful while {@link #hearsMajority}. */

@@ -36,13 +36,14 @@ final class Stragglers {
         this.state = state;
     }
 
-    void plan(List<Presence> present, Relays relays, Reconfiguration.Builder change) {
+    void plan(List<Presence> present, Relays relays, long paceNanos, Reconfiguration.Builder change) {
         if (present.size() < LEAST_MEMBERS) {
             return;
         }
         firstSeen.keySet().removeIf(peer -> !state.isMember(peer));
         long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos()));
-        long lagLimit = limit(present.stream().map(Stragglers::lagNanos));
+        // Whether a report falls just before or just after a cut is chance.
+        long lagLimit = limit(present.stream().map(Stragglers::lagNanos)) + 2 * paceNanos;
         long resting = state.members().values().stream()
                 .filter(node -> node.getSlowUntil() > state.snapshot())
                 .count();

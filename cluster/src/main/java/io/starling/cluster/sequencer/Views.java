@@ -15,29 +15,43 @@ import io.starling.cluster.wire.SequencerMessage;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.ShardRecord;
 import io.starling.cluster.wire.View;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Sends each member the cuts that it needs, and its view whenever the part of the state that it needs has changed. */
 final class Views {
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(150);
 
+    /** A new leader cannot tell who has which view. Nearly all have theirs, so it sends them at leisure. */
+    private static final int INHERITED_PER_CUT = 16;
+
     private final Env env;
     private final ClusterState state;
     private final Roster roster;
     private final Consensus consensus;
-    private final Map<String, Addressee> addressees = new TreeMap<>();
+    private final Map<String, Addressee> addressees = new HashMap<>();
+    private final long firstVersion;
+
+    /** The gateways and ledger nodes, which get every cut. */
+    private final List<Addressee> centrals = new ArrayList<>();
+
+    /** The other members, while they may lack their views. */
+    private final List<Addressee> unconfirmed = new ArrayList<>();
+
+    private long resendNanos;
 
     Views(Env env, ClusterState state, Roster roster, Consensus consensus) {
         this.env = env;
         this.state = state;
         this.roster = roster;
         this.consensus = consensus;
+        firstVersion = state.version();
     }
 
     static List<Peer> gateways(ClusterState state) {
@@ -81,6 +95,9 @@ final class Views {
                 .map(gateway -> state.members().get(gateway.getNode()))
                 .toList();
         Patience patience = roster.patience();
+        resendNanos = (1 + patience.extraPeriods()) * RESEND_NANOS;
+        centrals.clear();
+        unconfirmed.clear();
         Relays relays = new Relays(state, consensus.voters());
         String standby = standbyNotice(gateways);
         state.members().forEach((name, member) -> {
@@ -96,10 +113,13 @@ final class Views {
                     member.getDuty() == NodeRecord.Duty.STANDBY ? standby : "",
                     member.getDrain() != NodeRecord.Drain.NONE,
                     patience.extraPeriods());
-            Addressee before = addressees.get(name);
-            if (before == null || !before.content.equals(content)) {
-                addressees.put(name, new Addressee(content, state.version(), ledgerNodes.contains(name), env.nanos()));
+            Addressee addressee = addressees.get(name);
+            if (addressee == null || !addressee.content.equals(content)) {
+                addressee = new Addressee(content, state.version(), env.nanos());
+                addressees.put(name, addressee);
             }
+            addressee.keepsCopies = ledgerNodes.contains(name);
+            (central ? centrals : unconfirmed).add(addressee);
         });
     }
 
@@ -114,31 +134,47 @@ final class Views {
         Cut.Builder withShards = cut.toBuilder();
         state.shards().forEach(shard -> withShards.addShards(shard.getCut()));
         Cut ledgerCut = withShards.build();
-        addressees.forEach((name, addressee) -> {
-            Presence presence = roster.of(name);
-            Peer peer = addressee.content.peer;
-            boolean needsView = presence != null
-                    && presence.view < addressee.version
-                    && (!addressee.sent || now - addressee.sentNanos > RESEND_NANOS);
-            Long askedNanos = asked.get(peer);
-            if (!needsView && !addressee.keepsCopies && askedNanos == null) {
-                return;
-            }
-            Lead.Builder lead = lead().setIncarnation(peer.getIncarnation()).setNeedsView(addressee.version);
-            if (needsView) {
-                lead.setView(addressee.content.view(addressee.version));
-                addressee.sent = true;
-                addressee.sentNanos = now;
-            }
+        for (Addressee addressee : centrals) {
+            Lead.Builder lead = leadFor(addressee, isViewDue(addressee, now), now);
             Cut own = addressee.keepsCopies ? ledgerCut : cut;
+            Long askedNanos = asked.get(addressee.content.peer);
             if (askedNanos != null) {
                 lead.setSettled(settled).setCut(own.toBuilder().setFloor(floor).setAskedNanos(askedNanos));
             } else if (addressee.keepsCopies) {
                 lead.setCut(own);
             }
-            addressee.greetedNanos = now;
-            send(name, lead);
-        });
+            send(addressee.content.peer.getNode(), lead);
+        }
+        unconfirmed.removeIf(this::hasView);
+        int inherited = 0;
+        for (Addressee addressee : unconfirmed) {
+            if (isViewDue(addressee, now) && (addressee.version > firstVersion || inherited++ < INHERITED_PER_CUT)) {
+                send(addressee.content.peer.getNode(), leadFor(addressee, true, now));
+            }
+        }
+    }
+
+    private boolean hasView(Addressee addressee) {
+        Presence presence = roster.of(addressee.content.peer.getNode());
+        return presence != null && presence.view >= addressee.version;
+    }
+
+    private boolean isViewDue(Addressee addressee, long nowNanos) {
+        return (!addressee.sent || nowNanos - addressee.sentNanos > resendNanos)
+                && roster.of(addressee.content.peer.getNode()) != null
+                && !hasView(addressee);
+    }
+
+    private Lead.Builder leadFor(Addressee addressee, boolean withView, long nowNanos) {
+        Lead.Builder lead =
+                lead().setIncarnation(addressee.content.peer.getIncarnation()).setNeedsView(addressee.version);
+        if (withView) {
+            lead.setView(addressee.content.view(addressee.version));
+            addressee.sent = true;
+            addressee.sentNanos = nowNanos;
+        }
+        addressee.greetedNanos = nowNanos;
+        return lead;
     }
 
     private static String standbyNotice(List<NodeRecord> gateways) {
@@ -194,15 +230,14 @@ final class Views {
         /** The version at which the content last changed. */
         final long version;
 
-        final boolean keepsCopies;
+        boolean keepsCopies;
         boolean sent;
         long sentNanos;
         long greetedNanos;
 
-        Addressee(Content content, long version, boolean keepsCopies, long nowNanos) {
+        Addressee(Content content, long version, long nowNanos) {
             this.content = content;
             this.version = version;
-            this.keepsCopies = keepsCopies;
             greetedNanos = nowNanos;
         }
     }

@@ -20,10 +20,12 @@ final class Slots {
     }
 
     /**
-     * With one core, more threads would only add wake-ups. Two actors still need their own: the agent, whose silence
-     * gets the node removed, and the sequencer, which blocks on its disk.
+     * With one core, more threads would only add wake-ups. Three actors still need their own: the agent, whose silence
+     * gets the node removed, the sequencer, which blocks on its disk, and the relay, which a whole group waits for.
      */
     static String thread(int slot, int cores) {
-        return cores > 1 || slot == Address.AGENT || slot == Address.SEQUENCER ? name(slot) : "work";
+        return cores > 1 || slot == Address.AGENT || slot == Address.SEQUENCER || slot == Address.RELAY
+                ? name(slot)
+                : "work";
     }
 }
