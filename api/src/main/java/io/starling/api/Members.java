@@ -39,7 +39,7 @@ public final class Members {
     private static final int SPARE_SLOTS = 64;
 
     // Only the prefetcher reads these from outside.
-    PackedTable placeByKey = new PackedTable(Integer.SIZE);
+    PackedTable placeByKey = newTable();
     byte[] slots = NONE;
     int capacity;
     int idWidth;
@@ -126,10 +126,14 @@ public final class Members {
         return copy;
     }
 
+    private static PackedTable newTable() {
+        return new PackedTable(Integer.SIZE, 75);
+    }
+
     private void clear() {
         apartByPlace = null;
         if (capacity > SPARE_SLOTS) {
-            placeByKey = new PackedTable(Integer.SIZE);
+            placeByKey = newTable();
         } else {
             placeByKey.clear();
         }

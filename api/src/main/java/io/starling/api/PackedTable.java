@@ -12,14 +12,20 @@ public final class PackedTable {
     public static final int ABSENT = 0;
 
     private final int valueBits;
+    private final int mostPercentFull;
 
     /** The key above the value, or 0 in a free slot. Probing is linear. */
     long[] slots = new long[8];
 
     private int size;
 
-    /** Keys are unsigned, and must fit in the bits that the values leave. */
-    public PackedTable(int valueBits) {
+    /**
+     * Keys are unsigned, and must fit in the bits that the values leave.
+     *
+     * @param mostPercentFull 75 at most; an emptier table has shorter and more predictable probes
+     */
+    public PackedTable(int valueBits, int mostPercentFull) {
+        this.mostPercentFull = mostPercentFull;
         this.valueBits = valueBits;
     }
 
@@ -32,19 +38,33 @@ public final class PackedTable {
     }
 
     public void put(long key, int value) {
-        if (size * 4L >= slots.length * 3L) {
-            resize(2 * slots.length);
-        }
-        int at = find(key);
-        if (slots[at] == 0) {
-            size++;
-        }
+        int at = claim(key);
         slots[at] = key << valueBits | value;
+    }
+
+    /** Returns the value that the key had, which it keeps. */
+    public int putIfAbsent(long key, int value) {
+        int at = claim(key);
+        int had = valueOf(slots[at]);
+        if (had == ABSENT) {
+            slots[at] = key << valueBits | value;
+        }
+        return had;
+    }
+
+    /** Removes the key if it has this value, and returns whether it had. */
+    public boolean remove(long key, int value) {
+        int at = find(key);
+        return valueOf(slots[at]) == value && removeAt(at) == value;
     }
 
     /** Returns the value that the key had. */
     public int remove(long key) {
-        int hole = find(key);
+        return removeAt(find(key));
+    }
+
+    private int removeAt(int start) {
+        int hole = start;
         int value = valueOf(slots[hole]);
         if (value == ABSENT) {
             return ABSENT;
@@ -71,7 +91,7 @@ public final class PackedTable {
 
     /** Gives back the room of a peak that is over, so that what is left fits in the processor's cache again. */
     public void trim() {
-        if (slots.length > 16 * (size + 4096L)) {
+        if (slots.length > 32 * (size + 4096L)) {
             resize(slots.length / 4);
         }
     }
@@ -97,10 +117,20 @@ public final class PackedTable {
     }
 
     PackedTable copy() {
-        var copy = new PackedTable(valueBits);
+        var copy = new PackedTable(valueBits, mostPercentFull);
         copy.slots = slots.clone();
         copy.size = size;
         return copy;
+    }
+
+    /** Finds the key's slot, and counts it as taken. */
+    private int claim(long key) {
+        if (size * 100L >= (long) slots.length * mostPercentFull) {
+            resize(2 * slots.length);
+        }
+        int at = find(key);
+        size += slots[at] == 0 ? 1 : 0;
+        return at;
     }
 
     private int find(long key) {

@@ -108,7 +108,7 @@ final class Placement {
             StandingQuery query = old.query;
             if (query.home == old) {
                 moved++;
-                if (query.source == old) {
+                if (query.source() == old) {
                     query.home = leastLoaded(targets).register(query);
                 } else {
                     from.release(old);
@@ -120,8 +120,8 @@ final class Placement {
 
     /** Finds a home for a query that has lost its own. One that was on its way there goes back to its source. */
     private static void rehome(StandingQuery query, List<WatchStream> targets) {
-        Registration home =
-                query.source != null ? query.source : leastLoaded(targets).register(query);
+        Registration source = query.source();
+        Registration home = source != null ? source : leastLoaded(targets).register(query);
         home.stream.update(home);
         query.home = home;
     }

@@ -48,7 +48,8 @@ final class Prefetcher {
             read += query.shownVersion;
         }
         for (StandingQuery query : group) {
-            read += (query.source == null || query.source.excepted ? 0 : 1) + listenerOf(query);
+            Registration source = query.source();
+            read += (source == null || source.excepted ? 0 : 1) + listenerOf(query);
         }
         sum += read;
     }

@@ -26,8 +26,8 @@ final class Results {
         long snapshot = frame.snapshot;
         StandingQuery query = from.query;
         from.onResult(snapshot, frame.more[index]);
-        boolean takesOver = query.source == null && snapshot >= query.frozenThrough;
-        if (from.staged == null && !frame.more[index] && (query.source == from || takesOver)) {
+        boolean takesOver = query.source() == null && snapshot >= query.frozenThrough;
+        if (from.staged == null && !frame.more[index] && (query.source() == from || takesOver)) {
             if (query.untoldAt >= 0) {
                 untold.get(query.untoldAt).fix();
             }
@@ -52,7 +52,7 @@ final class Results {
         if (!from.isWhole()) {
             return false;
         }
-        if (query.source != null && query.source != from) {
+        if (query.source() != null && query.source() != from) {
             long now = loop.now();
             if (now >= from.freshUntilNanos() && !query.staleAt(now) && query.shownVersion == from.acceptedVersion) {
                 return false;
@@ -60,7 +60,7 @@ final class Results {
             // Left to run, the old gateway might stay a step ahead of the new one for ever.
             freeze(query);
         }
-        if (query.source == null && from.through() < query.frozenThrough) {
+        if (query.source() == null && from.through() < query.frozenThrough) {
             return false;
         }
         var changes = Changes.between(query, query.members, staged, query.shownVersion != from.acceptedVersion);
@@ -72,13 +72,13 @@ final class Results {
 
     /** Cuts a result off from what fed it. It stays fresh for as long as it would have if nothing more had come. */
     void freeze(StandingQuery query) {
-        Registration source = query.source;
+        Registration source = query.source();
         if (source == null) {
             return;
         }
         query.frozenThrough = source.through();
         query.frozenFreshUntilNanos = source.freshUntilNanos();
-        query.source = null;
+        query.setSource(null);
         source.stream.feeding--;
         if (source != query.home) {
             source.stream.release(source);
@@ -97,7 +97,7 @@ final class Results {
     void tick() {
         long now = loop.now();
         frozen.removeIf(query -> {
-            query.listedAsFrozen = query.source == null && !query.closed && !query.staleAt(now);
+            query.listedAsFrozen = query.source() == null && !query.closed && !query.staleAt(now);
             if (!query.listedAsFrozen) {
                 recheck(query);
             }
@@ -136,8 +136,8 @@ final class Results {
 
     private void show(Registration from, Changes changes) {
         StandingQuery query = from.query;
-        if (query.source == null) {
-            query.source = from;
+        if (query.source() == null) {
+            query.setSource(from);
             from.stream.feeding++;
         }
         query.shownVersion = from.acceptedVersion;

@@ -12,26 +12,25 @@ public final class StandingQuery implements AutoCloseable {
     /** Under the gateway's limit for a message, which it enforces by ending the stream of every query. */
     private static final int MAX_BYTES = 15 << 20;
 
-    /** What the caller last asked for, as an encoded {@link WatchRequest}. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Definition(long version, byte[] request) {}
-
     final WatchListener listener;
     private final Watcher watcher;
     private final String name;
     private final boolean moves;
 
     // Written under the lock of the watcher's inbox.
-    volatile Definition definition;
+    volatile long askedVersion = 1;
+
+    /** What the caller last asked for, as an encoded {@link WatchRequest}. It is read under that lock too. */
+    byte[] request;
+
     volatile boolean closed;
     boolean inInbox;
 
     // The result. Written on the watcher's thread under its result lock, which other threads take to read.
     long shownVersion;
 
-    /** What feeds the result. It differs from {@link #home} while the query moves to another gateway. */
-    @Nullable
-    Registration source;
+    private @Nullable Registration lastSource;
+    private boolean fed;
 
     /** What is known of the result while nothing feeds it. */
     long frozenThrough;
@@ -57,7 +56,7 @@ public final class StandingQuery implements AutoCloseable {
         this.name = name;
         this.moves = moves;
         this.listener = listener;
-        this.definition = define(name, 1, query, moves);
+        this.request = encode(name, 1, query, moves);
     }
 
     public String name() {
@@ -70,9 +69,9 @@ public final class StandingQuery implements AutoCloseable {
      * @return the new version; they count from 1, and one that is soon replaced may never get a result
      */
     public synchronized long replace(Query query) {
-        definition = define(name, definition.version + 1, query, moves);
-        watcher.changed(this);
-        return definition.version;
+        long version = askedVersion + 1;
+        watcher.replace(this, version, encode(name, version, query, moves));
+        return version;
     }
 
     /** Drops the query. Its last result stays readable, and turns stale. */
@@ -119,19 +118,39 @@ public final class StandingQuery implements AutoCloseable {
     /** The stream whose {@link StreamProgress} speaks for this result, or -1 while none does. */
     public int streamId() {
         synchronized (watcher.resultLock) {
+            Registration source = source();
             return source == null ? -1 : source.stream.id;
         }
     }
 
+    /** What feeds the result. It differs from {@link #home} while the query moves to another gateway. */
+    @Nullable
+    Registration source() {
+        return fed ? lastSource : null;
+    }
+
+    /**
+     * A replaced query loses its source and gets the same one back. That stores no reference, since the collector's
+     * next pause would have to look at each.
+     */
+    void setSource(@Nullable Registration source) {
+        fed = source != null;
+        if (fed ? lastSource != source : lastSource != home) {
+            lastSource = source;
+        }
+    }
+
     long through() {
+        Registration source = source();
         return source == null ? frozenThrough : source.through();
     }
 
     boolean staleAt(long now) {
+        Registration source = source();
         return now >= (source == null ? frozenFreshUntilNanos : source.freshUntilNanos());
     }
 
-    private static Definition define(String name, long version, Query query, boolean moves) {
+    private static byte[] encode(String name, long version, Query query, boolean moves) {
         var watch = Watch.newBuilder()
                 .setName(name)
                 .setVersion(version)
@@ -145,6 +164,6 @@ public final class StandingQuery implements AutoCloseable {
             throw new IllegalArgumentException(
                     "The query has " + request.length + " bytes, and the limit is " + MAX_BYTES);
         }
-        return new Definition(version, request);
+        return request;
     }
 }

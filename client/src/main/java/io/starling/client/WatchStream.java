@@ -129,11 +129,10 @@ final class WatchStream extends Link {
         while (!unsent.isEmpty() && withoutReceipt.size() < MAX_WITHOUT_RECEIPT && hasRoom()) {
             Registration registration = unsent.remove();
             registration.queued = false;
-            StandingQuery.Definition definition = registration.query.definition;
-            if (!registration.released && definition.version() > registration.sentVersion) {
-                registration.sentVersion = definition.version();
+            if (!registration.released && registration.query.askedVersion > registration.sentVersion) {
+                registration.sentVersion = watcher.copyRequest(registration.query, outgoing);
                 withoutReceipt.add(registration);
-                append(definition.request());
+                sendIfFull();
             }
         }
         sendOutgoing();
@@ -197,23 +196,27 @@ final class WatchStream extends Link {
             return;
         }
         if (!receipt.getError().isEmpty()) {
-            if (receipt.getVersion() == query.definition.version()) {
+            if (receipt.getVersion() == query.askedVersion) {
                 var error = new StarlingException(Status.Code.INVALID_ARGUMENT, receipt.getError());
                 rejections.add(() -> watcher.fail(query, error));
             }
             return;
         }
-        if (query.source == registration) {
+        if (query.source() == registration) {
             results.freeze(query);
         }
-        if (!registration.released) {
-            forgetNumber(registration);
-            registration.onAccepted(receipt.getNumber(), receipt.getVersion());
-            if (registration.number >= byNumber.length) {
-                byNumber = Arrays.copyOf(byNumber, 2 * registration.number);
-            }
-            byNumber[registration.number] = registration;
+        if (registration.released) {
+            return;
         }
+        int number = receipt.getNumber();
+        if (numbered(number) != registration) {
+            forgetNumber(registration);
+            if (number >= byNumber.length) {
+                byNumber = Arrays.copyOf(byNumber, 2 * number);
+            }
+            byNumber[number] = registration;
+        }
+        registration.onAccepted(number, receipt.getVersion());
     }
 
     private void applyGroup(@Nullable Registration[] group) {
@@ -281,7 +284,7 @@ final class WatchStream extends Link {
     private void report() {
         List<StandingQuery> except = new ArrayList<>(excepted.size());
         for (Registration registration : excepted) {
-            if (registration.query.source == registration) {
+            if (registration.query.source() == registration) {
                 except.add(registration.query);
             }
         }
@@ -300,13 +303,13 @@ final class WatchStream extends Link {
         }
     }
 
+    /** Encoded requests, one after another, are one request with all their operations. */
     private void append(WatchOp.Builder op) {
-        append(WatchRequest.newBuilder().addOps(op).build().toByteArray());
+        outgoing.writeBytes(WatchRequest.newBuilder().addOps(op).build().toByteArray());
+        sendIfFull();
     }
 
-    /** Encoded requests, one after another, are one request with all their operations. */
-    private void append(byte[] request) {
-        outgoing.writeBytes(request);
+    private void sendIfFull() {
         if (outgoing.size() >= REQUEST_BYTES) {
             sendOutgoing();
         }

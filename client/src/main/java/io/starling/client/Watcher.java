@@ -2,6 +2,7 @@ package io.starling.client;
 
 import io.grpc.Status;
 import io.starling.api.v1.Query;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +59,7 @@ final class Watcher {
         this.results = new Results(loop);
     }
 
-    /** Any thread may call this and the next three. */
+    /** Any thread may call this, {@link #drop}, {@link #replace} and {@link #close}. */
     StandingQuery watch(String name, Query query, boolean moves, WatchListener listener) {
         var standing = new StandingQuery(this, name, query, moves, listener);
         synchronized (inbox) {
@@ -84,7 +85,28 @@ final class Watcher {
         }
     }
 
-    void changed(StandingQuery query) {
+    void replace(StandingQuery query, long version, byte[] request) {
+        synchronized (inbox) {
+            // In place if it fits, as after a move: a young array in an old query lengthens the collector's next pause.
+            if (request.length == query.request.length) {
+                System.arraycopy(request, 0, query.request, 0, request.length);
+            } else {
+                query.request = request;
+            }
+            query.askedVersion = version;
+            changed(query);
+        }
+    }
+
+    /** Appends the query's newest definition, and returns its version. */
+    long copyRequest(StandingQuery query, ByteArrayOutputStream target) {
+        synchronized (inbox) {
+            target.writeBytes(query.request);
+            return query.askedVersion;
+        }
+    }
+
+    private void changed(StandingQuery query) {
         synchronized (inbox) {
             queryCount = byName.size();
             if (!query.inInbox && !closed) {
@@ -123,7 +145,7 @@ final class Watcher {
         synchronized (resultLock) {
             for (Registration registration : List.copyOf(stream.registrations)) {
                 StandingQuery query = registration.query;
-                if (query.source == registration) {
+                if (query.source() == registration) {
                     results.freeze(query);
                 }
                 if (query.home == registration) {

@@ -49,7 +49,7 @@ final class Writer implements WriteLinks.Listener {
     private final AtomicBoolean intakeDue = new AtomicBoolean();
     private volatile boolean closing;
 
-    private final PackedTable holderById = new PackedTable(Batch.NUMBER_BITS);
+    private final PackedTable holderById = new PackedTable(Batch.NUMBER_BITS, 30);
     private final Map<Long, Queue<Waiting>> waitingById = new HashMap<>();
     private final ArrayDeque<Batch> ready = new ArrayDeque<>();
     private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
@@ -159,9 +159,8 @@ final class Writer implements WriteLinks.Listener {
             return;
         }
         long id = submission.idHash(index);
-        int holder = holderById.get(id);
+        int holder = holderById.putIfAbsent(id, filling.number);
         if (holder == PackedTable.ABSENT || (holder == filling.number && !waitingById.containsKey(id))) {
-            holderById.put(id, filling.number);
             filling.add(submission, index);
             sealIfFull();
         } else {
@@ -328,18 +327,17 @@ final class Writer implements WriteLinks.Listener {
         }
         for (int position = 0; position < batch.size(); position++) {
             long id = batch.idHash(position);
-            if (holderById.get(id) == batch.number) {
-                release(id);
+            if (holderById.remove(id, batch.number) && !waitingById.isEmpty()) {
+                handOn(id);
             }
         }
         numbersTaken.clear(batch.number);
         seal();
     }
 
-    private void release(long id) {
-        Queue<Waiting> queue = waitingById.isEmpty() ? null : waitingById.get(id);
+    private void handOn(long id) {
+        Queue<Waiting> queue = waitingById.get(id);
         if (queue == null) {
-            holderById.remove(id);
             return;
         }
         holderById.put(id, filling.number);

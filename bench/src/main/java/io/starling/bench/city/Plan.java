@@ -62,13 +62,21 @@ public record Plan(
 
     /** The share of the fleet that has joined. It starts gently, because a fresh cluster has one region and cold code. */
     public double fleetShareAt(double time) {
-        double done = Math.min(1, time / (0.5 * warmupSeconds));
-        return done * done * (3 - 2 * done);
+        return ramp(time, 0, 0.5);
     }
 
-    /** The share of the queries that has started. */
+    /** The share of the queries that has started. A trickle comes first, so that their code is compiled for the rush. */
     public double queryShareAt(double time) {
-        return time >= 0.75 * warmupSeconds ? 1 : Math.max(0, time / (0.5 * warmupSeconds) - 0.5);
+        return ramp(time, 0.1, 0.75);
+    }
+
+    /** Rises smoothly from 0 to 1 between two shares of the warm-up. */
+    private double ramp(double time, double from, double to) {
+        if (time >= to * warmupSeconds) {
+            return 1;
+        }
+        double done = Math.max(0, (time / warmupSeconds - from) / (to - from));
+        return done * done * (3 - 2 * done);
     }
 
     /** Returns the time by which every object has reported so often. */

@@ -32,12 +32,17 @@ final class Subscriber implements WatchListener {
     private final String name;
     private final Subscribers all;
     private final Stage stage;
-    private volatile Asked asked;
     private volatile @Nullable StandingQuery query;
     private volatile ProbeLanes.@Nullable Lane lane;
 
     /** Another thread reads it only to label a sample. */
     private long resultSnapshot;
+
+    // The newest version, in plain fields: a young object in each old subscriber would lengthen the collector's pauses.
+    private long version;
+    private Group group = Group.ORDINARY;
+    private double due;
+    private long ackedBefore;
 
     private double staleSince = FRESH;
     private boolean ended;
@@ -48,7 +53,7 @@ final class Subscriber implements WatchListener {
         this.seat = seat;
         this.occupant = occupant;
         name = "q" + seat + "-" + occupant;
-        asked = ask(1, question, due);
+        setAsked(ask(1, question, due));
     }
 
     /** No other thread may know of this subscriber before. */
@@ -59,9 +64,9 @@ final class Subscriber implements WatchListener {
     /** Returns the call that tells the library. */
     Runnable move(double due) {
         Question question = stage.city().questions().standing(seat, occupant, due);
-        Asked next = ask(asked.version + 1, question, due);
+        Asked next = ask(asked().version + 1, question, due);
         return () -> {
-            asked = next;
+            setAsked(next);
             query().replace(question.query());
         };
     }
@@ -83,13 +88,22 @@ final class Subscriber implements WatchListener {
         return Objects.requireNonNull(query);
     }
 
-    Asked asked() {
-        return asked;
+    synchronized Asked asked() {
+        return new Asked(version, group, due, ackedBefore);
+    }
+
+    private synchronized void setAsked(Asked asked) {
+        version = asked.version;
+        due = asked.due;
+        ackedBefore = asked.ackedBefore;
+        if (group != asked.group) {
+            group = asked.group;
+        }
     }
 
     /** Derived again, since keeping it would give the collector several more objects for each query. */
-    Query queryOf(Asked version) {
-        return stage.city().questions().standing(seat, occupant, version.due).query();
+    Query queryOf(Asked asked) {
+        return stage.city().questions().standing(seat, occupant, asked.due).query();
     }
 
     ProbeLanes.@Nullable Lane lane() {
@@ -122,7 +136,7 @@ final class Subscriber implements WatchListener {
                 lane = own;
                 onStale(standing, false); // From here on the library announces each change, starting from fresh.
             }
-            Asked newest = asked;
+            Asked newest = asked();
             long version = standing.version();
             double now = stage.clock().now();
             own.defer(() -> onFirstAnswer(newest, version, snapshot, now));

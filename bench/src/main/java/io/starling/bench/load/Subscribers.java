@@ -73,7 +73,7 @@ final class Subscribers {
             }
             stage.library().call(() -> calls.forEach(Runnable::run));
             calls.clear();
-            filled = wanted;
+            filled = Math.max(filled, wanted);
         }
     }
 
