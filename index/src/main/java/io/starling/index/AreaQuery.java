@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class AreaQuery extends StandingQuery {
     private static final int ALL_SLOTS = Integer.MAX_VALUE;
 
+    // Whether an object was a member at the last settle, and whether it is one now.
+    private static final int WAS = 1;
+    private static final int IS = 2;
+
     /** A smaller disc has few hits to save. */
     private static final double BEADS_FROM_METERS = 200;
 
     // A circle has neither. The usual small polygon has only its corners, which saves four cache misses in each turn.
-    private final int @Nullable [] corners;
+    private final long @Nullable [] corners;
     private final @Nullable Polygons polygons;
 
     private final double outerMeters;
@@ -46,6 +50,7 @@ final class AreaQuery extends StandingQuery {
             Polygons area = new Polygons(query.getWithin());
             corners = area.plainCorners();
             polygons = corners == null ? area : null;
+            turnWords = corners == null ? turnWords : corners;
             start(query, labelFilter, area.centreLonE7(), area.centreLatE7());
             outerMeters = area.outerMeters();
             innerMeters = area.innerMeters();
@@ -57,7 +62,7 @@ final class AreaQuery extends StandingQuery {
     }
 
     @Override
-    void settle(IntArrayList changes, Workbench bench, PartialSink sink) {
+    void settle(IntArrayList changes, Workbench bench) {
         if (!announced) {
             announced = true;
             bench.writer.reset();
@@ -70,7 +75,7 @@ final class AreaQuery extends StandingQuery {
             gather(bench);
         }
         if (!bench.writer.isEmpty() || wasGathered != isGathered()) {
-            bench.writer.send(sink, tag, members, 0, isGathered());
+            bench.writer.end(tag, members, 0, isGathered());
         }
     }
 
@@ -90,11 +95,6 @@ final class AreaQuery extends StandingQuery {
     }
 
     @Override
-    long touch() {
-        return corners == null ? 0 : corners[0] ^ corners[corners.length - 1];
-    }
-
-    @Override
     double weight() {
         return 1 + Math.min(members, 1_000) / 4.0;
     }
@@ -103,16 +103,30 @@ final class AreaQuery extends StandingQuery {
         if (isCircle()) {
             return meters(place, motion, projection) <= outerMeters;
         }
-        int lon = Packed.lon(place);
-        int lat = Packed.lat(place);
-        if (aheadSeconds > 0) {
-            Motion.project(place, motion, aheadSeconds, projection);
-            lon = (int) Math.round(projection.lonE7());
-            lat = (int) Math.round(projection.latE7());
-        }
+        long judged = judgedPlace(place, motion, projection);
         return corners != null
-                ? Ring.locate(corners, lon, lat) != Ring.OUTSIDE
-                : polygons != null && polygons.contains(lon, lat);
+                ? Ring.holdsEach(corners, judged, judged) != 0
+                : polygons != null && polygons.contains(Packed.lon(judged), Packed.lat(judged));
+    }
+
+    /** Adds {@link #WAS} if it contains the change's old state, and {@link #IS} if the new. */
+    private int containsEach(ChangeLog log, int change, Projection projection) {
+        if (corners != null) {
+            return Ring.holdsEach(
+                    corners,
+                    judgedPlace(log.oldPlace(change), log.oldMotion(change), projection),
+                    judgedPlace(log.place(change), log.motion(change), projection));
+        }
+        return (contains(log.oldPlace(change), log.oldMotion(change), projection) ? WAS : 0)
+                + (contains(log.place(change), log.motion(change), projection) ? IS : 0);
+    }
+
+    private long judgedPlace(long place, long motion, Projection projection) {
+        if (aheadSeconds == 0) {
+            return place;
+        }
+        Motion.project(place, motion, aheadSeconds, projection);
+        return Packed.of((int) Math.round(projection.lonE7()), (int) Math.round(projection.latE7()));
     }
 
     private boolean isCircle() {
@@ -133,18 +147,15 @@ final class AreaQuery extends StandingQuery {
         if (slot >= gatheredSlots || !admits(slot, fleet)) {
             return;
         }
-        boolean was = accepts(log.oldLabels(change), fleet)
-                && contains(log.oldPlace(change), log.oldMotion(change), bench.projection);
-        boolean is =
-                accepts(log.labels(change), fleet) && contains(log.place(change), log.motion(change), bench.projection);
-        if (!is) {
-            if (was) {
-                members--;
-                bench.writer.left(slot);
-            }
-        } else if (!was) {
+        int accepted =
+                (accepts(log.oldLabels(change), fleet) ? WAS : 0) + (accepts(log.labels(change), fleet) ? IS : 0);
+        int member = accepted & containsEach(log, change, bench.projection);
+        if (member == WAS) {
+            members--;
+            bench.writer.left(slot);
+        } else if (member == IS) {
             enter(slot, bench);
-        } else if (moves) {
+        } else if (moves && member != 0) {
             fleet.table.raise(slot, ObjectTable.HELD);
             bench.writer.moved(slot, memberMeters(slot, bench));
         }

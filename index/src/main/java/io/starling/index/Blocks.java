@@ -3,30 +3,36 @@ package io.starling.index;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
- * The contents of leaf cells. A block has room for a fixed number of entries, each a place and a {@link CellEntry}, and a
- * bit for each that is in use, so an entry never moves when another leaves.
+ * The contents of leaf cells. A block starts with a bit for each {@link CellEntry} that is in use and with its cell, and the
+ * entries follow, so an entry never moves when another leaves. A grid that serves look-ahead keeps a place for each, too.
  */
 final class Blocks {
-    static final int ENTRIES = 64;
+    static final int WORDS = 64;
 
-    private final LongPages entries = new LongPages();
+    private static final int USED = 0;
+    private static final int CELL = 1;
+    private static final long HEAD = 1 << USED | 1 << CELL;
+    static final int ENTRIES = Long.bitCount(~HEAD);
 
-    /** For each block: its bits, then its cell. */
-    private final LongPages heads = new LongPages();
+    private static final int WORDS_PER_CACHE_LINE = 8;
 
+    private final LongPages words = new LongPages();
+    private final LongPages places = new LongPages();
     private final IntArrayList freeBlocks = new IntArrayList();
-    private int blocks;
+    private int end;
 
+    /** A block is known by the index of its first word, and an entry by that of its own. */
     static int blockOf(int entry) {
-        return entry / ENTRIES;
+        return entry & -WORDS;
     }
 
-    int allocate(int cell) {
-        int block = freeBlocks.isEmpty() ? blocks++ : freeBlocks.popInt();
-        entries.ensure(blocks * ENTRIES * 2);
-        heads.ensure(blocks * 2);
-        heads.set(2 * block, 0);
-        heads.set(2 * block + 1, cell);
+    int allocate(int cell, boolean withPlaces) {
+        int block = freeBlocks.isEmpty() ? end : freeBlocks.popInt();
+        end = Math.max(end, block + WORDS);
+        words.ensure(end);
+        places.ensure(withPlaces ? block + WORDS : 0);
+        words.set(block + USED, 0);
+        words.set(block + CELL, cell);
         return block;
     }
 
@@ -35,7 +41,7 @@ final class Blocks {
     }
 
     long used(int block) {
-        return heads.get(2 * block);
+        return words.get(block + USED);
     }
 
     int size(int block) {
@@ -43,51 +49,53 @@ final class Blocks {
     }
 
     int cell(int block) {
-        return (int) heads.get(2 * block + 1);
+        return (int) words.get(block + CELL);
     }
 
     /** Takes an entry in a block that is not full. */
     int claim(int block) {
         long used = used(block);
-        heads.set(2 * block, used | (used + 1));
-        return block * ENTRIES + Long.numberOfTrailingZeros(~used);
+        int index = Long.numberOfTrailingZeros(~(used | HEAD));
+        words.set(block + USED, used | 1L << index);
+        return block + index;
     }
 
     void release(int entry) {
         int block = blockOf(entry);
-        heads.set(2 * block, used(block) & ~(1L << (entry % ENTRIES)));
-    }
-
-    void write(int entry, long place, long details) {
-        long[] page = entries.page(2 * entry);
-        page[LongPages.offset(2 * entry)] = place;
-        page[LongPages.offset(2 * entry) + 1] = details;
-    }
-
-    long place(int entry) {
-        return entries.get(2 * entry);
+        words.set(block + USED, used(block) & ~(1L << (entry - block)));
     }
 
     long details(int entry) {
-        return entries.get(2 * entry + 1);
+        return words.get(entry);
     }
 
-    /** Reads the cache lines that a typical block fills, to fetch them. */
-    long touch(int block) {
-        long[] page = page(block);
-        long sum = used(block);
-        for (int at = 0; at < ENTRIES; at += 8) {
-            sum += page[offset(block) + at];
+    void setDetails(int entry, long details) {
+        words.set(entry, details);
+    }
+
+    long place(int entry) {
+        return places.get(entry);
+    }
+
+    void setPlace(int entry, long place) {
+        places.set(entry, place);
+    }
+
+    /** The array in which the block's words start at {@link LongPages#offset}. */
+    long[] detailsPage(int block) {
+        return words.page(block);
+    }
+
+    long[] placesPage(int block) {
+        return places.page(block);
+    }
+
+    /** Reads the lines that most blocks fill, to bring them into the cache. */
+    static long touch(long[] page, int block) {
+        long sum = 0;
+        for (int line = 0; line < 7; line++) {
+            sum += page[LongPages.offset(block) + line * WORDS_PER_CACHE_LINE];
         }
         return sum;
-    }
-
-    /** The array in which the block's entries start at {@link #offset}. */
-    long[] page(int block) {
-        return entries.page(block * ENTRIES * 2);
-    }
-
-    static int offset(int block) {
-        return LongPages.offset(block * ENTRIES * 2);
     }
 }

@@ -1,7 +1,7 @@
 package io.starling.index;
 
 /**
- * What a cell keeps of an object besides its place, in one long: slot, label set and a rough velocity. A search can then
+ * What a cell keeps of an object, in one long: slot, label set and, in a projected grid, a rough velocity. A search can then
  * reject most objects without fetching their records.
  */
 final class CellEntry {
@@ -18,10 +18,14 @@ final class CellEntry {
 
     private CellEntry() {}
 
-    static long of(int slot, int labels, long motion) {
+    static long of(int slot, int labels) {
+        return (long) Math.min(labels, OTHER_LABELS) << LABELS_AT | slot;
+    }
+
+    static long withVelocity(long entry, long motion) {
         long east = (long) Math.rint(Motion.eastward(motion) * (1 / SPEED_STEP));
         long north = (long) Math.rint(Motion.northward(motion) * (1 / SPEED_STEP));
-        return east << 53 | (north & 0x7FF) << 42 | (long) Math.min(labels, OTHER_LABELS) << LABELS_AT | slot;
+        return east << 53 | (north & 0x7FF) << 42 | entry;
     }
 
     static int slot(long entry) {

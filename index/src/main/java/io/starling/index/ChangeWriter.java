@@ -11,7 +11,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Encodes a {@code Change} straight from the object table, into one buffer that is used again and again. */
+/**
+ * Notes the changes of many queries, and then encodes each as a {@code Change} straight from the object table, into one
+ * buffer that is used again and again. The delay lets it fetch all their objects at once.
+ */
 final class ChangeWriter {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -21,58 +24,129 @@ final class ChangeWriter {
 
     private static final int KEPT_BYTES = 1 << 17;
 
+    // In place of a field's number.
+    private static final int END = 0;
+    private static final int UNFINISHED_END = -1;
+
     private final Fleet fleet;
+
+    /** Two longs each: the field's number with the slot, and the metres. An end has the count for a slot, and then the tag. */
+    private long[] events = {};
+
+    private int eventLongs;
+    private int endedLongs;
+    private final IntArrayList slotsWithIds = new IntArrayList();
+    private final IntArrayList slots = new IntArrayList();
     private final IntArrayList leftKeys = new IntArrayList();
     private byte[] bytes = {};
     private int length;
+
+    /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     ChangeWriter(Fleet fleet) {
         this.fleet = fleet;
     }
 
     void reset() {
-        reserve(2);
-        length = varint(tag(length, Change.RESET_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT), 1);
+        add(Packed.of(Change.RESET_FIELD_NUMBER, 0), 0);
     }
 
     void entered(int slot, double meters) {
-        member(Change.ENTERED_FIELD_NUMBER, slot, meters);
+        add(Packed.of(Change.ENTERED_FIELD_NUMBER, slot), Double.doubleToRawLongBits(meters));
+        slots.add(slot);
+        slotsWithIds.add(slot);
     }
 
     void moved(int slot, double meters) {
-        member(Change.MOVED_FIELD_NUMBER, slot, meters);
+        add(Packed.of(Change.MOVED_FIELD_NUMBER, slot), Double.doubleToRawLongBits(meters));
     }
 
     void left(int slot) {
-        leftKeys.add(fleet.table.key(slot));
+        add(Packed.of(Change.LEFT_FIELD_NUMBER, slot), 0);
+        slots.add(slot);
     }
 
+    /** Whether the present change is empty. */
     boolean isEmpty() {
-        return length == 0 && leftKeys.isEmpty();
+        return eventLongs == endedLongs;
     }
 
-    /** Hands the change to the sink, and starts the next. */
-    void send(PartialSink sink, long tag, int count, double lastMeters, boolean complete) {
-        if (!leftKeys.isEmpty()) {
-            reserve(6 + 5 * leftKeys.size());
-            int body = tag(length, Change.LEFT_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED) + 1;
-            int at = body;
-            for (int i = 0; i < leftKeys.size(); i++) {
-                at = varint(at, Integer.toUnsignedLong(leftKeys.getInt(i)));
+    /** Ends one query's change, and starts the next. */
+    void end(long tag, int count, double lastMeters, boolean complete) {
+        add(Packed.of(complete ? END : UNFINISHED_END, count), Double.doubleToRawLongBits(lastMeters));
+        add(tag, 0);
+        endedLongs = eventLongs;
+    }
+
+    /** Hands the ended changes to the sink. */
+    void flush(PartialSink sink) {
+        fetch();
+        for (int at = 0; at < eventLongs; at += 2) {
+            int field = Packed.high(events[at]);
+            int value = Packed.low(events[at]);
+            double meters = Double.longBitsToDouble(events[at + 1]);
+            if (field <= END) {
+                at += 2;
+                writeLeftKeys();
+                sink.partial(events[at], value, meters, field == END, bytes, 0, length);
+                length = 0;
+            } else if (field == Change.LEFT_FIELD_NUMBER) {
+                leftKeys.add(fleet.table.key(value));
+            } else if (field == Change.RESET_FIELD_NUMBER) {
+                reserve(2);
+                length = varintField(length, field, 1);
+            } else {
+                member(field, value, meters);
             }
-            close(body, at);
-            leftKeys.clear();
         }
-        int sent = length;
-        length = 0;
-        sink.partial(tag, count, lastMeters, complete, bytes, 0, sent);
+        eventLongs = 0;
+        endedLongs = 0;
     }
 
     /** Lets go of a buffer that one large result has grown. */
     void trim() {
         if (bytes.length > KEPT_BYTES) {
             bytes = new byte[KEPT_BYTES];
+            events = new long[0];
         }
+    }
+
+    private void add(long first, long second) {
+        if (eventLongs == events.length) {
+            events = Arrays.copyOf(events, 2 * eventLongs + 2);
+        }
+        events[eventLongs++] = first;
+        events[eventLongs++] = second;
+    }
+
+    /** An object can enter or leave a nearest result with no report of its own, so its record may be cold. */
+    private void fetch() {
+        long sum = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            sum += fleet.table.touch(slots.getInt(i));
+        }
+        for (int i = 0; i < slotsWithIds.size(); i++) {
+            sum += fleet.ids.touch(slotsWithIds.getInt(i));
+        }
+        touched = sum;
+        slots.clear();
+        slotsWithIds.clear();
+    }
+
+    private void writeLeftKeys() {
+        if (leftKeys.isEmpty()) {
+            return;
+        }
+        reserve(6 + 5 * leftKeys.size());
+        int body = tag(length, Change.LEFT_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED) + 1;
+        int at = body;
+        for (int i = 0; i < leftKeys.size(); i++) {
+            at = varint(at, Integer.toUnsignedLong(leftKeys.getInt(i)));
+        }
+        close(body, at);
+        leftKeys.clear();
     }
 
     private void member(int field, int slot, double meters) {

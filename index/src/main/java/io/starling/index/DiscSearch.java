@@ -3,6 +3,7 @@ package io.starling.index;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /**
  * Offers a subclass every object that matches a query's filter and may lie within a radius of its centre, nearer cells
@@ -13,13 +14,21 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  */
 abstract class DiscSearch {
     /** Blocks are read this many at a time, so that their cache misses overlap. */
-    private static final int BATCH = 16;
+    private static final int BATCH = 24;
+
+    /** Places are multiplied by this, to work with fractions in whole numbers. */
+    private static final long FRACTION = 1 << 12;
 
     final Fleet fleet;
     private final Grids grids;
     private final Blocks blocks;
-    private final IntArrayList waitingBlocks = new IntArrayList();
-    private final IntArrayList nearEntries = new IntArrayList();
+    private final IntArrayList plainBlocks = new IntArrayList();
+    private final IntArrayList projectedBlocks = new IntArrayList();
+
+    /** The matching objects of those blocks: the bits of a squared flat distance, as a float, and the slot. */
+    private long[] near = {};
+
+    private int nearCount;
     private final IntArrayList matchingSets = new IntArrayList();
 
     /** Only ever rises. */
@@ -92,7 +101,8 @@ abstract class DiscSearch {
         travelMeters = aheadSeconds == 0 ? 0 : aheadSeconds * grids.topSpeed();
         shrink(meters);
         Box box = grids.box;
-        for (long left = grids.occupied(); left != 0; left &= left - 1) {
+        long wanted = aheadSeconds == 0 ? -1 : -1L << GridChoice.PROJECTED_STILL;
+        for (long left = grids.occupied() & wanted; left != 0; left &= left - 1) {
             grid = Long.numberOfTrailingZeros(left);
             aim();
             if (!flat || (west <= box.east() && east >= box.west() && south <= box.north() && north >= box.south())) {
@@ -148,8 +158,8 @@ abstract class DiscSearch {
             scanPile(grids.pile(cell), Packed.of((int) x, (int) y));
             aim();
         } else if (link != Grids.EMPTY) {
-            waitingBlocks.add(~link);
-            if (!flat || waitingBlocks.size() == BATCH) {
+            (GridChoice.isProjected(grid) && flat ? projectedBlocks : plainBlocks).add(~link);
+            if (!flat || plainBlocks.size() + projectedBlocks.size() == BATCH) {
                 scanWaitingBlocks();
                 aim();
             }
@@ -185,69 +195,136 @@ abstract class DiscSearch {
     }
 
     private void scanWaitingBlocks() {
+        int count = plainBlocks.size() + projectedBlocks.size();
+        blocksRead += count;
+        if (near.length < count * Blocks.WORDS) {
+            near = new long[count * Blocks.WORDS];
+        }
+        fetchBlocks();
+        nearCount = 0;
+        for (int i = 0; i < plainBlocks.size(); i++) {
+            collectMatching(plainBlocks.getInt(i));
+        }
+        if (flat && aheadSeconds == 0) {
+            keepNear();
+        }
+        for (int i = 0; i < projectedBlocks.size(); i++) {
+            collectArriving(projectedBlocks.getInt(i));
+        }
+        fetchRecords();
+        plainBlocks.clear();
+        projectedBlocks.clear();
+        Arrays.sort(near, 0, nearCount);
+        for (int i = 0; i < nearCount && (!flat || isNear(near[i]) != 0); i++) {
+            int slot = Packed.low(near[i]);
+            offer(slot, fleet.table.place(slot));
+        }
+    }
+
+    private void fetchBlocks() {
         long sum = 0;
-        for (int i = 0; i < waitingBlocks.size(); i++) {
-            sum += blocks.touch(waitingBlocks.getInt(i));
+        for (int i = 0; i < plainBlocks.size(); i++) {
+            int block = plainBlocks.getInt(i);
+            sum += Blocks.touch(blocks.detailsPage(block), block);
         }
-        for (int i = 0; i < waitingBlocks.size(); i++) {
-            collectNear(waitingBlocks.getInt(i));
-        }
-        for (int i = 0; i < nearEntries.size(); i++) {
-            int slot = CellEntry.slot(blocks.details(nearEntries.getInt(i)));
-            sum += fleet.table.touch(slot) + fleet.ids.touch(slot);
+        for (int i = 0; i < projectedBlocks.size(); i++) {
+            int block = projectedBlocks.getInt(i);
+            sum += Blocks.touch(blocks.detailsPage(block), block) + Blocks.touch(blocks.placesPage(block), block);
         }
         touched = sum;
-        blocksRead += waitingBlocks.size();
-        for (int i = 0; i < nearEntries.size(); i++) {
-            long place = blocks.place(nearEntries.getInt(i));
-            long details = blocks.details(nearEntries.getInt(i));
-            if (!flat || flatSquared(place, details) <= flatMeters * flatMeters) {
-                offer(CellEntry.slot(details), place);
-            }
-        }
-        waitingBlocks.clear();
-        nearEntries.clear();
     }
 
-    private void collectNear(int block) {
-        long[] page = blocks.page(block);
-        int offset = Blocks.offset(block);
-        long near = blocks.used(block);
-        if (flat) {
-            near &= ~farEntries(page, offset, Long.SIZE - Long.numberOfLeadingZeros(near));
+    private void fetchRecords() {
+        long sum = 0;
+        for (int i = 0; i < nearCount; i++) {
+            sum += fleet.table.touch(Packed.low(near[i]));
         }
-        for (; near != 0; near &= near - 1) {
-            int index = Long.numberOfTrailingZeros(near);
-            long details = page[offset + 2 * index + 1];
-            int labels = CellEntry.labels(details);
-            if (matches(labels == CellEntry.OTHER_LABELS ? fleet.table.labels(CellEntry.slot(details)) : labels)) {
-                nearEntries.add(block * Blocks.ENTRIES + index);
-            }
-        }
+        touched = sum;
     }
 
-    /** Has no branch that depends on an entry, and so judges unused ones too. */
-    private long farEntries(long[] page, int offset, int count) {
+    private void collectMatching(int block) {
+        long[] details = blocks.detailsPage(block);
+        int offset = LongPages.offset(block);
+        int count = nearCount;
+        for (long left = blocks.used(block); left != 0; left &= left - 1) {
+            long entry = details[offset + Long.numberOfTrailingZeros(left)];
+            near[count] = CellEntry.slot(entry);
+            count += verdict(entry);
+        }
+        nearCount = count;
+    }
+
+    /** Judges the collected objects by their records. */
+    private void keepNear() {
+        long sum = 0;
+        for (int i = 0; i < nearCount; i++) {
+            sum += fleet.table.place((int) near[i]);
+        }
+        touched = sum;
+        int count = 0;
+        for (int i = 0; i < nearCount; i++) {
+            int slot = (int) near[i];
+            long found = rank(slot, fleet.table.place(slot), 0, 0);
+            near[count] = found;
+            count += isNear(found);
+        }
+        nearCount = count;
+    }
+
+    /** The first pass has no branch that depends on an entry, and so judges unused ones too. */
+    private void collectArriving(int block) {
+        long[] details = blocks.detailsPage(block);
+        long[] places = blocks.placesPage(block);
+        int offset = LongPages.offset(block);
+        double latsPerStep = CellEntry.SPEED_STEP * aheadSeconds / Sphere.METERS_PER_E7;
+        long latStep = (long) (latsPerStep * FRACTION);
+        long lonStep = (long) (latsPerStep / cosLat * FRACTION);
+        // The step's lost fraction moves no entry by a whole unit.
+        long halfHeight = (long) ((flatMeters / Sphere.METERS_PER_E7 + 1) * FRACTION);
+        long halfWidth = (long) ((flatMeters / Sphere.METERS_PER_E7 / cosLat + 1) * FRACTION);
+        long westmost = lonE7 * FRACTION - halfWidth;
+        long southmost = latE7 * FRACTION - halfHeight;
+        long used = blocks.used(block);
         long far = 0;
-        for (int i = 0; i < count; i++) {
-            double spare = flatMeters * flatMeters - flatSquared(page[offset + 2 * i], page[offset + 2 * i + 1]);
-            far |= Double.doubleToRawLongBits(spare) >>> 63 << i;
+        for (int at = offset + Long.SIZE - 1 - Long.numberOfLeadingZeros(used); at >= offset; at--) {
+            long x = Packed.lon(places[at]) * FRACTION + CellEntry.eastSteps(details[at]) * lonStep - westmost;
+            long y = Packed.lat(places[at]) * FRACTION + CellEntry.northSteps(details[at]) * latStep - southmost;
+            far = far << 1 | (x | y | (2 * halfWidth - x) | (2 * halfHeight - y)) >>> 63;
         }
-        return far;
+        for (long left = used & ~far; left != 0; left &= left - 1) {
+            int at = offset + Long.numberOfTrailingZeros(left);
+            long entry = details[at];
+            double stepMeters = CellEntry.SPEED_STEP * aheadSeconds;
+            long found = rank(
+                    CellEntry.slot(entry),
+                    places[at],
+                    CellEntry.eastSteps(entry) * stepMeters,
+                    CellEntry.northSteps(entry) * stepMeters);
+            near[nearCount] = found;
+            nearCount += isNear(found) & verdict(entry);
+        }
     }
 
-    private double flatSquared(long place, long details) {
-        double dx = (double) (Packed.lon(place) - lonE7) * (Sphere.METERS_PER_E7 * cosLat);
-        double dy = (double) (Packed.lat(place) - latE7) * Sphere.METERS_PER_E7;
-        if (aheadSeconds > 0) {
-            dx += CellEntry.eastSteps(details) * (CellEntry.SPEED_STEP * aheadSeconds);
-            dy += CellEntry.northSteps(details) * (CellEntry.SPEED_STEP * aheadSeconds);
-        }
-        return dx * dx + dy * dy;
+    /** Returns what {@link #near} holds for an object that will be this many metres east and north of its place. */
+    private long rank(int slot, long place, double eastMeters, double northMeters) {
+        double dx = ((double) Packed.lon(place) - lonE7) * (Sphere.METERS_PER_E7 * cosLat) + eastMeters;
+        double dy = (double) (Packed.lat(place) - latE7) * Sphere.METERS_PER_E7 + northMeters;
+        return Packed.of(Float.floatToRawIntBits((float) (dx * dx + dy * dy)), slot);
+    }
+
+    /** Returns 1 or 0. Rounding to floats keeps the order of two distances, or makes them equal. */
+    private int isNear(long found) {
+        return ~(Float.floatToRawIntBits((float) (flatMeters * flatMeters)) - Packed.high(found)) >>> 31;
+    }
+
+    private int verdict(long entry) {
+        int labels = CellEntry.labels(entry);
+        return fleet.labels.verdict(
+                labels == CellEntry.OTHER_LABELS ? fleet.table.labels(CellEntry.slot(entry)) : labels, filter);
     }
 
     private void scanPile(IntArrayList pile, long place) {
-        boolean staysTogether = aheadSeconds == 0 || grid == SpeedClasses.STILL;
+        boolean staysTogether = aheadSeconds == 0 || grid == GridChoice.PROJECTED_STILL;
         for (int i = 0; i < pile.size() && radiusMeters >= 0; i++) {
             int slot = pile.getInt(i);
             if (matches(fleet.table.labels(slot)) && !offer(slot, place) && staysTogether) {
@@ -257,6 +334,6 @@ abstract class DiscSearch {
     }
 
     private boolean matches(int labels) {
-        return fleet.labels.set(labels).matches(filter);
+        return fleet.labels.matches(labels, filter);
     }
 }

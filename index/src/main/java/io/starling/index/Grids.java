@@ -3,11 +3,11 @@ package io.starling.index;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 
 /**
- * A grid of cells for each speed class. A full cell divides into quarters, and nearly empty quarters join again. A cell
+ * The grids of cells that {@link GridChoice} sorts objects into. A full cell divides into quarters, and nearly empty quarters join again. A cell
  * of a single coordinate cannot divide: it is a pile, kept in id order, which is the order in which its objects rank.
  */
 final class Grids {
@@ -20,25 +20,46 @@ final class Grids {
     /** Counting a cell's siblings costs cache misses, so only a cell this small looks. */
     private static final int LOOK_TO_JOIN_AT = 4;
 
+    private static final int BATCH = 256;
+
+    /** A walk down a cold tree waits about as long as it takes to read this many cache lines in a row. */
+    private static final int LINES_PER_WALK = 32;
+
     final Box box;
 
     /** Each grid's root is the cell with its number, starts at the box's south-west corner and is 2^rootBits wide. */
     final int rootBits;
 
-    final Quadtree cells = new Quadtree(SpeedClasses.GRIDS);
+    final Quadtree cells = new Quadtree(GridChoice.GRIDS);
     final Blocks blocks = new Blocks();
 
     private final ObjectTable table;
     private final Ids ids;
+    private final GridChoice choice;
     private final Int2ObjectOpenHashMap<IntArrayList> piles = new Int2ObjectOpenHashMap<>(0);
-    private final int[] sizes = new int[SpeedClasses.GRIDS];
+    private final int[] sizes = new int[GridChoice.GRIDS];
 
     /** For each grid, the least and most eastward and northward speed steps seen since it was last empty. */
-    private final short[] velocityBounds = new short[4 * SpeedClasses.GRIDS];
+    private final short[] velocityBounds = new short[4 * GridChoice.GRIDS];
 
     private long occupied;
 
-    Grids(Box box, ObjectTable table, Ids ids) {
+    // The slots whose changes wait for others, so that their cache misses overlap.
+    private final IntArrayList strays = new IntArrayList();
+    private final IntArrayList outdated = new IntArrayList();
+
+    /** For each stray, the leaf where it belongs, packed with that leaf's size in bits. */
+    private final LongArrayList homes = new LongArrayList();
+
+    /** The same for leaves that have become nearly empty. */
+    private final LongArrayList sparse = new LongArrayList();
+
+    /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
+    Grids(Box box, ObjectTable table, Ids ids, GridChoice choice) {
+        this.choice = choice;
         this.box = box;
         this.table = table;
         this.ids = ids;
@@ -91,61 +112,120 @@ final class Grids {
         return Objects.requireNonNull(piles.get(cell));
     }
 
-    /** Reads what a move of the object will, to bring it into the cache. */
-    long touch(int slot) {
-        int entry = table.entry(slot);
-        return table.cellBits(slot) == 0 ? 0 : blocks.place(entry) + blocks.used(Blocks.blockOf(entry));
+    /** Notes a report that left the object's labels as they were. */
+    void follow(int slot, long oldPlace) {
+        long place = table.place(slot);
+        int grid = table.grid(slot);
+        int crossed = (x(place) ^ x(oldPlace)) | (y(place) ^ y(oldPlace));
+        if (Quadtree.bitsToSpan(crossed) > table.cellBits(slot) || grid != choice.grid(slot)) {
+            refile(slot);
+        } else if (GridChoice.isProjected(grid)) {
+            outdated.add(slot);
+            flushIfFull();
+        }
     }
 
-    /** Adds an object as the table has it. */
-    void add(int slot, int grid) {
-        long details = details(slot);
+    /** Notes that the object may belong in another cell, or in none. */
+    void refile(int slot) {
+        if (!table.is(slot, ObjectTable.ASTRAY)) {
+            table.raise(slot, ObjectTable.ASTRAY);
+            strays.add(slot);
+            flushIfFull();
+        }
+    }
+
+    /** Makes the cells agree with the table. The strays all leave first, since a cell divides by its objects' records. */
+    void flush() {
+        rewriteOutdated();
+        long sum = cells.touchIfWithin(LINES_PER_WALK * strays.size());
+        for (int i = 0; i < strays.size(); i++) {
+            int slot = strays.getInt(i);
+            sum += table.cellBits(slot) == 0 ? 0 : blocks.used(Blocks.blockOf(table.entry(slot)));
+        }
+        touched = sum;
+        for (int i = 0; i < strays.size(); i++) {
+            detach(strays.getInt(i));
+        }
+        for (int i = 0; i < sparse.size(); i++) {
+            joinUpwards(Packed.high(sparse.getLong(i)), Packed.low(sparse.getLong(i)));
+        }
+        sparse.clear();
+        attachStrays();
+    }
+
+    private void flushIfFull() {
+        if (strays.size() + outdated.size() >= BATCH) {
+            flush();
+        }
+    }
+
+    private void rewriteOutdated() {
+        long sum = 0;
+        for (int i = 0; i < outdated.size(); i++) {
+            int slot = outdated.getInt(i);
+            sum += table.cellBits(slot) == 0 ? 0 : blocks.details(table.entry(slot)) + blocks.place(table.entry(slot));
+        }
+        touched = sum;
+        for (int i = 0; i < outdated.size(); i++) {
+            int slot = outdated.getInt(i);
+            if (!table.is(slot, ObjectTable.ASTRAY)) {
+                write(slot);
+            }
+        }
+        outdated.clear();
+    }
+
+    private void attachStrays() {
+        int count = 0;
+        for (int i = 0; i < strays.size(); i++) {
+            int slot = strays.getInt(i);
+            table.lower(slot, ObjectTable.ASTRAY);
+            if (table.is(slot, ObjectTable.PRESENT)) {
+                int grid = choice.grid(slot);
+                table.setCell(slot, grid, 0, 0);
+                strays.set(count++, slot);
+                homes.add(leafFor(table.place(slot), grid, rootBits));
+            }
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            int link = cells.link(Packed.high(homes.getLong(i)));
+            sum += link == EMPTY || link == PILE ? 0 : blocks.used(~link);
+        }
+        touched = sum;
+        for (int i = 0; i < count; i++) {
+            int slot = strays.getInt(i);
+            countIn(table.grid(slot));
+            insert(slot, Packed.high(homes.getLong(i)), Packed.low(homes.getLong(i)));
+        }
+        strays.clear();
+        homes.clear();
+    }
+
+    private void countIn(int grid) {
         if (sizes[grid]++ == 0) {
             occupied |= 1L << grid;
-            Arrays.fill(velocityBounds, 4 * grid, 4 * grid + 2, (short) CellEntry.eastSteps(details));
-            Arrays.fill(velocityBounds, 4 * grid + 2, 4 * grid + 4, (short) CellEntry.northSteps(details));
-        }
-        widenVelocityBounds(grid, details);
-        insert(grid, grid, rootBits, table.place(slot), details);
-    }
-
-    void remove(int slot) {
-        int grid = table.grid(slot);
-        if (--sizes[grid] == 0) {
-            occupied &= ~(1L << grid);
-        }
-        joinIfSparse(grid, detach(slot), table.cellBits(slot));
-    }
-
-    /** Follows a change to the object's record. */
-    void move(int slot, long oldPlace, int grid) {
-        if (grid != table.grid(slot)) {
-            remove(slot);
-            add(slot, grid);
-            return;
-        }
-        long place = table.place(slot);
-        long details = details(slot);
-        widenVelocityBounds(grid, details);
-        int cellBits = table.cellBits(slot);
-        int sharedBits = Quadtree.bitsToSpan((x(place) ^ x(oldPlace)) | (y(place) ^ y(oldPlace)));
-        if (sharedBits <= cellBits) {
-            if (cellBits > 0) {
-                blocks.write(table.entry(slot), place, details);
+            for (int side = 0; side < 4 && GridChoice.isProjected(grid); side++) {
+                velocityBounds[4 * grid + side] = side % 2 == 0 ? Short.MAX_VALUE : Short.MIN_VALUE;
             }
-            return;
         }
-        int left = detach(slot);
-        int shared = left;
-        for (int bits = cellBits; bits < sharedBits; bits++) {
-            shared = cells.parent(shared);
-        }
-        insert(grid, shared, sharedBits, place, details);
-        joinIfSparse(grid, left, cellBits);
     }
 
-    private long details(int slot) {
-        return CellEntry.of(slot, table.labels(slot), table.motion(slot));
+    /** Brings the object's entry, if it is not in a pile, and its grid's velocities up to date. */
+    private void write(int slot) {
+        int grid = table.grid(slot);
+        boolean projected = GridChoice.isProjected(grid);
+        long details = CellEntry.of(slot, table.labels(slot));
+        if (projected) {
+            details = CellEntry.withVelocity(details, table.motion(slot));
+            widenVelocityBounds(grid, details);
+        }
+        if (table.cellBits(slot) > 0) {
+            blocks.setDetails(table.entry(slot), details);
+            if (projected) {
+                blocks.setPlace(table.entry(slot), table.place(slot));
+            }
+        }
     }
 
     private void widenVelocityBounds(int grid, long details) {
@@ -158,51 +238,59 @@ final class Grids {
         velocityBounds[at + 3] = (short) Math.max(velocityBounds[at + 3], north);
     }
 
-    private void insert(int grid, int top, int topBits, long place, long details) {
+    /** Returns the leaf at or below a cell that holds the place, packed with its size in bits. */
+    private long leafFor(long place, int top, int topBits) {
         int x = x(place);
         int y = y(place);
         int cell = top;
         int bits = topBits;
-        int link = cells.link(cell);
-        while (link > 0) {
+        for (int link = cells.link(cell); link > 0; link = cells.link(cell)) {
             cell = link + Quadtree.quarter(x, y, bits--);
-            link = cells.link(cell);
         }
+        return Packed.of(cell, bits);
+    }
+
+    private void insert(int slot, int top, int topBits) {
+        long leaf = leafFor(table.place(slot), top, topBits);
+        int cell = Packed.high(leaf);
+        int bits = Packed.low(leaf);
+        int grid = table.grid(slot);
+        int link = cells.link(cell);
         if (bits == 0) {
-            addToPile(grid, cell, CellEntry.slot(details));
-            return;
-        }
-        if (link == EMPTY) {
-            link = ~blocks.allocate(cell);
+            addToPile(cell, slot);
+        } else if (link == EMPTY) {
+            link = ~blocks.allocate(cell, GridChoice.isProjected(grid));
             cells.setLeaf(cell, link);
         } else if (blocks.size(~link) == Blocks.ENTRIES) {
             cells.divide(cell);
-            pour(grid, ~link, cell, bits);
-            insert(grid, cell, bits, place, details);
+            pour(~link, cell, bits);
+            insert(slot, cell, bits);
             return;
         }
-        int entry = blocks.claim(~link);
-        blocks.write(entry, place, details);
-        table.setCell(CellEntry.slot(details), grid, bits, entry);
+        table.setCell(slot, grid, bits, bits == 0 ? cell : blocks.claim(~link));
+        write(slot);
     }
 
     /** Moves a block's objects to or below a cell, and frees the block. */
-    private void pour(int grid, int block, int cell, int bits) {
+    private void pour(int block, int cell, int bits) {
+        long sum = 0;
         for (long used = blocks.used(block); used != 0; used &= used - 1) {
-            int entry = block * Blocks.ENTRIES + Long.numberOfTrailingZeros(used);
-            insert(grid, cell, bits, blocks.place(entry), blocks.details(entry));
+            sum += table.touch(CellEntry.slot(blocks.details(block + Long.numberOfTrailingZeros(used))));
+        }
+        touched = sum;
+        for (long used = blocks.used(block); used != 0; used &= used - 1) {
+            insert(CellEntry.slot(blocks.details(block + Long.numberOfTrailingZeros(used))), cell, bits);
         }
         blocks.free(block);
     }
 
-    private void addToPile(int grid, int cell, int slot) {
+    private void addToPile(int cell, int slot) {
         if (cells.link(cell) == EMPTY) {
             piles.put(cell, new IntArrayList());
             cells.setLeaf(cell, PILE);
         }
         IntArrayList pile = pile(cell);
         pile.add(firstNotBefore(pile, slot), slot);
-        table.setCell(slot, grid, 0, cell);
     }
 
     private int firstNotBefore(IntArrayList pile, int slot) {
@@ -219,23 +307,41 @@ final class Grids {
         return low;
     }
 
-    /** Takes the object out of its cell, and returns the cell. */
-    private int detach(int slot) {
-        int entry = table.entry(slot);
-        if (table.cellBits(slot) == 0) {
-            IntArrayList pile = pile(entry);
-            int at = firstNotBefore(pile, slot);
-            // Within one settle an id can be here under its new key before its old key is dropped.
-            while (pile.getInt(at) != slot) {
-                at++;
-            }
-            pile.removeInt(at);
-            if (pile.isEmpty()) {
-                piles.remove(entry);
-                cells.setLeaf(entry, EMPTY);
-            }
-            return entry;
+    private void detach(int slot) {
+        int grid = table.grid(slot);
+        if (grid == ObjectTable.NO_GRID) {
+            return;
         }
+        if (--sizes[grid] == 0) {
+            occupied &= ~(1L << grid);
+        }
+        int bits = table.cellBits(slot);
+        int cell = bits == 0 ? leavePile(slot) : leaveBlock(table.entry(slot));
+        if (leafSize(cell) <= LOOK_TO_JOIN_AT) {
+            sparse.add(Packed.of(cell, bits));
+        }
+        table.setCell(slot, ObjectTable.NO_GRID, 0, 0);
+    }
+
+    /** Returns the cell. */
+    private int leavePile(int slot) {
+        int cell = table.entry(slot);
+        IntArrayList pile = pile(cell);
+        int at = firstNotBefore(pile, slot);
+        // Within one settle an id can be here under its new key before its old key is dropped.
+        while (pile.getInt(at) != slot) {
+            at++;
+        }
+        pile.removeInt(at);
+        if (pile.isEmpty()) {
+            piles.remove(cell);
+            cells.setLeaf(cell, EMPTY);
+        }
+        return cell;
+    }
+
+    /** Returns the cell. */
+    private int leaveBlock(int entry) {
         int block = Blocks.blockOf(entry);
         int cell = blocks.cell(block);
         blocks.release(entry);
@@ -246,23 +352,20 @@ final class Grids {
         return cell;
     }
 
-    private void joinIfSparse(int grid, int leaf, int leafBits) {
-        if (leafSize(leaf) > LOOK_TO_JOIN_AT) {
-            return;
-        }
-        int cell = leaf;
-        for (int bits = leafBits + 1; bits <= rootBits; bits++) {
+    private void joinUpwards(int leaf, int leafBits) {
+        int bits = leafBits;
+        for (int cell = leaf; cells.isQuarter(cell); ) {
             cell = cells.parent(cell);
             int first = cells.link(cell);
             if (!cells.hasOnlyLeaves(cell)
                     || leafSize(first) + leafSize(first + 1) + leafSize(first + 2) + leafSize(first + 3) > JOIN_AT) {
                 return;
             }
-            join(grid, cell, bits);
+            join(cell, ++bits);
         }
     }
 
-    private void join(int grid, int cell, int bits) {
+    private void join(int cell, int bits) {
         int first = cells.link(cell);
         // The quarters stay readable until the next division, and so few objects cannot cause one.
         cells.join(cell);
@@ -273,10 +376,10 @@ final class Grids {
                 IntArrayList pile = pile(quarter);
                 piles.remove(quarter);
                 for (int i = 0; i < pile.size(); i++) {
-                    insert(grid, cell, bits, table.place(pile.getInt(i)), details(pile.getInt(i)));
+                    insert(pile.getInt(i), cell, bits);
                 }
             } else if (link != EMPTY) {
-                pour(grid, ~link, cell, bits);
+                pour(~link, cell, bits);
             }
         }
     }

@@ -112,10 +112,6 @@ final class Hits {
         return taken;
     }
 
-    int changeAt(int hit) {
-        return Packed.high(hits[hit]);
-    }
-
     void clear() {
         if (hits.length > KEPT_HITS && 4 * size < hits.length) {
             hits = new long[KEPT_HITS];

@@ -4,8 +4,8 @@ import io.starling.api.v1.Filter;
 
 /** A filter in terms of one region's tags, shared by the queries that have it. */
 final class LabelFilter {
-    /** Above 0, and never used again in this region. */
-    final long serial;
+    /** Above 0, and unique among the filters in use. */
+    final int number;
 
     final Filter source;
     final Tag[] all;
@@ -17,8 +17,8 @@ final class LabelFilter {
 
     int users;
 
-    LabelFilter(long serial, Filter source, Tag[] all, Tag[] any, Tag[] none) {
-        this.serial = serial;
+    LabelFilter(int number, Filter source, Tag[] all, Tag[] any, Tag[] none) {
+        this.number = number;
         this.source = source;
         this.all = all;
         this.any = any;

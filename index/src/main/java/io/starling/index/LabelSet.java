@@ -25,23 +25,12 @@ final class LabelSet {
     /** Whether it is on the list of sets to free if they are still empty after the settle. */
     boolean doomed;
 
-    private long lastFilter;
-    private boolean lastVerdict;
-
     LabelSet(int number, byte[] encoded, Tag[] tags) {
         this.number = number;
         this.encoded = encoded;
         this.tags = tags;
         visitedTags = tags;
         positions = new int[tags.length];
-    }
-
-    boolean matches(LabelFilter filter) {
-        if (filter.serial != lastFilter) {
-            lastFilter = filter.serial;
-            lastVerdict = filter.accepts(this);
-        }
-        return lastVerdict;
     }
 
     /** Returns where the tag is among this set's tags, or -1. */

@@ -19,12 +19,18 @@ final class Labels {
     /** In place of a set's number: there is no such object. */
     static final int ABSENT = -1;
 
+    private static final int VERDICTS = 64;
+
     private static final LabelSet FREE = new LabelSet(ABSENT, new byte[0], new Tag[0]);
 
     private final Map<String, Tag> tags = new HashMap<>();
     private final Map<ByteString, LabelSet> setsByBytes = new HashMap<>();
     private final Map<Filter, LabelFilter> filters = new HashMap<>();
-    private long filtersMade;
+    private final IntArrayList freeFilterNumbers = new IntArrayList();
+
+    /** Recent results of filters: the filter's number, the set's number and then the verdict, in one word. */
+    private final long[] verdicts = new long[VERDICTS];
+
     private LabelSet[] sets = {};
     private final IntArrayList freeNumbers = new IntArrayList();
     private final List<LabelSet> doomed = new ArrayList<>();
@@ -34,6 +40,22 @@ final class Labels {
 
     LabelSet set(int number) {
         return sets[number];
+    }
+
+    boolean matches(int number, LabelFilter filter) {
+        return verdict(number, filter) != 0;
+    }
+
+    /** Returns 1 if the set matches, or else 0. */
+    int verdict(int number, LabelFilter filter) {
+        long key = Packed.of(filter.number, number << 1);
+        int at = (13 * filter.number + number) & (VERDICTS - 1);
+        long verdict = verdicts[at] ^ key;
+        if (verdict >>> 1 != 0) {
+            verdict = filter.accepts(sets[number]) ? 1 : 0;
+            verdicts[at] = key | verdict;
+        }
+        return (int) verdict;
     }
 
     /** Returns the number of a set that stays valid until the next {@link #sweep}, or while it has objects. */
@@ -109,7 +131,7 @@ final class Labels {
     }
 
     private static int addIfMatching(LabelSet set, LabelFilter filter, IntArrayList found) {
-        if (set.objects == 0 || !set.matches(filter)) {
+        if (set.objects == 0 || !filter.accepts(set)) {
             return 0;
         }
         found.add(set.number);
@@ -137,7 +159,7 @@ final class Labels {
         LabelFilter filter = filters.get(source);
         if (filter == null) {
             filter = new LabelFilter(
-                    ++filtersMade,
+                    freeFilterNumbers.isEmpty() ? filters.size() + 1 : freeFilterNumbers.popInt(),
                     source,
                     acquire(source.getAllList()),
                     acquire(source.getAnyList()),
@@ -151,6 +173,8 @@ final class Labels {
     void release(LabelFilter filter) {
         if (--filter.users == 0) {
             filters.remove(filter.source);
+            freeFilterNumbers.add(filter.number);
+            Arrays.fill(verdicts, 0);
             release(filter.all);
             release(filter.any);
             release(filter.none);
@@ -196,6 +220,7 @@ final class Labels {
         }
         release(set.tags);
         setsByBytes.remove(UnsafeByteOperations.unsafeWrap(set.encoded));
+        Arrays.fill(verdicts, 0);
         sets[set.number] = FREE;
         freeNumbers.add(set.number);
     }

@@ -109,7 +109,6 @@ final class Matcher {
             match(visited.get(i));
         }
         visited.clear();
-        fetchIds();
         hits.chain(log.size());
     }
 
@@ -191,15 +190,6 @@ final class Matcher {
         long sum = 0;
         for (int change = from; change < to; change++) {
             sum += fleet.table.touch(fleet.log.slot(change));
-        }
-        touched = sum;
-    }
-
-    /** Most hits end in an object entering a result, with its id. */
-    private void fetchIds() {
-        int sum = 0;
-        for (int hit = 0; hit < hits.size(); hit++) {
-            sum += fleet.ids.touch(fleet.log.slot(hits.changeAt(hit)));
         }
         touched = sum;
     }

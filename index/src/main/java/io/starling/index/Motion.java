@@ -12,8 +12,10 @@ final class Motion {
     private Motion() {}
 
     static long of(ObjectState report) {
-        boolean projects = report.speedMicros > 0 && report.headingE7 != ObjectState.NO_HEADING;
-        return projects ? Packed.of(report.speedMicros, report.headingE7) : NONE;
+        long ifMoving = -(long) report.speedMicros >> 63;
+        return report.headingE7 == ObjectState.NO_HEADING
+                ? NONE
+                : Packed.of(report.speedMicros, report.headingE7) & ifMoving;
     }
 
     /** Metres a second. */

@@ -22,7 +22,7 @@ final class NearestQuery extends StandingQuery {
     int k;
     double limitMeters;
 
-    private final Ranking candidates = new Ranking(USUAL_CANDIDATES);
+    private long[] candidates = Ranking.create(USUAL_CANDIDATES);
     private double guardMeters;
 
     /** How many candidates a search looks for. Their number then drifts by about its square root. */
@@ -37,23 +37,24 @@ final class NearestQuery extends StandingQuery {
         limitMeters = nearest.hasMaxMeters() ? Math.min(reachMeters, nearest.getMaxMeters()) : reachMeters;
         wanted = k + (int) Math.sqrt(k) + 2;
         heldFlags = ObjectTable.heldAhead(aheadSeconds);
-        candidates.truncate(0);
+        Ranking.truncate(candidates, 0);
+        turnWords = candidates;
         guardMeters = 0;
     }
 
     boolean isSmall() {
-        return candidates.capacity() <= 2 * USUAL_CANDIDATES;
+        return Ranking.capacity(candidates) <= 2 * USUAL_CANDIDATES;
     }
 
     @Override
-    void settle(IntArrayList changes, Workbench bench, PartialSink sink) {
+    void settle(IntArrayList changes, Workbench bench) {
         for (int i = 0; i < changes.size(); i++) {
             rerank(changes.getInt(i), bench);
         }
-        if (!announced || (candidates.size() < k && !seesAll())) {
+        if (!announced || (Ranking.size(candidates) < k && !seesAll())) {
             refill(bench);
         }
-        report(bench, sink);
+        report(bench);
     }
 
     @Override
@@ -72,13 +73,8 @@ final class NearestQuery extends StandingQuery {
     }
 
     @Override
-    long touch() {
-        return candidates.touch();
-    }
-
-    @Override
     double weight() {
-        return 4 + Math.min(k, candidates.size());
+        return 4 + Math.min(k, Ranking.size(candidates));
     }
 
     /** Whether every object within the limit is a candidate. */
@@ -93,24 +89,25 @@ final class NearestQuery extends StandingQuery {
         double meters = accepts(log.labels(change), fleet)
                 ? meters(log.place(change), log.motion(change), bench.projection)
                 : Double.NaN;
-        int rank = candidates.find(slot);
-        int sent = rank < 0 ? 0 : candidates.flags(rank) & SENT;
+        int rank = Ranking.find(candidates, slot);
+        int sent = rank < 0 ? 0 : Ranking.flags(candidates, rank) & SENT;
         if (rank >= 0) {
-            if (candidates.meters(rank) == meters) {
-                candidates.setFlags(rank, sent | CHANGED);
+            if (Ranking.meters(candidates, rank) == meters) {
+                Ranking.setFlags(candidates, rank, sent | CHANGED);
                 fleet.table.raise(slot, heldFlags);
                 return;
             }
-            candidates.remove(rank);
+            Ranking.remove(candidates, rank);
         }
         // Exactly at the guard there may be unseen objects, such as the rest of a pile, but only behind the last
         // candidate.
-        boolean inside =
-                meters < guardMeters || (meters == guardMeters && candidates.beatsLast(slot, meters, fleet.ids));
+        boolean inside = meters < guardMeters
+                || (meters == guardMeters && Ranking.beatsLast(candidates, slot, meters, fleet.ids));
         if (inside && meters <= limitMeters && !excludes(slot, fleet.ids)) {
-            candidates.insert(slot, meters, sent | CHANGED, fleet.ids);
+            makeRoom(Ranking.size(candidates) + 1);
+            Ranking.insert(candidates, slot, meters, sent | CHANGED, fleet.ids);
             fleet.table.raise(slot, heldFlags);
-            if (candidates.size() >= wanted + wanted / 2 + 2) {
+            if (Ranking.size(candidates) >= wanted + wanted / 2 + 2) {
                 tighten(bench);
             }
         } else if (sent != 0) {
@@ -118,60 +115,68 @@ final class NearestQuery extends StandingQuery {
         }
     }
 
+    private void makeRoom(int objects) {
+        if (objects > Ranking.capacity(candidates)) {
+            candidates = Ranking.withRoom(candidates, objects);
+            turnWords = candidates;
+        }
+    }
+
     private void tighten(Workbench bench) {
-        for (int rank = wanted; rank < candidates.size(); rank++) {
-            if ((candidates.flags(rank) & SENT) != 0) {
-                bench.dropped.add(candidates.slot(rank));
+        for (int rank = wanted; rank < Ranking.size(candidates); rank++) {
+            if ((Ranking.flags(candidates, rank) & SENT) != 0) {
+                bench.dropped.add(Ranking.slot(candidates, rank));
             }
         }
-        candidates.truncate(wanted);
-        guardMeters = candidates.meters(wanted - 1);
+        Ranking.truncate(candidates, wanted);
+        guardMeters = Ranking.meters(candidates, wanted - 1);
     }
 
     private void refill(Workbench bench) {
         guardMeters = bench.nearestSearch.run(this, wanted);
-        Ranking found = bench.nearestSearch.found;
+        long[] found = bench.nearestSearch.found;
+        makeRoom(Ranking.size(found));
         // The candidates are a prefix of the same ranking, and keep their flags.
-        for (int rank = candidates.size(); rank < found.size(); rank++) {
-            candidates.insert(found.slot(rank), found.meters(rank), 0, bench.fleet.ids);
-            bench.fleet.table.raise(found.slot(rank), heldFlags);
+        for (int rank = Ranking.size(candidates); rank < Ranking.size(found); rank++) {
+            Ranking.insert(candidates, Ranking.slot(found, rank), Ranking.meters(found, rank), 0, bench.fleet.ids);
+            bench.fleet.table.raise(Ranking.slot(found, rank), heldFlags);
         }
     }
 
-    private void report(Workbench bench, PartialSink sink) {
+    private void report(Workbench bench) {
         ChangeWriter writer = bench.writer;
         if (!announced) {
             announced = true;
             writer.reset();
         }
-        int members = Math.min(k, candidates.size());
+        int members = Math.min(k, Ranking.size(candidates));
         for (int rank = 0; rank < members; rank++) {
-            int flags = candidates.flags(rank);
+            int flags = Ranking.flags(candidates, rank);
             if (flags != SENT) {
                 reportMember(rank, flags, bench);
-                candidates.setFlags(rank, SENT);
+                Ranking.setFlags(candidates, rank, SENT);
             }
         }
-        for (int rank = members; rank < candidates.size(); rank++) {
-            if ((candidates.flags(rank) & SENT) != 0) {
-                writer.left(candidates.slot(rank));
+        for (int rank = members; rank < Ranking.size(candidates); rank++) {
+            if ((Ranking.flags(candidates, rank) & SENT) != 0) {
+                writer.left(Ranking.slot(candidates, rank));
             }
-            candidates.setFlags(rank, 0);
+            Ranking.setFlags(candidates, rank, 0);
         }
         while (!bench.dropped.isEmpty()) {
             writer.left(bench.dropped.popInt());
         }
         if (!writer.isEmpty()) {
-            writer.send(sink, tag, members, members == 0 ? 0 : candidates.meters(members - 1), true);
+            writer.end(tag, members, members == 0 ? 0 : Ranking.meters(candidates, members - 1), true);
         }
     }
 
     private void reportMember(int rank, int flags, Workbench bench) {
-        int slot = candidates.slot(rank);
+        int slot = Ranking.slot(candidates, rank);
         if ((flags & SENT) == 0 && !bench.dropped.rem(slot)) {
-            bench.writer.entered(slot, candidates.meters(rank));
+            bench.writer.entered(slot, Ranking.meters(candidates, rank));
         } else if (bench.fleet.table.is(slot, ObjectTable.LOGGED)) {
-            bench.writer.moved(slot, candidates.meters(rank));
+            bench.writer.moved(slot, Ranking.meters(candidates, rank));
         }
     }
 }

@@ -15,7 +15,7 @@ final class NearestSearch extends DiscSearch {
 
     private static final int PICKY_ONE_IN = 8;
 
-    final Ranking found = new Ranking(1);
+    long[] found = Ranking.create(0);
 
     private final Projection projection = new Projection();
     private NearestQuery query;
@@ -36,6 +36,7 @@ final class NearestSearch extends DiscSearch {
     double run(NearestQuery nearest, int wantedObjects) {
         query = nearest;
         wanted = wantedObjects;
+        found = wanted > Ranking.capacity(found) ? Ranking.create(wanted) : found;
         Tag[] anchors = nearest.filter.anchors();
         double objects = fleet.size();
         double tagged = anchors.length == 0 ? objects : Math.min(objects, (double) LabelFilter.objectsWith(anchors));
@@ -59,12 +60,12 @@ final class NearestSearch extends DiscSearch {
             boolean last = meters >= Math.min(query.limitMeters, MOST_GUESS_METERS);
             start(last ? query.limitMeters : meters);
             searchGrids(query, reachMeters);
-            if (last || 2 * found.size() >= query.k + wanted) {
+            if (last || 2 * Ranking.size(found) >= query.k + wanted) {
                 break;
             }
-            meters *= found.size() == 0 ? 4 : 2;
+            meters *= Ranking.size(found) == 0 ? 4 : 2;
         }
-        return found.size() == wanted ? reachMeters : Math.nextUp(reachMeters);
+        return Ranking.size(found) == wanted ? reachMeters : Math.nextUp(reachMeters);
     }
 
     /** A listed object costs about 16 times as much as one that is skipped in a cell. */
@@ -83,7 +84,7 @@ final class NearestSearch extends DiscSearch {
     }
 
     private void start(double meters) {
-        found.truncate(0);
+        Ranking.truncate(found, 0);
         reachMeters = meters;
     }
 
@@ -91,14 +92,15 @@ final class NearestSearch extends DiscSearch {
     boolean offer(int slot, long place) {
         long motion = query.aheadSeconds > 0 ? fleet.table.motion(slot) : Motion.NONE;
         double meters = query.meters(place, motion, projection);
-        if (meters > reachMeters || (found.size() == wanted && !found.beatsLast(slot, meters, fleet.ids))) {
+        if (meters > reachMeters
+                || (Ranking.size(found) == wanted && !Ranking.beatsLast(found, slot, meters, fleet.ids))) {
             return false;
         }
         if (!query.excludes(slot, fleet.ids)) {
-            found.truncate(Math.min(found.size(), wanted - 1));
-            found.insert(slot, meters, 0, fleet.ids);
-            if (found.size() == wanted) {
-                reachMeters = found.meters(wanted - 1);
+            Ranking.truncate(found, Math.min(Ranking.size(found), wanted - 1));
+            Ranking.insert(found, slot, meters, 0, fleet.ids);
+            if (Ranking.size(found) == wanted) {
+                reachMeters = Ranking.meters(found, wanted - 1);
                 shrink(reachMeters);
             }
         }

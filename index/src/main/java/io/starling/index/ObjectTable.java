@@ -17,6 +17,12 @@ final class ObjectTable {
     /** Some query may want to hear of a report that changes neither place nor labels. */
     static final int HELD = 4;
 
+    /** It is waiting to be put in the right cell. */
+    static final int ASTRAY = 8;
+
+    /** In place of a grid: the object is in no cell. */
+    static final int NO_GRID = -1;
+
     private static final int PLACE = 0;
     private static final int MOTION = 1;
     private static final int KEY_AND_LABELS = 2;
@@ -86,7 +92,7 @@ final class ObjectTable {
         set(
                 slot,
                 STATE,
-                Packed.of(entry, cellBits << CELL_BITS_AT | grid << GRID_AT | (int) (get(slot, STATE) & 0xFFFF)));
+                Packed.of(entry, cellBits << CELL_BITS_AT | (grid + 1) << GRID_AT | (int) (get(slot, STATE) & 0xFFFF)));
     }
 
     boolean is(int slot, int flag) {
@@ -134,7 +140,7 @@ final class ObjectTable {
     }
 
     int grid(int slot) {
-        return stateByte(slot, GRID_AT);
+        return stateByte(slot, GRID_AT) - 1;
     }
 
     /** The object's cell is 2 to this power wide and high. */

@@ -60,7 +60,7 @@ final class Polygons {
     }
 
     /** Returns the corners if this is one short ring that is clear of the poles and the 180th meridian, or else null. */
-    int @Nullable [] plainCorners() {
+    long @Nullable [] plainCorners() {
         Box globe = Box.GLOBE;
         Box inland = new Box(globe.west() + 1, globe.south() + 1, globe.east() - 1, globe.north() - 1);
         return rings.length == 1 && inland.contains(bounds) ? rings[0].cornersIfShort() : null;

@@ -5,6 +5,8 @@ import java.util.Arrays;
 
 /** The links of one or more quadtrees. A cell is a number, and the four quarters of a cell are consecutive. */
 final class Quadtree {
+    private static final int LINKS_PER_CACHE_LINE = 16;
+
     /** For each cell: its first quarter if above 0. Else it is a leaf, and the value is the owner's to use. */
     private int[] links;
 
@@ -12,10 +14,12 @@ final class Quadtree {
     private int[] parents;
 
     private final IntArrayList freeQuarters = new IntArrayList();
+    private final int roots;
     private int cells;
 
     /** The roots are the cells from 0 up. */
     Quadtree(int roots) {
+        this.roots = roots;
         cells = (roots + 3) & ~3;
         links = new int[cells];
         parents = new int[cells / 4];
@@ -46,6 +50,15 @@ final class Quadtree {
         return links[cell];
     }
 
+    /** Brings all links into the cache, if there are no more lines of them than this. */
+    int touchIfWithin(int lines) {
+        int sum = 0;
+        for (int cell = 0; cell < cells && cells <= lines * LINKS_PER_CACHE_LINE; cell += LINKS_PER_CACHE_LINE) {
+            sum += links[cell];
+        }
+        return sum;
+    }
+
     void setLeaf(int cell, int value) {
         links[cell] = value;
     }
@@ -71,6 +84,11 @@ final class Quadtree {
             parents = Arrays.copyOf(parents, links.length / 4);
         }
         return cells - 4;
+    }
+
+    /** Returns false for a root, and for a quarter that has been joined since the last division. */
+    boolean isQuarter(int cell) {
+        return cell >= roots && links[parent(cell)] == (cell & ~3);
     }
 
     boolean hasOnlyLeaves(int cell) {

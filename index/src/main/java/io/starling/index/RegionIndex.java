@@ -30,7 +30,8 @@ public final class RegionIndex {
     }
 
     /**
-     * Starts a valid query and returns its handle. Its first result comes with the next {@link #settle}.
+     * Starts a valid query and returns its handle. Its first result comes with the next {@link #settle}, or a few
+     * later if it looks ahead and a large region must first sort its objects for that.
      *
      * @param reachMeters a nearest query's result is the k nearest of this region's objects that are no farther than
      *     this and than its own {@code maxMeters}; it may be infinite
@@ -49,12 +50,12 @@ public final class RegionIndex {
      * with the same snapshot, to answer new queries at once. The sink must not call this index.
      */
     public void settle(long snapshot, PartialSink sink) {
-        fleet.advance(snapshot);
+        fleet.advance(snapshot, queries.size());
         queries.settle(sink);
         fleet.forgetChanges();
     }
 
-    /** Whether a large first result is unfinished, so that another {@link #settle} would gather more of it. */
+    /** Whether a first result is unfinished, so that another {@link #settle} would gather more of it. */
     public boolean gathering() {
         return queries.isGathering();
     }

@@ -2,6 +2,7 @@ package io.starling.index;
 
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,44 +73,64 @@ final class Ring {
         if (!bounds.contains(lonE7, latE7)) {
             return OUTSIDE;
         }
-        if (bandStarts.length == 0) {
-            return locate(corners, lonE7, latE7);
-        }
         long crossings = 0;
+        if (bandStarts.length == 0) {
+            for (int edge = 0; edge < edges(); edge++) {
+                crossings += crossing(edge, lonE7, latE7);
+            }
+            return verdict(crossings);
+        }
         int across = axis == LAT ? latE7 : lonE7;
         int along = axis == LAT ? lonE7 : latE7;
         for (int i = bandStarts[band(across)]; i < bandStarts[band(across) + 1]; i++) {
-            crossings += crossing(corners, 2 * bandEdges[i], axis, along, across);
+            crossings += crossing(bandEdges[i], along, across);
         }
         return verdict(crossings);
     }
 
-    /** Returns the corners of a ring that is short enough to be judged from them alone, or else null. */
-    int @Nullable [] cornersIfShort() {
-        return bandStarts.length == 0 ? corners : null;
+    /** Returns the places of the corners of a ring that is short enough to be judged from them alone, or else null. */
+    long @Nullable [] cornersIfShort() {
+        if (bandStarts.length > 0) {
+            return null;
+        }
+        long[] places = new long[edges() + 1];
+        Arrays.setAll(places, corner -> Packed.of(lon(corner), lat(corner)));
+        return places;
     }
 
-    static int locate(int[] corners, int lonE7, int latE7) {
-        long crossings = 0;
-        for (int at = 0; at + 3 < corners.length; at += 2) {
-            crossings += crossing(corners, at, LAT, lonE7, latE7);
+    /** Judges two places in one pass. Adds 1 if the first is inside or on an edge, and 2 if the second is. */
+    static int holdsEach(long[] corners, long first, long second) {
+        long firstCrossings = 0;
+        long secondCrossings = 0;
+        for (int corner = 1; corner < corners.length; corner++) {
+            firstCrossings += crossing(corners[corner - 1], corners[corner], first);
+            secondCrossings += crossing(corners[corner - 1], corners[corner], second);
         }
-        return verdict(crossings);
+        return Integer.signum(verdict(firstCrossings)) + 2 * Integer.signum(verdict(secondCrossings));
     }
 
     private static int verdict(long crossings) {
         return crossings >= TOUCH ? ON_EDGE : (int) crossings & INSIDE;
     }
 
-    /**
-     * Returns TOUCH if the edge from the given index holds the place, 1 if it crosses the ray from it towards higher x, or
-     * else 0.
-     */
-    private static long crossing(int[] corners, int at, int yAxis, int x, int y) {
-        long fromX = (long) corners[at + 1 - yAxis] - x;
-        long fromY = (long) corners[at + yAxis] - y;
-        long toX = (long) corners[at + 3 - yAxis] - x;
-        long toY = (long) corners[at + 2 + yAxis] - y;
+    /** The y is on the axis of the bands. */
+    private long crossing(int edge, long x, long y) {
+        int at = 2 * edge;
+        return crossing(
+                corners[at + 1 - axis] - x,
+                corners[at + axis] - y,
+                corners[at + 3 - axis] - x,
+                corners[at + 2 + axis] - y);
+    }
+
+    private static long crossing(long from, long to, long place) {
+        long x = Packed.lon(place);
+        long y = Packed.lat(place);
+        return crossing(Packed.lon(from) - x, Packed.lat(from) - y, Packed.lon(to) - x, Packed.lat(to) - y);
+    }
+
+    /** Returns TOUCH if the edge holds the origin, 1 if it crosses the ray from there towards higher x, or else 0. */
+    private static long crossing(long fromX, long fromY, long toX, long toY) {
         // Twice the area of a triangle on the map, so it is at most 360 by 180 degrees, which fits.
         long turn = fromX * toY - toX * fromY;
         if (turn == 0) {

@@ -24,7 +24,6 @@ final class StandingQueries {
     private @Nullable StandingQuery[] byHandle = {};
     private final IntArrayList freeHandles = new IntArrayList();
     private int size;
-    private int lookAheadQueries;
 
     /** Riders move by ending one query and starting another. Reuse keeps those from ageing on the heap. */
     private final List<NearestQuery> spares = new ArrayList<>();
@@ -84,7 +83,10 @@ final class StandingQueries {
         query.handle = handle;
         query.tag = tag;
         gathering.add(handle);
-        count(query, 1);
+        size++;
+        if (query.aheadSeconds > 0) {
+            fleet.gridChoice.onLookAheadStarted(filter);
+        }
         return handle;
     }
 
@@ -96,7 +98,11 @@ final class StandingQueries {
         fleet.labels.release(query.filter);
         byHandle[handle] = null;
         freeHandles.add(handle);
-        count(query, -1);
+        size--;
+        ungathered -= query.unfinished ? 1 : 0;
+        if (query.aheadSeconds > 0) {
+            fleet.gridChoice.onLookAheadEnded();
+        }
         if (query instanceof NearestQuery nearest && nearest.isSmall() && spares.size() < 4 + size / 4) {
             spares.add(nearest);
         }
@@ -118,14 +124,14 @@ final class StandingQueries {
             int to = Math.min(hits.awakeCount(), from + BATCH);
             fetch(from, to);
             for (int i = from; i < to; i++) {
-                takeTurn(get(hits.awake(i)), sink);
+                takeTurn(get(hits.awake(i)));
             }
+            bench.writer.flush(sink);
         }
         hits.clear();
         if (!isGathering()) {
             bench.writer.trim();
         }
-        fleet.adaptTo(lookAheadQueries, size);
     }
 
     private void listNewCovers() {
@@ -138,21 +144,32 @@ final class StandingQueries {
         unlisted.clear();
     }
 
+    /** Each pass follows one reference. With more in one loop, the processor has too few misses in flight. */
     private void fetch(int from, int to) {
+        Hits hits = bench.hits;
         long sum = 0;
         for (int i = from; i < to; i++) {
-            StandingQuery query = get(bench.hits.awake(i));
-            sum += query.handle + (query.announced ? 1 : 0);
+            sum += byHandle[hits.awake(i)] == null ? 1 : 0;
         }
         for (int i = from; i < to; i++) {
-            sum += get(bench.hits.awake(i)).touch();
+            StandingQuery query = get(hits.awake(i));
+            sum += query.handle + query.tag + (query.turnWords == null ? 1 : 0);
+        }
+        for (int i = from; i < to; i++) {
+            long[] words = get(hits.awake(i)).turnWords;
+            int last = words.length - 1;
+            sum += words[Math.min(last, 6)] + words[Math.min(last, 14)] + words[Math.min(last, 22)];
         }
         touched = sum;
     }
 
-    private void takeTurn(StandingQuery query, PartialSink sink) {
-        query.settle(bench.hits.take(query.handle), bench, sink);
-        if (!query.isGathered()) {
+    private void takeTurn(StandingQuery query) {
+        IntArrayList changes = bench.hits.take(query.handle);
+        if (query.announced || query.aheadSeconds == 0 || fleet.gridChoice.isReady()) {
+            query.settle(changes, bench);
+        }
+        query.unfinished = !query.isGathered();
+        if (query.unfinished) {
             ungathered++;
             gathering.add(query.handle);
         }
@@ -160,14 +177,6 @@ final class StandingQueries {
         if (meters > query.listedMeters || meters * LOOSEST_COVER < query.listedMeters) {
             matcher.unlist(query);
             unlisted.add(query.handle);
-        }
-    }
-
-    private void count(StandingQuery query, int step) {
-        size += step;
-        lookAheadQueries += query.aheadSeconds > 0 ? step : 0;
-        if (query.announced && !query.isGathered()) {
-            ungathered += step;
         }
     }
 

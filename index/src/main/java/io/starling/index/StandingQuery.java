@@ -16,6 +16,7 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
 
     private static final byte[][] NO_IDS = {};
     private static final Tag[] NO_TAGS = {};
+    private static final long[] NO_WORDS = {0};
 
     int handle;
     long tag;
@@ -30,6 +31,9 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** Whether the first change, which is a reset, has been sent. */
     boolean announced;
 
+    /** Whether its last turn left its first result incomplete. */
+    boolean unfinished;
+
     /** Few of the objects that have its filter's rarest tag match, so it is better listed under the whole filter. */
     boolean picky;
 
@@ -41,6 +45,9 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** For a long thin area, boxes under which it is listed in place of its disc. */
     List<Box> beads = List.of();
 
+    /** The array that its turn reads, if there is one, for fetching it ahead without a call that is hard to predict. */
+    long[] turnWords = NO_WORDS;
+
     private byte[][] excludedIds = NO_IDS;
 
     final void start(Query query, LabelFilter labelFilter, int centreLonE7, int centreLatE7) {
@@ -50,6 +57,7 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         aheadSeconds = query.getAheadSeconds();
         filter = labelFilter;
         announced = false;
+        unfinished = false;
         picky = false;
         excludedIds = query.getExcludeCount() == 0
                 ? NO_IDS
@@ -60,7 +68,7 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     }
 
     /** Applies the changes, does any searching that is due, and reports if the result has changed. */
-    abstract void settle(IntArrayList changes, Workbench bench, PartialSink sink);
+    abstract void settle(IntArrayList changes, Workbench bench);
 
     /** Whether the first result is complete. */
     abstract boolean isGathered();
@@ -71,9 +79,6 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** An object that moves within this flat distance of the centre changes nothing. Negative if any move may. */
     abstract double coreMeters();
 
-    /** Reads what its turn will, to bring it into the cache. */
-    abstract long touch();
-
     /** Its cost beside that of an object. */
     abstract double weight();
 
@@ -82,7 +87,7 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     }
 
     final boolean accepts(int labels, Fleet fleet) {
-        return labels != Labels.ABSENT && fleet.labels.set(labels).matches(filter);
+        return labels != Labels.ABSENT && fleet.labels.matches(labels, filter);
     }
 
     /** Returns the distance to where the object counts as being. */

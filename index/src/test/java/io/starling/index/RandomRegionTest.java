@@ -51,6 +51,7 @@ class RandomRegionTest {
         List.copyOf(region.subscribers.keySet()).forEach(region::unwatch);
         List.copyOf(region.fleet.keySet()).forEach(region::remove);
         region.settle(snapshot);
+        region.settle(snapshot + GridChoice.LINGER_MICROS);
         assertThat(region.index.labels()).as("labels that outlive their users").isZero();
     }
 
