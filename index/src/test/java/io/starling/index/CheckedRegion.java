@@ -113,7 +113,10 @@ final class CheckedRegion {
                     .as("moved %s", moved)
                     .isTrue();
         }
-        subscriber.members.apply(change);
+        // The ledger waits weeks before it uses a key again. Here one can leave and enter in one change.
+        subscriber.members.apply(
+                Change.newBuilder().addAllLeft(change.getLeftList()).build());
+        subscriber.members.apply(change.toBuilder().clearLeft().build());
     }
 
     private void check(Subscriber subscriber, long snapshot) {
