@@ -1,6 +1,7 @@
 package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.env.Shards;
@@ -127,8 +128,8 @@ final class PackedRequest {
             return answered;
         }
 
-        void copyTo(byte[] target, int at) {
-            System.arraycopy(rows, offset, target, at, bytes);
+        ByteString rows() {
+            return UnsafeByteOperations.unsafeWrap(rows, offset, bytes);
         }
 
         /** Gives the outcomes. The exceptions count rows from the start of a batch, in which this chunk starts later. */

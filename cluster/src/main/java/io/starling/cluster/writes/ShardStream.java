@@ -1,6 +1,6 @@
 package io.starling.cluster.writes;
 
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.wire.BatchResult;
 import io.starling.cluster.wire.Peer;
@@ -161,23 +161,15 @@ final class ShardStream {
 
     private WriteBatch nextBatch() {
         var batch = new Batch(++lastNumber);
-        int bytes = 0;
-        while (!waiting.isEmpty() && bytes < BATCH_BYTES) {
-            bytes += waiting.getFirst().bytes;
+        // Joining copies only short pieces.
+        ByteString rows = ByteString.EMPTY;
+        while (!waiting.isEmpty() && rows.size() < BATCH_BYTES) {
+            rows = rows.concat(waiting.getFirst().rows());
             batch.chunks.add(waiting.removeFirst());
-        }
-        byte[] rows = new byte[bytes];
-        int at = 0;
-        for (Chunk chunk : batch.chunks) {
-            chunk.copyTo(rows, at);
-            at += chunk.bytes;
         }
         long previous = sent.isEmpty() ? 0 : sent.getLast().number;
         sent.add(batch);
-        return header(batch.number)
-                .setPrevious(previous)
-                .setRows(UnsafeByteOperations.unsafeWrap(rows))
-                .build();
+        return header(batch.number).setPrevious(previous).setRows(rows).build();
     }
 
     private WriteBatch.Builder header(long number) {
