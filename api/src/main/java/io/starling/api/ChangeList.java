@@ -1,9 +1,7 @@
 package io.starling.api;
 
 import io.starling.api.v1.Change;
-import io.starling.api.v1.Member;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 
 /**
  * Some encoded {@link Change}s from one array, taken apart into entries where they lie. With the keys known in advance,
@@ -14,9 +12,6 @@ public final class ChangeList {
     static final int ENTERED = 1;
     static final int MOVED = 2;
 
-    /** The tag and the length before an id. */
-    static final int ID_PREFIX = 2;
-
     // An entry is six ints. One that has no id has an empty one at its start.
     private static final int KIND = 0;
     private static final int KEY = 1;
@@ -26,9 +21,7 @@ public final class ChangeList {
     private static final int END = 5;
     private static final int INTS = 6;
 
-    private final Fields change = new Fields();
-    private final Fields member = new Fields();
-    private final IntConsumer leaver = this::addLeft;
+    private final ChangeReader change = new ChangeReader();
     private byte[] bytes = {};
     private int[] entries = new int[16 * INTS];
     private int entryCount;
@@ -63,12 +56,11 @@ public final class ChangeList {
     /** Adds to the newest change. Protobuf lets a message come in several parts, which count as joined. */
     public void read(int from, int to) {
         for (change.open(bytes, from, to); change.next(); ) {
-            switch (change.number()) {
-                case Change.RESET_FIELD_NUMBER -> resets[size - 1] = change.value() != 0;
-                case Change.LEFT_FIELD_NUMBER -> change.eachUInt32(leaver);
-                case Change.ENTERED_FIELD_NUMBER -> readMember(ENTERED, change.start(), change.end());
-                case Change.MOVED_FIELD_NUMBER -> readMember(MOVED, change.start(), change.end());
-                default -> {}
+            switch (change.step()) {
+                case RESET -> resets[size - 1] = true;
+                case LEFT -> addEntry(LEFT, change.key(), 0, 0, 0, 0);
+                case ENTERED -> addMember(ENTERED);
+                case MOVED -> addMember(MOVED);
             }
         }
         firstEntries[size] = entryCount;
@@ -116,30 +108,8 @@ public final class ChangeList {
         return end(entry) - start(entry) - (idFieldEnd(entry) - idFieldStart(entry));
     }
 
-    private void readMember(int kind, int from, int to) {
-        boolean needsKey = true;
-        boolean needsId = kind == ENTERED;
-        int key = 0;
-        int idFieldStart = from;
-        int idFieldEnd = from;
-        for (member.open(bytes, from, to); (needsKey || needsId) && member.next(); ) {
-            if (member.number() == Member.KEY_FIELD_NUMBER) {
-                key = (int) member.value();
-                needsKey = false;
-            } else if (member.number() == Member.ID_FIELD_NUMBER) {
-                idFieldStart = member.fieldStart();
-                idFieldEnd = member.end();
-                needsId = member.start() - idFieldStart != ID_PREFIX;
-            }
-        }
-        if (needsId) {
-            throw new IllegalStateException("A member entered without a valid id");
-        }
-        addEntry(kind, key, from, idFieldStart, idFieldEnd, to);
-    }
-
-    private void addLeft(int key) {
-        addEntry(LEFT, key, 0, 0, 0, 0);
+    private void addMember(int kind) {
+        addEntry(kind, change.key(), change.start(), change.idStart(), change.idEnd(), change.end());
     }
 
     private void addEntry(int kind, int key, int start, int idFieldStart, int idFieldEnd, int end) {

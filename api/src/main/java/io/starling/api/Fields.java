@@ -1,7 +1,6 @@
 package io.starling.api;
 
 import com.google.protobuf.WireFormat;
-import java.util.function.IntConsumer;
 
 /**
  * Steps through the fields of an encoded protobuf message, and says where each lies instead of copying it. It can be
@@ -91,16 +90,5 @@ public final class Fields {
 
     public Fields inside(Fields reused) {
         return reused.open(bytes(), start, end());
-    }
-
-    /** Passes on the values of a repeated uint32 field, packed or not. */
-    public void eachUInt32(IntConsumer action) {
-        if (type() == WireFormat.WIRETYPE_VARINT) {
-            action.accept((int) value);
-            return;
-        }
-        for (Cursor packed = new Cursor().open(bytes(), start, end()); packed.hasMore(); ) {
-            action.accept((int) packed.varint());
-        }
     }
 }

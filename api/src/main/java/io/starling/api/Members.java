@@ -193,7 +193,7 @@ public final class Members {
             placeByKey.put(changes.key(entry), place);
         }
         // The id's field has its length just before it, as the column does.
-        int from = changes.idFieldStart(entry) + ChangeList.ID_PREFIX - 1;
+        int from = changes.idFieldStart(entry) + ChangeReader.ID_HEADER_BYTES - 1;
         System.arraycopy(changes.bytes(), from, slots, place, changes.idFieldEnd(entry) - from);
         putRest(changes, entry, place);
     }

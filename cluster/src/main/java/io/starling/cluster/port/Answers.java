@@ -5,15 +5,21 @@ import io.starling.api.v1.Answer;
 import java.util.Iterator;
 
 /**
- * The parts of a one-shot query's answer, each assembled on the thread that asks for it. There is at least one. A nearest
- * query's members come in rank order, and those of a circle or an area in no order.
+ * The parts of a one-shot query's answer, each assembled on the thread that asks for it. There is at least one, and each
+ * is an encoded {@link Answer} small enough for any client's default message size. A nearest query's members come in rank
+ * order, and those of a circle or an area in no order.
  */
-public interface Answers extends Iterator<Answer> {
-    /** The next part as an encoded {@link Answer}, small enough for any client's default message size. */
-    ByteString nextEncoded();
+public interface Answers extends Iterator<ByteString> {
+    /** Parts that follow each other are one message. */
+    default ByteString joined() {
+        ByteString whole = next();
+        while (hasNext()) {
+            whole = whole.concat(next());
+        }
+        return whole;
+    }
 
-    @Override
-    default Answer next() {
-        return Encodings.parse(Answer.parser(), nextEncoded());
+    default Answer decoded() {
+        return Encodings.parse(Answer.parser(), joined());
     }
 }

@@ -2,6 +2,7 @@ package io.starling.cluster.queries;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.Bytes;
+import io.starling.api.ChangeReader;
 import io.starling.api.v1.Answer;
 import io.starling.cluster.port.Answers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -75,7 +76,7 @@ final class AnswerParts implements Answers {
     }
 
     @Override
-    public ByteString nextEncoded() {
+    public ByteString next() {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
@@ -120,16 +121,16 @@ final class AnswerParts implements Answers {
 
     /** A key occurs once at most in a change, so what is noted here bears only on earlier changes. */
     private void read(Bytes change) {
-        reader.open(change.array(), change.from(), change.size());
+        reader.open(change.array(), change.from(), change.to());
         while (reader.next()) {
-            switch (reader.step) {
+            switch (reader.step()) {
                 case RESET -> {}
-                case LEFT -> leftLater.add(reader.key);
-                case MOVED -> movedLater.putIfAbsent(reader.key, member());
+                case LEFT -> leftLater.add(reader.key());
+                case MOVED -> movedLater.putIfAbsent(reader.key(), member());
                 case ENTERED -> {
-                    if (!leftLater.contains(reader.key)) {
+                    if (!leftLater.contains(reader.key())) {
                         Found entered = member();
-                        Found moved = movedLater.get(reader.key);
+                        Found moved = movedLater.get(reader.key());
                         found.add(moved == null ? entered : new Found(moved.fields, moved.meters, entered.id, true));
                     }
                 }
@@ -139,9 +140,9 @@ final class AnswerParts implements Answers {
 
     private Found member() {
         return new Found(
-                new Bytes(reader.bytes(), reader.start, reader.end),
-                reader.meters,
-                new Bytes(reader.bytes(), reader.idStart, reader.idEnd),
+                new Bytes(reader.bytes(), reader.start(), reader.end()),
+                reader.meters(),
+                new Bytes(reader.bytes(), reader.idStart(), reader.idEnd()),
                 false);
     }
 }

@@ -39,6 +39,10 @@ final class Freshness {
         return newest.getFloor() != 0 && newest.getAskedNanos() - arrivedNanos > 0;
     }
 
+    boolean shedding() {
+        return newest.getShedding();
+    }
+
     long floor() {
         return newest.getFloor();
     }

@@ -21,6 +21,12 @@ final class Frontier {
     /** Above the time between anchors, so that hosts which skip different snapshots can still meet. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(220);
 
+    /**
+     * While the cluster sheds load, all queries are stale anyway and the hosts take turns at being last. To mark each
+     * one's queries and unmark them again would add work just when there is none to spare.
+     */
+    private static final long OVERLOADED_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long CAUGHT_UP_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
     /** A backlog is published in strides. A client takes one long step's silence for a death, and moves its queries. */
@@ -75,8 +81,8 @@ final class Frontier {
     }
 
     /** Stops waiting for hosts that lack a snapshot which another reported long ago. */
-    void leaveOutStragglers() {
-        long longAgo = env.nanos() - PATIENCE_NANOS;
+    void leaveOutStragglers(boolean shedding) {
+        long longAgo = env.nanos() - (shedding ? OVERLOADED_PATIENCE_NANOS : PATIENCE_NANOS);
         long overdue = 0;
         for (HostLink link : links) {
             overdue = Math.max(overdue, link.awaited ? link.queuedBefore(longAgo) : 0);

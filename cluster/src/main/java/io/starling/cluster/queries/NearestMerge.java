@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -72,7 +73,7 @@ final class NearestMerge {
     /** Applies the change at which the reader was opened. Parts need not stand at one snapshot meanwhile. */
     void apply(int part, ChangeReader change) {
         while (change.next()) {
-            switch (change.step) {
+            switch (change.step()) {
                 case RESET -> {
                     for (int rank = size - 1; rank >= 0; rank--) {
                         if (rows[order[rank] * COLUMNS + PART] == part) {
@@ -80,9 +81,9 @@ final class NearestMerge {
                         }
                     }
                 }
-                case LEFT -> leave(rankOf(part, change.key));
+                case LEFT -> leave(rankOf(part, change.key()));
                 case ENTERED -> enter(part, change);
-                case MOVED -> move(rankOf(part, change.key), change);
+                case MOVED -> move(rankOf(part, change.key()), change);
             }
         }
     }
@@ -114,20 +115,20 @@ final class NearestMerge {
     }
 
     private void enter(int part, ChangeReader member) {
-        reserve(size == order.length ? Math.max(USUAL_SLOTS, 2 * size) : order.length, member.end - member.start);
+        reserve(size == order.length ? Math.max(USUAL_SLOTS, 2 * size) : order.length, member.end() - member.start());
         int slot = order[size++];
         int row = slot * COLUMNS;
-        rows[row + KEY] = member.key;
+        rows[row + KEY] = member.key();
         rows[row + PART] = part;
-        rows[row + ID_BYTES] = member.idEnd - member.idStart;
+        rows[row + ID_BYTES] = member.idEnd() - member.idStart();
         rows[row + STATE] = UNSENT;
-        System.arraycopy(member.bytes(), member.idStart, encoded, slot * slotBytes, rows[row + ID_BYTES]);
+        System.arraycopy(member.bytes(), member.idStart(), encoded, slot * slotBytes, rows[row + ID_BYTES]);
         store(size - 1, member);
     }
 
     private void move(int rank, ChangeReader member) {
         int row = order[rank] * COLUMNS;
-        reserve(order.length, rows[row + ID_BYTES] + member.end - member.start);
+        reserve(order.length, rows[row + ID_BYTES] + member.end() - member.start());
         if (rows[row + STATE] == SENT) {
             rows[row + STATE] = SENT_AND_CHANGED;
         }
@@ -147,12 +148,12 @@ final class NearestMerge {
     private void store(int rank, ChangeReader member) {
         int slot = order[rank];
         int idBytes = rows[slot * COLUMNS + ID_BYTES];
-        int head = member.idStart - member.start;
-        int tail = member.end - member.idEnd;
-        System.arraycopy(member.bytes(), member.start, encoded, slot * slotBytes + idBytes, head);
-        System.arraycopy(member.bytes(), member.idEnd, encoded, slot * slotBytes + idBytes + head, tail);
+        int head = member.idStart() - member.start();
+        int tail = member.end() - member.idEnd();
+        System.arraycopy(member.bytes(), member.start(), encoded, slot * slotBytes + idBytes, head);
+        System.arraycopy(member.bytes(), member.idEnd(), encoded, slot * slotBytes + idBytes + head, tail);
         rows[slot * COLUMNS + BYTES] = idBytes + head + tail;
-        meters[slot] = member.meters;
+        meters[slot] = member.meters();
         for (; rank > 0 && precedes(slot, order[rank - 1]); rank--) {
             order[rank] = order[rank - 1];
         }

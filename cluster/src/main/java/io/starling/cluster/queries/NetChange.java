@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -55,9 +56,9 @@ final class NetChange {
         for (int index = 0; index < plan.parts.length; index++) {
             Part part = plan.parts[index];
             for (int piece = part.firstPiece; piece != Pieces.NONE; piece = pieces.following(piece)) {
-                reader.open(pieces.source(piece), pieces.offset(piece), pieces.length(piece));
+                reader.open(pieces.source(piece), pieces.offset(piece), pieces.offset(piece) + pieces.length(piece));
                 while (reader.next()) {
-                    if (reader.step != ChangeReader.Step.RESET) {
+                    if (reader.step() != ChangeReader.Step.RESET) {
                         note(index, piece);
                     } else {
                         Invariant.check(
@@ -84,28 +85,28 @@ final class NetChange {
     }
 
     private void note(int part, int piece) {
-        Fate fate = fateOf(reader.key);
+        Fate fate = fateOf(reader.key());
         if (fate.lastSeenIn != part) {
             fate.lastSeenIn = part;
-            fate.wasMember |= reader.step != ChangeReader.Step.ENTERED;
+            fate.wasMember |= reader.step() != ChangeReader.Step.ENTERED;
         }
         if (fate.heldBy != NO_PART && fate.heldBy != part) {
             return; // It ended up in an earlier part, so it only passes through this one.
         }
-        if (reader.step == ChangeReader.Step.LEFT) {
+        if (reader.step() == ChangeReader.Step.LEFT) {
             fate.heldBy = NO_PART;
             return;
         }
         fate.heldBy = part;
         fate.piece = piece;
-        fate.start = reader.start;
-        fate.gap = reader.idStart;
-        fate.gapEnd = reader.idEnd;
-        fate.end = reader.end;
-        if (reader.step == ChangeReader.Step.ENTERED) {
+        fate.start = reader.start();
+        fate.gap = reader.idStart();
+        fate.gapEnd = reader.idEnd();
+        fate.end = reader.end();
+        if (reader.step() == ChangeReader.Step.ENTERED) {
             fate.idPiece = piece;
-            fate.idFrom = reader.idStart;
-            fate.idTo = reader.idEnd;
+            fate.idFrom = reader.idStart();
+            fate.idTo = reader.idEnd();
         }
     }
 

@@ -63,6 +63,11 @@ final class Pieces {
         return lengths[piece];
     }
 
+    /** Reads the byte before the piece, which is in its entry, to bring the piece into the cache. */
+    int touch(int piece) {
+        return source(piece)[offsets[piece] - 1];
+    }
+
     int following(int piece) {
         return following[piece];
     }

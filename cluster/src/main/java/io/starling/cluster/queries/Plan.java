@@ -39,6 +39,9 @@ final class Plan {
     /** The subscriber's result is this plan's, whole, and not listed as stale. */
     boolean current;
 
+    /** The last change that the subscriber had was marked {@code more}. */
+    boolean inPieces;
+
     boolean touched;
     boolean ended;
 
@@ -59,6 +62,7 @@ final class Plan {
         mostMeters = 0;
         published = false;
         current = false;
+        inPieces = false;
         ended = false;
         for (Part part : parts) {
             part.begin(routes.get(part.index));

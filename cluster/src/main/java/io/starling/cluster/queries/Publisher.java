@@ -1,6 +1,7 @@
 package io.starling.cluster.queries;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.region.PartialEntries;
@@ -46,7 +47,7 @@ final class Publisher {
         this.plans = plans;
         pieces = plans.pieces;
         netChange = new NetChange(pieces);
-        prefetcher = new Prefetcher(plans.parts);
+        prefetcher = new Prefetcher(plans.parts, pieces);
     }
 
     /**
@@ -82,7 +83,11 @@ final class Publisher {
             });
             changed.forEach(link -> link.marked = false);
         }
-        for (Plan plan : touched) {
+        for (int i = 0; i < touched.size(); i++) {
+            if (i % Prefetcher.BATCH == 0) {
+                prefetcher.fetch(touched, i);
+            }
+            Plan plan = touched.get(i);
             plan.touched = false;
             if (!plan.ended) {
                 publish(plan, frontier);
@@ -121,7 +126,7 @@ final class Publisher {
         if (merge == null) {
             pieces.add(part, entry.bytes(), entry.changeOffset(), entry.changeLength());
         } else {
-            reader.open(entry.bytes(), entry.changeOffset(), entry.changeLength());
+            reader.open(entry.bytes(), entry.changeOffset(), entry.changeOffset() + entry.changeLength());
             merge.apply(part.index, reader);
         }
         touch(part.plan);
@@ -224,9 +229,10 @@ final class Publisher {
             bytes = change.array();
             length = change.size();
         }
-        // After pieces with `more`, even an empty change is news. After a pause it is harmless.
-        if (length > 0 || (!more && !plan.current)) {
+        // After pieces with `more`, even an empty change is news.
+        if (length > 0 || (plan.inPieces && !more)) {
             plan.stream.result(plan.number, bytes, offset, length, more, more || !plan.current);
+            plan.inPieces = more;
         }
         change.clear(KEPT_CHANGE_BYTES);
         for (Part part : plan.parts) {

@@ -230,7 +230,7 @@ public final class QueryGateway implements Actor, QueryPort {
                 ticking = false;
                 ticked = true;
                 barrierAsked = false;
-                frontier.leaveOutStragglers();
+                frontier.leaveOutStragglers(freshness.shedding());
                 streams.endHopeless();
             });
         }

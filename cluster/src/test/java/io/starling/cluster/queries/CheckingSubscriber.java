@@ -47,6 +47,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     long backlogBytes;
     String ending = "";
     int frames;
+    int results;
     int pieces;
     int progressesWithStaleness;
     long longestSilenceNanos;
@@ -146,6 +147,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
                 .as("only members leave, only others enter")
                 .isEqualTo(expectedSize);
         snapshot = at;
+        results++;
         watched.begun = true;
         watched.partial = result.getMore();
         if (result.getMore()) {

@@ -127,6 +127,26 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void aLateHostAddsNoResultsAndInAnOverloadNoExceptions() {
+        Rig rig = new Rig(3, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig);
+        subscriber.watch("south-west", nearest(-Town.STEP_E7, 1, 0), false, 0);
+        subscriber.watch("north-east", nearest((Town.STEPS + 1) * Town.STEP_E7, 1, 0), false, 0);
+        rig.world.runFor(millis(200));
+        for (boolean shedding : new boolean[] {false, true}) {
+            rig.shedding = shedding;
+            rig.world.node("h3").pause();
+            rig.world.runFor(millis(600));
+            assertThat(subscriber.progress.getExceptCount()).isEqualTo(shedding ? 0 : 1);
+            assertThat(subscriber.progress.getStale()).isEqualTo(shedding);
+            rig.shedding = false;
+            rig.world.node("h3").resume();
+            assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
+        }
+        assertThat(subscriber.results).as("nobody is outside the town").isEqualTo(2);
+    }
+
+    @Test
     void aGatewayThatIsCutOffMarksItsStreamsAndRefuses() {
         Rig rig = new Rig(4, OBJECTS);
         CheckingSubscriber subscriber = watchMany(rig);
@@ -171,9 +191,22 @@ final class QueryGatewayTest {
                 .build();
         subscriber.watch("all", all, true, 0);
         ask(rig, all);
+        List<Integer> partSizes = new ArrayList<>();
+        rig.gateway.query(all, new Reply<>() {
+            @Override
+            public void done(Answers parts) {
+                parts.forEachRemaining(part -> partSizes.add(part.size()));
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                throw new AssertionError(reason);
+            }
+        });
         assertThat(rig.world.runUntil(() -> subscriber.allFresh() && !outcomes.isEmpty(), millis(1000)))
                 .isTrue();
         assertThat(subscriber.pieces).isPositive();
+        assertThat(partSizes).hasSizeGreaterThan(1).allMatch(bytes -> bytes < 300_000);
         assertThat(outcomes).containsExactly("answered");
     }
 
@@ -265,11 +298,7 @@ final class QueryGatewayTest {
         rig.gateway.query(query, new Reply<>() {
             @Override
             public void done(Answers parts) {
-                Answer.Builder whole = Answer.newBuilder();
-                parts.forEachRemaining(part -> {
-                    assertThat(part.getSerializedSize()).isLessThan(300_000);
-                    whole.mergeFrom(part);
-                });
+                Answer whole = parts.decoded();
                 List<Member> members = new ArrayList<>(whole.getMembersList());
                 if (!query.hasNearest()) {
                     members.sort(Members.RANK);

@@ -43,6 +43,7 @@ final class Rig {
     final QueryGateway gateway;
     long snapshot = SimNode.EPOCH_MICROS;
     boolean cutsReachGateway = true;
+    boolean shedding;
 
     private final Map<Long, Region> regions = new LinkedHashMap<>();
     private final Map<Long, RegionReport> reports = new HashMap<>();
@@ -249,6 +250,7 @@ final class Rig {
             Cut.Builder cut = Cut.newBuilder()
                     .setSnapshot(snapshot)
                     .setFloor(snapshot)
+                    .setShedding(shedding)
                     .setAskedNanos(agent.nanos())
                     .setCoveredNanos(agent.nanos());
             agent.send(

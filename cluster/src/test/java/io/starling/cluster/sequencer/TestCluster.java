@@ -16,7 +16,6 @@ import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,11 +103,11 @@ final class TestCluster {
         Query query = Query.newBuilder()
                 .setCircle(Circle.newBuilder().setLon(lon).setLat(50).setMeters(1e6))
                 .build();
-        List<Iterator<Answer>> answers = new ArrayList<>();
+        List<Answer> answers = new ArrayList<>();
         nodes.get(name(0)).ports().orElseThrow().queries().query(query, new Reply<>() {
             @Override
             public void done(Answers parts) {
-                answers.add(parts);
+                answers.add(parts.decoded());
             }
 
             @Override
@@ -118,7 +117,7 @@ final class TestCluster {
         });
         world.runUntil(() -> !answers.isEmpty(), World.millis(10_000));
         List<Long> seqs = new ArrayList<>();
-        answers.get(0).forEachRemaining(part -> part.getMembersList().forEach(member -> seqs.add(member.getSeq())));
+        answers.get(0).getMembersList().forEach(member -> seqs.add(member.getSeq()));
         return seqs;
     }
 

@@ -35,9 +35,7 @@ final class Readers {
             long askedNanos = world.nanos();
             String what = "a query at " + gateway.machine.name();
             gateway.ports.queries().query(query, await(gateway, parts -> {
-                Answer.Builder whole = Answer.newBuilder();
-                parts.forEachRemaining(whole::mergeFrom);
-                Answer answer = whole.build();
+                Answer answer = parts.decoded();
                 history.requireAtLeast(what, answer.getSnapshot(), least);
                 if (!answer.getStale()) {
                     history.covers(what, answer.getSnapshot(), askedNanos - History.FRESH_NANOS);

@@ -88,7 +88,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
             }
 
             @Override
-            public ByteString nextEncoded() {
+            public ByteString next() {
                 int from = Math.max(0, given);
                 given = Math.min(from + 4000, whole.getMembersCount());
                 return whole.toBuilder()

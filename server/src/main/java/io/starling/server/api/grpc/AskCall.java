@@ -55,13 +55,9 @@ final class AskCall extends RepliedCall<Questions> {
     }
 
     private record Asked(long number, Consumer<ByteString> reply) implements Reply<Answers> {
-        /** Encoded parts that follow each other are the whole answer. */
         @Override
         public void done(Answers parts) {
-            ByteString answer = parts.nextEncoded();
-            while (parts.hasNext()) {
-                answer = answer.concat(parts.nextEncoded());
-            }
+            ByteString answer = parts.joined();
             byte[] encoded = new byte
                     [CodedOutputStream.computeUInt64Size(Answered.NUMBER_FIELD_NUMBER, number)
                             + CodedOutputStream.computeBytesSize(Answered.ANSWER_FIELD_NUMBER, answer)];

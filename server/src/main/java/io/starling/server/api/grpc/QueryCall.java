@@ -47,7 +47,7 @@ final class QueryCall extends SingleCall<Query> {
                 drained();
                 return;
             }
-            send(parts.nextEncoded());
+            send(parts.next());
         }
         finish();
     }

@@ -1,19 +1,21 @@
 package io.starling.server.api.http;
 
-import io.starling.api.Members;
-import io.starling.api.v1.Change;
-import io.starling.api.v1.Member;
+import io.starling.api.ChangeReader;
+import io.starling.server.api.json.MemberFields;
 import io.starling.server.api.json.ResultWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One standing query's members, and how they differ from what its reader was last told. */
+/**
+ * One standing query's members, and how they differ from what its reader was last told. Each member is an array with
+ * its encoded fields, the id's first.
+ */
 final class HeldResult {
     /**
      * What the reader asked for.
@@ -28,19 +30,17 @@ final class HeldResult {
 
     /** One object as the reader knows it and as it is now. Null means outside the result. */
     private static final class Touched {
-        final @Nullable Member told;
+        final byte @Nullable [] told;
+        byte @Nullable [] now;
 
-        @Nullable
-        Member now;
-
-        Touched(@Nullable Member told) {
+        Touched(byte @Nullable [] told) {
             this.told = told;
         }
     }
 
     final Wishes wishes;
-    private final Map<Integer, Member> byKey = new HashMap<>();
-
+    /** In the order of their entry, which is much that of their places in memory. */
+    private final Int2ObjectLinkedOpenHashMap<byte[]> byKey = new Int2ObjectLinkedOpenHashMap<>(0);
     /** By id, because a reset may give an object another key. */
     private Map<String, Touched> touched = new LinkedHashMap<>();
 
@@ -56,41 +56,39 @@ final class HeldResult {
         return byKey.size();
     }
 
-    void apply(Change change, long snapshot, boolean stale) {
+    /** Applies the change at which the reader was opened. */
+    void apply(ChangeReader change, long snapshot, boolean stale) {
         this.snapshot = snapshot;
         this.stale = stale;
-        if (change.getReset()) {
-            byKey.values().forEach(member -> touch(member, member, null));
-            byKey.clear();
-        }
-        for (int key : change.getLeftList()) {
-            Member before = byKey.remove(key);
-            if (before != null) {
-                touch(before, before, null);
+        while (change.next()) {
+            switch (change.step()) {
+                case RESET -> {
+                    byKey.values().forEach(this::onLeft);
+                    byKey.clear();
+                }
+                case LEFT -> onLeft(byKey.remove(change.key()));
+                case ENTERED -> {
+                    byte[] entered = join(change.bytes(), change.idStart(), change);
+                    onLeft(byKey.put(change.key(), entered));
+                    touch(entered, null, entered);
+                }
+                case MOVED -> {
+                    byte[] before = byKey.get(change.key());
+                    if (before == null) {
+                        throw new IllegalStateException("Object " + change.key() + " moved but is no member");
+                    }
+                    byte[] after = join(before, 0, change);
+                    byKey.put(change.key(), after);
+                    touch(before, before, after);
+                }
             }
-        }
-        for (Member entered : change.getEnteredList()) {
-            Member before = byKey.put(entered.getKey(), entered);
-            if (before != null) {
-                touch(before, before, null);
-            }
-            touch(entered, null, entered);
-        }
-        for (Member moved : change.getMovedList()) {
-            Member before = byKey.get(moved.getKey());
-            if (before == null) {
-                throw new IllegalStateException("Object " + moved.getKey() + " moved but is no member");
-            }
-            Member after = moved.toBuilder().setId(before.getId()).build();
-            byKey.put(moved.getKey(), after);
-            touch(before, before, after);
         }
     }
 
     /** Writes a line if there is news. The result must be whole. */
     void tell(ResultWriter out) throws IOException {
-        List<Member> entered = new ArrayList<>();
-        List<Member> moved = new ArrayList<>();
+        List<byte[]> entered = new ArrayList<>();
+        List<byte[]> moved = new ArrayList<>();
         List<String> left = new ArrayList<>();
         touched.forEach((id, object) -> {
             if (object.now == null) {
@@ -99,7 +97,7 @@ final class HeldResult {
                 }
             } else if (object.told == null) {
                 entered.add(object.now);
-            } else if (wishes.moves() && !samePlace(object.told, object.now)) {
+            } else if (wishes.moves() && !fieldsOf(object.told).samePlace(fieldsOf(object.now))) {
                 moved.add(object.now);
             }
         });
@@ -120,22 +118,42 @@ final class HeldResult {
         told = true;
     }
 
-    private void write(ResultWriter out, String field, Collection<Member> members) throws IOException {
-        Iterable<Member> ordered =
-                wishes.ranked() ? members.stream().sorted(Members.RANK).toList() : members;
-        out.members(field, ordered, snapshot, wishes.measured());
+    private void write(ResultWriter out, String field, Collection<byte[]> members) throws IOException {
+        Iterable<byte[]> ordered = wishes.ranked()
+                ? members.stream()
+                        .map(HeldResult::fieldsOf)
+                        .sorted(MemberFields.RANK)
+                        .map(MemberFields::bytes)
+                        .toList()
+                : members;
+        out.encodedMembers(field, ordered, snapshot, wishes.measured());
     }
 
-    private void touch(Member which, @Nullable Member before, @Nullable Member after) {
-        if (told) {
-            touched.computeIfAbsent(which.getId(), id -> new Touched(before)).now = after;
+    private void onLeft(byte @Nullable [] member) {
+        if (member != null) {
+            touch(member, member, null);
         }
     }
 
-    /** With look-ahead, a new speed or heading changes the distance, and so perhaps the order, in the same place. */
-    private static boolean samePlace(Member one, Member other) {
-        return one.getLonE7() == other.getLonE7()
-                && one.getLatE7() == other.getLatE7()
-                && one.getMeters() == other.getMeters();
+    private void touch(byte[] which, byte @Nullable [] before, byte @Nullable [] after) {
+        if (told) {
+            touched.computeIfAbsent(fieldsOf(which).id(), id -> new Touched(before)).now = after;
+        }
+    }
+
+    /** An id's field, and then the other fields of the member at the reader. */
+    private static byte[] join(byte[] idSource, int idStart, ChangeReader member) {
+        int id = ChangeReader.ID_HEADER_BYTES + idSource[idStart + 1];
+        int head = member.idStart() - member.start();
+        int tail = member.end() - member.idEnd();
+        byte[] joined = new byte[id + head + tail];
+        System.arraycopy(idSource, idStart, joined, 0, id);
+        System.arraycopy(member.bytes(), member.start(), joined, id, head);
+        System.arraycopy(member.bytes(), member.idEnd(), joined, id + head, tail);
+        return joined;
+    }
+
+    private static MemberFields fieldsOf(byte[] member) {
+        return new MemberFields().read(member);
     }
 }

@@ -141,7 +141,7 @@ final class Routes {
             ports.queries()
                     .query(
                             query,
-                            exchange.reply(answer -> exchange.answer(output -> output.results.answer(query, answer))));
+                            exchange.reply(parts -> exchange.answer(output -> output.results.answer(query, parts))));
         }));
     }
 

@@ -1,9 +1,8 @@
 package io.starling.server.api.http;
 
+import io.starling.api.ChangeReader;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
-import io.starling.api.v1.Result;
-import io.starling.api.v1.WatchFrame;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.json.Line;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,6 +37,7 @@ final class WatchLines {
     final Pings pings = new Pings();
     private final LineOutput output;
     private final Budget.Account memory;
+    private final ChangeReader change = new ChangeReader();
     private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
     private final Map<String, Integer> numbers = new HashMap<>();
     private final Map<Integer, HeldResult> results = new HashMap<>();
@@ -56,23 +57,23 @@ final class WatchLines {
     }
 
     /** Writes what the frames say. Throws a {@link Refusal}, between two lines, when the results do not fit. */
-    void write(List<WatchFrame> frames) throws IOException {
+    void write(List<Frame> frames) throws IOException {
         takeUnanswerableSteps();
         int lastProgress = frames.size() - 1;
-        while (lastProgress >= 0 && !frames.get(lastProgress).hasProgress()) {
+        while (lastProgress >= 0 && frames.get(lastProgress).progress == null) {
             lastProgress--;
         }
         for (int i = 0; i < frames.size(); i++) {
-            WatchFrame frame = frames.get(i);
-            for (Receipt receipt : frame.getReceiptsList()) {
+            Frame frame = frames.get(i);
+            for (Receipt receipt : frame.receipts) {
                 onReceipt(receipt);
             }
-            for (Result result : frame.getResultsList()) {
+            for (Frame.Item result : frame.results) {
                 onResult(result, frame);
             }
             if (i == lastProgress) {
                 tellResults();
-                tellProgress(frame.getProgress());
+                tellProgress(Objects.requireNonNull(frame.progress));
             }
         }
         tellResults();
@@ -126,18 +127,20 @@ final class WatchLines {
         }
     }
 
-    private void onResult(Result result, WatchFrame frame) throws IOException {
-        HeldResult held = results.get(result.getNumber());
+    private void onResult(Frame.Item result, Frame frame) throws IOException {
+        HeldResult held = results.get(result.number());
         if (held == null) {
             return; // The reader has dropped it, and the gateway had not heard yet.
         }
-        if (!result.getMore()) {
+        if (!result.more()) {
             untold.add(held);
         } else if (untold.remove(held)) {
             held.tell(output.results); // It will not be whole again for a while.
         }
         int before = held.size();
-        held.apply(result.getChange(), frame.getSnapshot(), frame.getStale());
+        change.open(
+                result.change().array(), result.change().from(), result.change().to());
+        held.apply(change, frame.snapshot, frame.stale);
         hold(MEMBER_BYTES * (held.size() - before));
     }
 

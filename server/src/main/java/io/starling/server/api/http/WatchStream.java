@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelOption;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
-import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
@@ -41,7 +40,7 @@ final class WatchStream implements QueryPort.Subscriber {
     private final LineOutput output;
     private final WatchLines lines;
     private final QueryPort.Stream gateway;
-    private final Queue<ByteString> frames = new ConcurrentLinkedQueue<>();
+    private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
     private final AtomicLong backlogBytes = new AtomicLong();
 
     /** Set from the start, so that nothing is written before the first line. */
@@ -126,7 +125,7 @@ final class WatchStream implements QueryPort.Subscriber {
     @Override
     public void frame(ByteString frame) {
         backlogBytes.addAndGet(frame.size());
-        frames.add(ByteString.copyFrom(frame.asReadOnlyByteBuffer()));
+        frames.add(frame.toByteArray());
         schedule();
     }
 
@@ -155,11 +154,11 @@ final class WatchStream implements QueryPort.Subscriber {
     private void write() throws IOException {
         scheduled.set(false);
         String reason = lastWord;
-        List<WatchFrame> parsed = new ArrayList<>();
+        List<Frame> parsed = new ArrayList<>();
         long bytes = 0;
-        for (ByteString frame = frames.poll(); frame != null; frame = frames.poll()) {
-            parsed.add(WatchFrame.parseFrom(frame));
-            bytes += frame.size();
+        for (byte[] frame = frames.poll(); frame != null; frame = frames.poll()) {
+            parsed.add(new Frame(frame));
+            bytes += frame.length;
         }
         try {
             lines.write(parsed);

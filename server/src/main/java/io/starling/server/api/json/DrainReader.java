@@ -4,7 +4,7 @@ import io.starling.api.v1.DrainRequest;
 
 /** Reads the JSON form of a drain. */
 public final class DrainReader {
-    private static final Fields DRAIN = new Fields("node", "undo");
+    private static final FieldNames DRAIN = new FieldNames("node", "undo");
 
     private DrainReader() {}
 

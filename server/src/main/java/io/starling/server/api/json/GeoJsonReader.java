@@ -13,7 +13,8 @@ import java.util.Set;
 
 /** Reads GeoJSON into the union of its polygons. Members may come in any order, and foreign ones are skipped. */
 final class GeoJsonReader {
-    private static final Fields MEMBERS = new Fields("type", "coordinates", "geometry", "geometries", "features");
+    private static final FieldNames MEMBERS =
+            new FieldNames("type", "coordinates", "geometry", "geometries", "features");
 
     /** One misplaced brace puts these inside the area, where skipping them would widen the result. */
     private static final Set<String> OF_THE_QUERY =

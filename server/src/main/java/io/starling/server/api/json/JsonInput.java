@@ -87,13 +87,13 @@ final class JsonInput {
     }
 
     /** Hands each field of an object to the reader, and returns the set of those that it had. */
-    int object(Fields fields, FieldReader reader) throws IOException {
+    int object(FieldNames fields, FieldReader reader) throws IOException {
         return object(fields, reader, name -> {
             throw BadInput.of("unknown field %s; the fields here are %s", BadInput.quote(path()), fields.describe(-1));
         });
     }
 
-    int object(Fields fields, FieldReader known, FieldReader unknown) throws IOException {
+    int object(FieldNames fields, FieldReader known, FieldReader unknown) throws IOException {
         expect(token() == JsonToken.START_OBJECT, "an object");
         int seen = 0;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -109,7 +109,7 @@ final class JsonInput {
     }
 
     /** Call it after an object has been read. */
-    void require(Fields fields, int seen, int needed) {
+    void require(FieldNames fields, int seen, int needed) {
         int missing = needed & ~seen;
         if (missing != 0) {
             String path = path();

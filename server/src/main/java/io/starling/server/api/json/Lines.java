@@ -21,7 +21,7 @@ public final class Lines {
     private static final String[] OTHER_NAMES = {
         "op", "at", "add", "drop", "if", "key", "query", "version", "moves", "changes", "token"
     };
-    private static final Fields ALL = new Fields(ObjectArrays.concat(
+    private static final FieldNames ALL = new FieldNames(ObjectArrays.concat(
             ObjectArrays.concat(OTHER_NAMES, UPDATE_NAMES, String.class), QueryReader.NAMES, String.class));
 
     private static final int COMMON = ALL.setOf("op", "at");

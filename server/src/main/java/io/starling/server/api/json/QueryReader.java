@@ -14,10 +14,10 @@ import java.util.List;
 public final class QueryReader {
     static final String[] NAMES = {"nearest", "circle", "within", "filter", "exclude", "aheadSeconds", "sampleOneIn"};
 
-    private static final Fields QUERY = new Fields(NAMES);
-    private static final Fields NEAREST = new Fields("lon", "lat", "k", "maxMeters");
-    private static final Fields CIRCLE = new Fields("lon", "lat", "meters");
-    private static final Fields FILTER = new Fields("all", "any", "none");
+    private static final FieldNames QUERY = new FieldNames(NAMES);
+    private static final FieldNames NEAREST = new FieldNames("lon", "lat", "k", "maxMeters");
+    private static final FieldNames CIRCLE = new FieldNames("lon", "lat", "meters");
+    private static final FieldNames FILTER = new FieldNames("all", "any", "none");
 
     private QueryReader() {}
 

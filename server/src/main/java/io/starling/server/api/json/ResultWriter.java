@@ -2,8 +2,12 @@ package io.starling.server.api.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.starling.api.Bytes;
+import io.starling.api.Fields;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.GetReply;
@@ -23,6 +27,7 @@ public final class ResultWriter {
     private static final long E7 = 10_000_000;
 
     private final JsonGenerator json;
+    private final MemberFields fields = new MemberFields();
     private final char[] digits = new char[24];
 
     public ResultWriter(JsonGenerator json) {
@@ -35,20 +40,35 @@ public final class ResultWriter {
 
     /** The line that answers a one-shot query. */
     public void answer(Query query, Answer answer) throws IOException {
-        answer(query, List.of(answer).iterator());
+        answer(query, Iterators.singletonIterator(answer.toByteString()));
     }
 
-    /** The same, from one or more parts. It holds one part at a time. */
-    public void answer(Query query, Iterator<Answer> parts) throws IOException {
-        Answer first = parts.next();
+    /** The same, from one or more encoded parts. It holds one part at a time. */
+    public void answer(Query query, Iterator<ByteString> parts) throws IOException {
+        Bytes part = Bytes.of(parts.next());
+        long snapshot = 0;
+        boolean stale = false;
+        for (Fields field = new Fields(part.array(), part.from(), part.to()); field.next(); ) {
+            snapshot = field.number() == Answer.SNAPSHOT_FIELD_NUMBER ? field.value() : snapshot;
+            stale |= field.number() == Answer.STALE_FIELD_NUMBER && field.value() != 0;
+        }
         json.writeStartObject();
-        snapshot(first.getSnapshot(), first.getStale());
-        Iterator<Member> members = Iterators.concat(
-                first.getMembersList().iterator(),
-                Iterators.concat(
-                        Iterators.transform(parts, part -> part.getMembersList().iterator())));
-        members("objects", () -> members, first.getSnapshot(), !query.hasWithin());
+        snapshot(snapshot, stale);
+        json.writeArrayFieldStart("objects");
+        membersOf(part, snapshot, !query.hasWithin());
+        while (parts.hasNext()) {
+            membersOf(Bytes.of(parts.next()), snapshot, !query.hasWithin());
+        }
+        json.writeEndArray();
         endLine();
+    }
+
+    private void membersOf(Bytes answer, long snapshot, boolean measured) throws IOException {
+        for (Fields field = new Fields(answer.array(), answer.from(), answer.to()); field.next(); ) {
+            if (field.number() == Answer.MEMBERS_FIELD_NUMBER) {
+                member(fields.read(field.bytes(), field.start(), field.end()), snapshot, measured);
+            }
+        }
     }
 
     /** Starts a line about a standing query, which {@link #endLine} ends. */
@@ -65,28 +85,48 @@ public final class ResultWriter {
         json.writeBooleanField("stale", stale);
     }
 
-    /** Writes an array of members. They are {@code measured} when the query has a centre to count distances from. */
-    public void members(String field, Iterable<Member> members, long snapshot, boolean measured) throws IOException {
+    /** Writes an array of encoded members. They are {@code measured} when the query has a centre. */
+    public void encodedMembers(String field, Iterable<byte[]> members, long snapshot, boolean measured)
+            throws IOException {
         json.writeArrayFieldStart(field);
-        for (Member member : members) {
-            json.writeStartObject();
-            json.writeStringField("id", member.getId());
-            if (member.getEpoch() != 0) {
-                json.writeNumberField("epoch", member.getEpoch());
+        for (byte[] member : members) {
+            member(fields.read(member), snapshot, measured);
+        }
+        json.writeEndArray();
+    }
+
+    public void members(String field, List<Member> members, long snapshot, boolean measured) throws IOException {
+        encodedMembers(field, Lists.transform(members, Member::toByteArray), snapshot, measured);
+    }
+
+    private void member(MemberFields member, long snapshot, boolean measured) throws IOException {
+        json.writeStartObject();
+        json.writeFieldName("id");
+        json.writeUTF8String(member.bytes(), member.idStart, member.idEnd - member.idStart);
+        if (member.epoch != 0) {
+            json.writeNumberField("epoch", member.epoch);
+        }
+        json.writeNumberField("seq", member.seq);
+        decimalField("lon", member.lonE7);
+        decimalField("lat", member.latE7);
+        if (measured) {
+            decimalField("meters", Math.round(member.meters * 1e4) * 1000);
+        }
+        labels("tags", member, Member.TAGS_FIELD_NUMBER);
+        if (member.marked) {
+            labels("marks", member, Member.MARKS_FIELD_NUMBER);
+        }
+        json.writeNumberField("speedClass", member.speedClass);
+        json.writeNumberField("ageMs", (snapshot - member.reported) / 1000);
+        json.writeEndObject();
+    }
+
+    private void labels(String name, MemberFields member, int number) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (Fields label = member.labels(); label.next(); ) {
+            if (label.number() == number) {
+                json.writeUTF8String(label.bytes(), label.start(), label.end() - label.start());
             }
-            json.writeNumberField("seq", member.getSeq());
-            decimalField("lon", member.getLonE7());
-            decimalField("lat", member.getLatE7());
-            if (measured) {
-                decimalField("meters", Math.round(member.getMeters() * 1e4) * 1000);
-            }
-            texts("tags", member.getTagsList());
-            if (member.getMarksCount() > 0) {
-                texts("marks", member.getMarksList());
-            }
-            json.writeNumberField("speedClass", member.getSpeedClass());
-            json.writeNumberField("ageMs", (snapshot - member.getReported()) / 1000);
-            json.writeEndObject();
         }
         json.writeEndArray();
     }

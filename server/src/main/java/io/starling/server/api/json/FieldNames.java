@@ -6,11 +6,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The fields that one kind of JSON object may have. A set of them is an int with a bit for each. */
-final class Fields {
+final class FieldNames {
     private final List<String> names;
     private final Map<String, Integer> bits = new HashMap<>();
 
-    Fields(String... names) {
+    FieldNames(String... names) {
         this.names = List.of(names);
         for (int i = 0; i < names.length; i++) {
             bits.put(names[i], 1 << i);

@@ -1,0 +1,90 @@
+package io.starling.server.api.json;
+
+import io.starling.api.Fields;
+import io.starling.api.v1.Member;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+
+/** One encoded {@link Member} after another, read where it lies. */
+public final class MemberFields {
+    /** The order of a nearest result: by distance, then by the id's UTF-8 bytes. */
+    public static final Comparator<MemberFields> RANK = Comparator.<MemberFields>comparingDouble(
+                    member -> member.meters)
+            .thenComparing((one, other) -> Arrays.compareUnsigned(
+                    one.bytes(), one.idStart, one.idEnd, other.bytes(), other.idStart, other.idEnd));
+
+    private final Fields field = new Fields();
+    int idStart;
+    int idEnd;
+    long epoch;
+    long seq;
+    int lonE7;
+    int latE7;
+    double meters;
+    long reported;
+    int speedClass;
+    boolean marked;
+    private int labelsStart;
+    private int labelsEnd;
+
+    public MemberFields read(byte[] bytes, int from, int to) {
+        idStart = from;
+        idEnd = from;
+        epoch = 0;
+        seq = 0;
+        lonE7 = 0;
+        latE7 = 0;
+        meters = 0;
+        reported = 0;
+        speedClass = 0;
+        marked = false;
+        labelsStart = to;
+        labelsEnd = to;
+        for (field.open(bytes, from, to); field.next(); ) {
+            switch (field.number()) {
+                case Member.ID_FIELD_NUMBER -> {
+                    idStart = field.start();
+                    idEnd = field.end();
+                }
+                case Member.EPOCH_FIELD_NUMBER -> epoch = field.value();
+                case Member.SEQ_FIELD_NUMBER -> seq = field.value();
+                case Member.LON_E7_FIELD_NUMBER -> lonE7 = (int) field.value();
+                case Member.LAT_E7_FIELD_NUMBER -> latE7 = (int) field.value();
+                case Member.METERS_FIELD_NUMBER -> meters = field.doubleValue();
+                case Member.REPORTED_FIELD_NUMBER -> reported = field.value();
+                case Member.SPEED_CLASS_FIELD_NUMBER -> speedClass = (int) field.value();
+                case Member.TAGS_FIELD_NUMBER, Member.MARKS_FIELD_NUMBER -> {
+                    marked |= field.number() == Member.MARKS_FIELD_NUMBER;
+                    labelsStart = Math.min(labelsStart, field.fieldStart());
+                    labelsEnd = field.end();
+                }
+                default -> {}
+            }
+        }
+        return this;
+    }
+
+    public MemberFields read(byte[] member) {
+        return read(member, 0, member.length);
+    }
+
+    public String id() {
+        return new String(bytes(), idStart, idEnd - idStart, StandardCharsets.UTF_8);
+    }
+
+    /** With look-ahead, a new speed or heading changes the distance, and so perhaps the order, in the same place. */
+    public boolean samePlace(MemberFields other) {
+        return lonE7 == other.lonE7 && latE7 == other.latE7 && meters == other.meters;
+    }
+
+    /** The array that was read. */
+    public byte[] bytes() {
+        return field.bytes();
+    }
+
+    /** A run of fields that holds all the tags and marks. */
+    Fields labels() {
+        return field.open(bytes(), labelsStart, labelsEnd);
+    }
+}
