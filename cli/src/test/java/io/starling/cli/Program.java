@@ -43,9 +43,6 @@ final class Program {
                 .redirectErrorStream(true)
                 .redirectOutput(outputOf(started.size()).toFile());
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        if (arguments.startsWith("bench ")) {
-            builder.environment().put("STARLING_JAVA_OPTS", "-XX:-UseShenandoahGC"); // Not every JDK has it.
-        }
         Process process = builder.start();
         started.add(process);
         return process;

@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -164,7 +165,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         server.shutdownNow();
     }
 
-    static <T> StreamObserver<T> reader(StreamObserver<?> out, Runnable onEnd, Consumer<T> onMessage) {
+    private static <T> StreamObserver<T> reader(StreamObserver<?> out, Runnable onEnd, Consumer<T> onMessage) {
         ((ServerCallStreamObserver<?>) out).setOnCancelHandler(onEnd);
         return new StreamObserver<>() {
             @Override
@@ -182,8 +183,9 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     /** One watch stream. */
     static final class Subscriber {
-        final List<Watch> watches = new CopyOnWriteArrayList<>();
-        final List<String> unwatches = new CopyOnWriteArrayList<>();
+        final List<Watch> watches = new ArrayList<>();
+        final List<String> unwatches = new ArrayList<>();
+        final List<WatchOp> ops = new ArrayList<>();
         volatile long ping;
         long pong;
         private final StreamObserver<WatchFrame> frames;
@@ -201,6 +203,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         }
 
         private void take(WatchOp op) {
+            ops.add(op);
             switch (op.getOpCase()) {
                 case WATCH -> watches.add(op.getWatch());
                 case UNWATCH -> unwatches.add(op.getUnwatch());
