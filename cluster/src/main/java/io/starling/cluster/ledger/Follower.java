@@ -51,7 +51,7 @@ final class Follower {
             append.getStepsList().forEach(copy.log::learn);
             if (append.getTooOld()) {
                 if (entries.getAfter() == copy.applied()) {
-                    images.want(copy);
+                    images.want(copy, append.getImageBytes());
                 }
             } else if (entries.getAfter() > copy.log.length()) {
                 resume(copy);

@@ -21,6 +21,13 @@ import org.slf4j.LoggerFactory;
 final class ImageFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(ImageFetcher.class);
     private static final int MOST_FETCHES = 3;
+
+    /** 20 MB a second. An image is in memory four times on its way, and at full speed that makes collections long. */
+    private static final long NANOS_PER_BYTE = 50;
+
+    /** Larger images go quicker, so that a node still has them within a minute or two. */
+    private static final long MOST_PACED_BYTES = 32 << 20;
+
     private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -31,6 +38,7 @@ final class ImageFetcher {
     private final Consumer<Copy> onInstalled;
     private final DoubleConsumer installed;
     private final List<Fetch> fetches = new ArrayList<>();
+    private long nextFetchNanos;
 
     private static final class Fetch {
         final Copy copy;
@@ -59,16 +67,19 @@ final class ImageFetcher {
         this.copies = copies;
         this.checkpoints = checkpoints;
         this.onInstalled = onInstalled;
+        nextFetchNanos = env.nanos();
         installed = env.meters().counter("ledger_images_total", "Copies that were brought up to date from an image.");
     }
 
     /** Starts a fetch if there is room. The primary repeats its advice for as long as the copy needs one. */
-    void want(Copy copy) {
+    void want(Copy copy, long imageBytes) {
         if (fetches.size() < MOST_FETCHES
+                && env.nanos() - nextFetchNanos >= 0
                 && copy.placement.hasPrimary()
                 && fetches.stream().noneMatch(fetch -> fetch.copy.shard == copy.shard)) {
             var fetch = new Fetch(copy, env.random().nextLong(), env.nanos());
             fetches.add(fetch);
+            nextFetchNanos = env.nanos() + NANOS_PER_BYTE * Math.min(Math.max(0, imageBytes), MOST_PACED_BYTES);
             ask(fetch);
         }
     }

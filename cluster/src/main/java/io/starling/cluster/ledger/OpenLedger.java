@@ -67,8 +67,8 @@ final class OpenLedger {
         log = new SharedLog(env, copies, recovery.segments, this::report);
         checkpoints = new Checkpoints(env, lane, copies, log);
         intake = new Intake(env, copies, log);
-        shipper = new Shipper(env, copies);
         imageServer = new ImageServer(env, copies);
+        shipper = new Shipper(env, copies, imageServer);
         imageFetcher = new ImageFetcher(env, lane, copies, checkpoints, this::onInstalled);
         reads = new Reads(env, copies);
         rounds = new Rounds(env, copies, log, intake, reads, watcher);
@@ -138,7 +138,9 @@ final class OpenLedger {
         shipper.flush();
         log.flush();
         rounds.work();
-        intake.flush();
+        if (!rounds.isPrimaryNext()) {
+            intake.flush();
+        }
         follower.flush();
     }
 

@@ -91,7 +91,8 @@ final class Rounds {
         }
     }
 
-    private boolean isPrimaryNext() {
+    /** If so, more answers are about to be due, and one message can take them all. */
+    boolean isPrimaryNext() {
         return !round.isEmpty() && round.getFirst().primary;
     }
 

@@ -27,6 +27,7 @@ final class Shipper {
 
     private final Env env;
     private final Copies copies;
+    private final ImageServer images;
     private final Pacer pacer;
     private final long[] leastApplied = new long[Shards.COUNT];
 
@@ -60,9 +61,10 @@ final class Shipper {
         }
     }
 
-    Shipper(Env env, Copies copies) {
+    Shipper(Env env, Copies copies, ImageServer images) {
         this.env = env;
         this.copies = copies;
+        this.images = images;
         this.pacer = new Pacer(env, Pacer.Stage.SHIP);
     }
 
@@ -132,11 +134,14 @@ final class Shipper {
     }
 
     /** Up to which number no entry is kept for this backup. */
-    private static long needless(Backup backup, long nowNanos) {
+    private long needless(Backup backup, long nowNanos) {
+        Copy copy = backup.copy;
+        if (backup.sent < copy.log.base() && !images.isServing(copy.shard, nowNanos)) {
+            return copy.applied(); // The image that it waits for will have these.
+        }
         if (nowNanos - backup.heardNanos < GONE_NANOS) {
             return backup.applied;
         }
-        Copy copy = backup.copy;
         long keptBytes = Math.max(ShardLog.LEAST_KEPT_BYTES, copy.table.bytes() / TABLE_BYTES_PER_BYTE_KEPT);
         return Math.max(backup.applied, copy.log.lastOld(copy.applied(), Long.MIN_VALUE, keptBytes));
     }
@@ -194,6 +199,7 @@ final class Shipper {
         if (backup.sent < copy.log.base() || (lacksStep && copy.log.stepFrom(backup.applied) == null)) {
             // The backup's own count lets it tell whether this advice is still current when it arrives.
             bundle.addShards(append.setTooOld(true)
+                    .setImageBytes(copy.table.bytes())
                     .setEntries(LogEntries.newBuilder()
                             .setShard(copy.shard)
                             .setEpoch(copy.epoch)

@@ -131,7 +131,7 @@ public final class Applier {
             guesses[i] = table.index.guess(hashes[i]);
         }
         for (int i = 0; i < count; i++) {
-            sum += guesses[i] == IdIndex.ABSENT ? 0 : table.pages.touch(guesses[i]);
+            sum += guesses[i] == IdIndex.ABSENT ? 0 : table.pages.touch(guesses[i], rows[i].idLength);
         }
         touched = sum;
     }

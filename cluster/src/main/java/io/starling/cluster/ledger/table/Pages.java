@@ -170,11 +170,11 @@ final class Pages implements IdIndex.Names {
         into.headingE7 = (int) INT.get(page, at + HEADING);
     }
 
-    /** Reads from each cache line of the record. */
-    int touch(int slot) {
+    /** Reads from each cache line of the record, up to the end of an id of this length. */
+    int touch(int slot, int idLength) {
         byte[] page = page(slot);
         int at = at(slot);
-        return page[at] + page[at + STATE] + page[at + RECORD_BYTES - 1];
+        return page[at] + page[at + STATE] + page[at + ID_LENGTH + Math.min(idLength, INLINE_ID_BYTES)];
     }
 
     @Override
