@@ -27,11 +27,16 @@ public final class Lease {
         }
     }
 
+    /** Where clients should go, if the cluster does not use this node as a gateway. */
+    public Optional<String> standby() {
+        String notice = standby;
+        return notice.isEmpty() ? Optional.empty() : Optional.of(notice);
+    }
+
     /** Why the gateway must refuse now, or empty if it may serve. May be called from any thread. */
     public Optional<String> refusal(long nowNanos) {
-        String elsewhere = standby;
-        if (!elsewhere.isEmpty()) {
-            return Optional.of(elsewhere);
+        if (!standby.isEmpty()) {
+            return standby();
         }
         if (!confirmed) {
             return Optional.of("The node has not reached a majority of its cluster yet.");

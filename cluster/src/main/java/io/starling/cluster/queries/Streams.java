@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -174,10 +175,13 @@ final class Streams {
     }
 
     void endHopeless() {
+        Optional<String> standby = freshness.lease.standby();
         long now = env.nanos();
         for (int i = open.size() - 1; i >= 0; i--) {
             WatchStream stream = open.get(i);
-            if (stream.slow() && !stream.outlet.checkSlow(now)) {
+            if (standby.isPresent()) {
+                end(stream, standby.get());
+            } else if (stream.slow() && !stream.outlet.checkSlow(now)) {
                 end(stream, "The subscriber has stopped reading. Connect again.");
             } else if (stream.floor == 0 && now - stream.openedNanos > MOST_BARRIER_NANOS) {
                 end(stream, "The node has not reached a majority of its cluster. Try another node.");

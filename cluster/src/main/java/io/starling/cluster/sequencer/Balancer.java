@@ -6,6 +6,7 @@ import io.starling.cluster.sequencer.RegionDraft.Part;
 import io.starling.cluster.wire.RegionRecord;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.model.geo.Box;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,8 +14,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -160,39 +163,39 @@ final class Balancer {
 
     /**
      * Finds objects for each host that has none, which no threshold on shares ensures among hundreds of small regions.
-     * It takes a region from a host that has another, or else half of the dearest one.
+     * It takes a region from a host that has another, or else half of a large one.
      */
     private void supply(List<List<RegionRecord>> dearestFirst) {
-        List<Host> idle = draft.hosts.stream()
+        Queue<Host> idle = draft.hosts.stream()
                 .filter(host -> host.peopled == 0 && host.changing == 0)
-                .toList();
+                .collect(Collectors.toCollection(ArrayDeque::new));
         if (idle.isEmpty() || loads.totalObjects() < LEAST_OBJECTS_EACH * draft.hosts.size()) {
             return;
         }
-        for (Host host : idle) {
-            List<RegionRecord> givers = dearestFirst.stream()
-                    .filter(cell -> cell.size() == 1 && mayChange(cell, SAMPLES_TO_SPLIT))
-                    .map(cell -> cell.get(0))
-                    .filter(record -> loads.of(record).objects >= LEAST_OBJECTS_EACH / 4)
-                    .filter(record -> draft.hostOf(record).changing == 0)
-                    .toList();
-            givers.stream()
-                    .filter(record -> draft.hostOf(record).peopled > 1)
-                    .max(Comparator.comparingDouble(record -> draft.hostOf(record).share))
-                    .ifPresentOrElse(
-                            spare -> replace(List.of(spare), List.of(Part.like(spare, host)), "Moving"),
-                            () -> splitFirst(givers));
+        List<RegionRecord> givers = dearestFirst.stream()
+                .filter(cell -> cell.size() == 1 && loads.of(cell.get(0)).objects >= LEAST_OBJECTS_EACH / 4.0)
+                .map(cell -> cell.get(0))
+                .sorted(Comparator.comparingDouble(record -> -draft.hostOf(record).share))
+                .toList();
+        for (RegionRecord record : givers) {
+            if (!idle.isEmpty() && draft.hostOf(record).peopled > 1 && mayGive(record)) {
+                replace(List.of(record), List.of(Part.like(record, idle.remove())), "Moving");
+            }
+        }
+        for (RegionRecord record : givers) {
+            // Smaller halves would be merged again.
+            if (!idle.isEmpty() && loads.share(record) > MERGE_BELOW * limit && mayGive(record)) {
+                List<Part> halves = halves(record, loads.of(record).report);
+                if (!halves.isEmpty()) {
+                    idle.remove();
+                    replace(List.of(record), halves, "Splitting");
+                }
+            }
         }
     }
 
-    private void splitFirst(List<RegionRecord> records) {
-        for (RegionRecord record : records) {
-            List<Part> halves = halves(record, loads.of(record).report);
-            if (!halves.isEmpty() && loads.share(record) > MERGE_BELOW * limit) {
-                replace(List.of(record), halves, "Splitting");
-                return;
-            }
-        }
+    private boolean mayGive(RegionRecord record) {
+        return draft.hostOf(record).changing == 0 && mayChange(List.of(record), SAMPLES_TO_SPLIT);
     }
 
     /** Moves a region from each of the heaviest hosts to one of the lightest, where that narrows a real gap. */

@@ -24,7 +24,7 @@ final class Gateways {
     private static final int LEAST = 6;
     private static final int MOST = 64;
     private static final int MEMBERS_TO_BE_CHOOSY = 24;
-    private static final double FULL_AT_BUSY = 0.5;
+    private static final double FULL_AT_BUSY = 0.35;
     private static final double SHRINK_BELOW_FILL = 0.3;
 
     /** Long enough for clients to learn of a change and move their queries. */
@@ -164,7 +164,7 @@ final class Gateways {
         }
     }
 
-    /** A gateway is full when its query thread is half busy, or it uses as many cores as it has threads for regions. */
+    /** A gateway is full when its query thread is a third busy, or it uses as many cores as it has threads for regions. */
     private static double fill(Presence presence, @Nullable Reading before, Reading now) {
         double cores = before == null || isPinned(presence.record)
                 ? 0

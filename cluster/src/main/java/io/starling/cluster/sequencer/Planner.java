@@ -17,6 +17,7 @@ final class Planner {
     private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
     private static final long REPAIR_NANOS = MILLISECONDS.toNanos(25);
     private static final long BALANCE_NANOS = MILLISECONDS.toNanos(250);
+    private static final long TAKE_OVER_NANOS = MILLISECONDS.toNanos(1_500);
 
     final Pace pace;
     final RegionLoads loads;
@@ -30,6 +31,7 @@ final class Planner {
     private final RegionLifecycle regions;
     private final Stragglers stragglers;
     private final Gateways gateways;
+    private final long startNanos;
     private long repairedNanos;
     private long balancedNanos;
     private long repairedVersion;
@@ -52,6 +54,7 @@ final class Planner {
         stragglers = new Stragglers(state);
         gateways = new Gateways(state, roster, nowNanos);
         voters = new Voters(state, roster, consensus, settings.name());
+        startNanos = nowNanos;
         repairedNanos = nowNanos;
         balancedNanos = nowNanos - BALANCE_NANOS;
     }
@@ -94,7 +97,7 @@ final class Planner {
         List<Presence> present = roster.present();
         pace.review(present);
         if (!roster.patience().crowded()) {
-            stragglers.plan(present, new Relays(state, consensus.voters()), pace.nanos(), change);
+            stragglers.plan(present, consensus.voters(), pace.nanos(), change);
         }
         gateways.plan(change, consensus.voters(), nowNanos);
         voters.steer(nowNanos);
@@ -102,9 +105,14 @@ final class Planner {
             primaries.balance(change, replicas.plan(change, nowNanos), nowNanos);
         }
         // Regions that this entry swaps or drops are not standing in the draft, so only a rebuild is in the way.
-        if (!change.hasLastRegion() && !regions.hasHoles()) {
+        if (!change.hasLastRegion() && !regions.hasHoles() && !isTakingOver(nowNanos)) {
             new Balancer(new RegionDraft(state, loads, consensus.voters(), change), loads).plan();
         }
+    }
+
+    /** The first rounds over a large map are slow, since that code has never run here, and the city is waiting. */
+    private boolean isTakingOver(long nowNanos) {
+        return nowNanos - startNanos < roster.patience().extraPeriods() * TAKE_OVER_NANOS;
     }
 
     private void reviewOutage(Reconfiguration.Builder change, long nowNanos) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,22 +26,25 @@ final class Stragglers {
 
     private static final long MARGIN_NANOS = MILLISECONDS.toNanos(15);
     private static final int STRIKES = 6;
+    private static final long FIRST_REST_MICROS = MINUTES.toMicros(1);
     private static final long REST_MICROS = MINUTES.toMicros(5);
     private static final long WARM_UP_MICROS = SECONDS.toMicros(45);
 
     private final ClusterState state;
     private final Map<String, Integer> strikes = new HashMap<>();
-    private final Map<Peer, Long> firstSeen = new HashMap<>();
+    private final Map<Peer, Long> firstWork = new HashMap<>();
 
     Stragglers(ClusterState state) {
         this.state = state;
     }
 
-    void plan(List<Presence> present, Relays relays, long paceNanos, Reconfiguration.Builder change) {
+    void plan(List<Presence> present, List<String> voters, long paceNanos, Reconfiguration.Builder change) {
         if (present.size() < LEAST_MEMBERS) {
             return;
         }
-        firstSeen.keySet().removeIf(peer -> !state.isMember(peer));
+        firstWork.keySet().removeIf(peer -> !state.isMember(peer));
+        Relays relays = new Relays(state, voters);
+        Set<String> central = state.centralNodes(voters);
         long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos()));
         // Whether a report falls just before or just after a cut is chance.
         long lagLimit = limit(present.stream().map(Stragglers::lagNanos)) + 2 * paceNanos;
@@ -49,26 +53,35 @@ final class Stragglers {
                 .count();
         for (Presence presence : present) {
             String name = Spread.name(presence.record);
-            // A process is slow at first anyway, while it compiles its code.
-            boolean warm =
-                    state.snapshot() - firstSeen.computeIfAbsent(presence.record.getPeer(), peer -> state.snapshot())
-                            > WARM_UP_MICROS;
+            if (central.contains(name) || hasObjects(presence)) {
+                firstWork.putIfAbsent(presence.record.getPeer(), state.snapshot());
+            }
+            // A process is slow at its first work anyway, while it compiles its code.
+            boolean warm = state.snapshot() - firstWork.getOrDefault(presence.record.getPeer(), state.snapshot())
+                    > WARM_UP_MICROS;
             NodeRecord member = Objects.requireNonNull(state.members().get(name));
             boolean lags = lagNanos(presence) > lagLimit && !hasSuspectRelay(member, relays);
             boolean late = warm && (presence.vitals.getLateNanos() > timerLimit || lags);
             int count = Math.max(0, strikes.getOrDefault(name, 0) + (late ? 2 : -1));
             strikes.put(name, Math.min(count, 2 * STRIKES));
             boolean known = member.getSlowUntil() > state.snapshot();
-            boolean due = member.getSlowUntil() < state.snapshot() + REST_MICROS / 2;
+            boolean due = member.getSlowUntil() < state.snapshot() + FIRST_REST_MICROS / 2;
             if (count >= 2 * STRIKES && due && (known || resting++ < present.size() / LEAST_MEMBERS)) {
                 LOG.warn(
                         "Taking work from {}: its timers run {} ms late, and its regions {} ms",
                         name,
                         NANOSECONDS.toMillis(presence.vitals.getLateNanos()),
                         NANOSECONDS.toMillis(lagNanos(presence)));
-                change.addJoined(member.toBuilder().setSlowUntil(state.snapshot() + REST_MICROS));
+                long restMicros = member.getSlowUntil() == 0 ? FIRST_REST_MICROS : REST_MICROS;
+                change.addJoined(member.toBuilder().setSlowUntil(state.snapshot() + restMicros));
             }
         }
+    }
+
+    private static boolean hasObjects(Presence presence) {
+        return presence.hosts.values().stream()
+                .flatMap(host -> host.report().getRegionsList().stream())
+                .anyMatch(region -> region.getObjects() > 0);
     }
 
     /** A slow relay makes its whole group lag. */
