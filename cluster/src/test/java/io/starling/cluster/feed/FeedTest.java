@@ -75,6 +75,19 @@ class FeedTest {
     }
 
     @Test
+    void aHostThatResumesPassesOverTheSnapshotsThatItGetsAsOne() {
+        startWithRegion();
+        world.network().cut("a", "host");
+        cutFor(10);
+        int checkedBefore = checked;
+        world.network().heal();
+        cutFor(5);
+
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(checked - checkedBefore).isBetween(1, 5);
+    }
+
+    @Test
     void aRegionIsLostWhenItsChangesAreForgotten() {
         startWithRegion();
         world.network().isolate(List.of("host"));

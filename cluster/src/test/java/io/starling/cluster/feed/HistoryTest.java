@@ -1,0 +1,43 @@
+package io.starling.cluster.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+    @Test
+    void holdsTwoSecondsOfChangesWhileItsRingGrowsAndShrinks() {
+        var random = new SplittableRandom(1);
+        var history = new History(0);
+        List<Long> snapshots = new ArrayList<>();
+        for (long snapshot = 50_000; snapshot < 30_000_000; snapshot += 50_000) {
+            boolean busy = snapshot / 4_000_000 % 2 == 0;
+            for (int i = busy ? random.nextInt(60) : random.nextInt(10) / 9; i > 0; i--) {
+                int number = snapshots.size();
+                history.add(number, number % 2 == 0 ? History.HAD_PLACE : 0, -number, 2 * number);
+                snapshots.add(snapshot);
+            }
+            history.reach(snapshot);
+            history.trim(0);
+
+            assertThat(history.start()).isLessThanOrEqualTo(Math.max(0, snapshot - 2_000_000));
+            long since = random.nextLong(history.start(), snapshot + 1);
+            List<Long> later = snapshots.stream().filter(at -> at > since).toList();
+            long first = history.firstAfter(since);
+            assertThat(first).isEqualTo(snapshots.size() - later.size());
+            assertThat(history.spansSnapshots(first))
+                    .isEqualTo(later.stream().distinct().count() > 1);
+            for (long number = first; number < history.end(); number++) {
+                assertThat(history.slot(number) == number
+                                && history.has(number, History.HAD_PLACE) == (number % 2 == 0)
+                                && history.oldLonE7(number) == -number
+                                && history.oldLatE7(number) == 2 * number)
+                        .isTrue();
+            }
+        }
+        assertThat(history.start()).isGreaterThan(26_000_000);
+    }
+}
