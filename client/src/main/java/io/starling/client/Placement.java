@@ -15,8 +15,8 @@ final class Placement {
     /** A gateway that stops waits 3 s for its streams. Leaving it no faster than this spares the others a rush. */
     private static final int TICKS_TO_LEAVE = 120;
 
-    /** A gateway that has lagged for this long, while another has been fresh as long, is too slow for its share. */
-    private static final long LAGGING_NANOS = 1_000 * Loop.MILLI;
+    /** A stream that has been fresh for this long can take more, and one that has been stale as long has too much. */
+    private static final long STEADY_NANOS = 1_000 * Loop.MILLI;
 
     private static final int LEAST_LEAVING_PER_TICK = 16;
     private static final int BALANCING_PER_TICK = 2;
@@ -65,10 +65,10 @@ final class Placement {
         if (!wanted.contains(lightest.gateway) || !lightest.isFresh(now)) {
             return;
         }
-        boolean steady = lightest.hasBeenFreshFor(LAGGING_NANOS, now);
+        boolean steady = lightest.hasBeenFreshFor(STEADY_NANOS, now);
         for (WatchStream stream : streams) {
             int load = stream.registrations.size();
-            if (!wanted.contains(stream.gateway) || (steady && stream.hasBeenStaleFor(LAGGING_NANOS, now))) {
+            if (!wanted.contains(stream.gateway) || (steady && stream.hasBeenStaleFor(STEADY_NANOS, now))) {
                 stream.leavingPerTick = Math.max(stream.leavingPerTick, LEAST_LEAVING_PER_TICK + load / TICKS_TO_LEAVE);
                 moveSome(stream, targets, stream.leavingPerTick);
             } else {
@@ -87,7 +87,10 @@ final class Placement {
         for (WatchStream stream : streams) {
             int score = 0;
             if (stream.speaks(now)) {
-                score = 1 + (stream.isFresh(now) ? 2 : 0) + (wanted.contains(stream.gateway) ? 1 : 0);
+                score = 1
+                        + (stream.isFresh(now) ? 4 : 0)
+                        + (wanted.contains(stream.gateway) ? 2 : 0)
+                        + (stream.hasBeenFreshFor(STEADY_NANOS, now) ? 1 : 0);
             }
             if (score > bestScore) {
                 best.clear();

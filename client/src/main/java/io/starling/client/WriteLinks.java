@@ -72,7 +72,10 @@ final class WriteLinks {
             WriteLink link = links.get((turn + i) % links.size());
             if (link.isLive(now) && link.hasRoom() && link.unanswered.size() < MAX_UNANSWERED) {
                 int score = 1 + (now >= link.avoidUntilNanos ? 2 : 0) + (wanted.contains(link.gateway) ? 1 : 0);
-                if (score > bestScore) {
+                // The least busy of equals, so that a gateway that is slow or has just started gets less.
+                if (best == null
+                        || score > bestScore
+                        || (score == bestScore && link.unanswered.size() < best.unanswered.size())) {
                     best = link;
                     bestScore = score;
                 }

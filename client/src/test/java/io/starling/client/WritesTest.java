@@ -97,6 +97,23 @@ class WritesTest extends TwoGateways {
     }
 
     @Test
+    void givesASlowGatewayLess() {
+        List<Runnable> held = new ArrayList<>();
+        first.onWrite = (request, replies) -> held.add(() -> replies.onNext(reply(request, Outcome.APPLIED)));
+        StarlingClient client = connect(options(first, second));
+        time.await(client.status());
+
+        for (int car = 0; car < 50; car++) {
+            client.write(List.of(CAR.toBuilder().setId("car-" + car).build()), results -> {});
+            time.advance(3);
+        }
+
+        assertThat(held).hasSize(1);
+        held.forEach(Runnable::run);
+        time.settle();
+    }
+
+    @Test
     void blocksTheCallerWhileMemoryIsFull() throws InterruptedException {
         var held = new CompletableFuture<Runnable>();
         first.onWrite = (request, replies) -> {
