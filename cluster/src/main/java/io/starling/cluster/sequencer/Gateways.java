@@ -69,7 +69,7 @@ final class Gateways {
 
     void plan(Reconfiguration.Builder change, List<String> voters, long nowNanos) {
         List<NodeRecord> able = state.members().values().stream()
-                .filter(node -> !node.getApi().isEmpty())
+                .filter(node -> !node.getApi().isEmpty() && !node.getExiting())
                 .toList();
         List<NodeRecord> pinned = able.stream().filter(Gateways::isPinned).toList();
         List<String> wanted;

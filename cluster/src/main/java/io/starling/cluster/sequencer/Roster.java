@@ -42,6 +42,7 @@ final class Roster {
     private final Map<String, Departure> departed = new HashMap<>();
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
     private final Set<String> leavers = new HashSet<>();
+    private final Set<String> exiting = new HashSet<>();
     private final long startNanos;
     private final String formerLeader;
     private final long feedMicros;
@@ -91,7 +92,9 @@ final class Roster {
             boolean named = request.getNode().equals(name)
                     || (!member.getApi().isEmpty() && request.getNode().equals(member.getApi()));
             boolean weaker = request.getBrief() && member.getDrain() == NodeRecord.Drain.FULL;
-            if (named && weaker) {
+            if (named && request.getLast()) {
+                exiting.add(name);
+            } else if (named && weaker) {
                 leavers.add(name);
             } else if (named) {
                 NodeRecord.Drain drain = request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL;
@@ -218,14 +221,18 @@ final class Roster {
                 heard.remove(name);
             } else if (drain != member.getDrain()) {
                 LOG.info("Setting the drain of {} to {}", name, drain);
-                change.addJoined(member.toBuilder().setDrain(drain).setLeaving(false));
+                change.addJoined(
+                        member.toBuilder().setDrain(drain).setLeaving(false).setExiting(false));
             } else if (leavers.contains(name) && !member.getLeaving()) {
                 LOG.info("{} is drained and stops, so it no longer counts towards a majority", name);
                 change.addJoined(member.toBuilder().setLeaving(true));
+            } else if (exiting.contains(name) && drain != NodeRecord.Drain.NONE && !member.getExiting()) {
+                change.addJoined(member.toBuilder().setExiting(true).setDuty(NodeRecord.Duty.STANDBY));
             }
         });
         drains.clear();
         leavers.clear();
+        exiting.clear();
         for (Presence presence : heard.values()) {
             if (!state.isMember(presence.record.getPeer()) && nowNanos - presence.heardNanos < timeoutNanos()) {
                 change.addJoined(admit(presence.record).toBuilder().setAdmission(state.version() + 1));

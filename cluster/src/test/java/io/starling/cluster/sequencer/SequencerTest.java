@@ -144,6 +144,24 @@ class SequencerTest {
     }
 
     @Test
+    void nobodyWaitsForTheWritesOfAGatewayThatHasExited() {
+        var cluster = new TestCluster(5, node -> "machine" + node, node -> "", 0, 5);
+        cluster.place(500, 10);
+        cluster.announceStop(4);
+        cluster.await(s -> s.getNodes(4).getDrained() && !s.getLeader().equals(name(4)));
+
+        cluster.exit(4);
+
+        for (int step = 0; step < 30; step++) {
+            cluster.world.runFor(World.millis(20));
+            assertThat(cluster.status(0).orElseThrow().getNodes(0).getGateway().getAgeMs())
+                    .isBetween(1, 200);
+        }
+        cluster.start(4);
+        cluster.await(s -> s.getNodesCount() == 5 && !s.getNodes(4).getStandby());
+    }
+
+    @Test
     void mostNodesCanStopAtOnceWhenTheyAreDrained() {
         var cluster = new TestCluster(12);
         cluster.place(500, 10);

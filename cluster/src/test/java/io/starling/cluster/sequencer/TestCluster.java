@@ -136,6 +136,14 @@ final class TestCluster {
                 DrainRequest.newBuilder().setNode(name(node)).setBrief(true).build());
     }
 
+    /** Gives the last word of a handover, and exits. */
+    void exit(int node) {
+        ask(
+                name(node),
+                DrainRequest.newBuilder().setNode(name(node)).setLast(true).build());
+        world.node(name(node)).crash();
+    }
+
     Optional<ClusterStatus> status(int node) {
         return ask(name(node), DrainRequest.getDefaultInstance());
     }

@@ -45,6 +45,8 @@ final class Handover {
             long waitedNanos = System.nanoTime() - startNanos;
             boolean streamsGone = self.get().getGateway().getStreams() == 0 || waitedNanos > STREAMS_LIMIT_NANOS;
             if (self.get().getDrained() && streamsGone) {
+                // Or every result would be stale until the leader has given up waiting for this gateway's writes.
+                ask(reply -> admin.drain(request.toBuilder().setLast(true).build(), reply));
                 return "the work was handed over in " + TimeUnit.NANOSECONDS.toMillis(waitedNanos) + " ms";
             }
             if (waitedNanos > LIMIT_NANOS) {
