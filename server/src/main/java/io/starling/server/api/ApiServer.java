@@ -87,7 +87,7 @@ public final class ApiServer implements AutoCloseable {
         HttpApi http = new HttpApi(ports, access, memory, workers, metricsText);
         SharedPort port = new SharedPort(tls, mostConnections, http::install);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
-                .channelType(Sockets.serverChannelType())
+                .channelType(Sockets.PUBLIC_LISTENER)
                 .bossEventLoopGroup(group)
                 .workerEventLoopGroup(group)
                 .withOption(ChannelOption.SO_REUSEADDR, true)

@@ -49,7 +49,7 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
             Authority authority,
             Supplier<String> text)
             throws IOException {
-        return Sockets.listen(address, loops, channel -> {
+        return Sockets.listen(address, loops, Sockets.PUBLIC_LISTENER, channel -> {
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -22,7 +23,8 @@ public final class Secrets {
     /** Writes through a temporary file, which only its owner can read from the moment that it exists. */
     public static void write(Path file, String text) throws IOException {
         Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
-        Path draft = Files.writeString(Files.createTempFile(folder, "secret", null), text);
+        Path draft = Files.writeString(
+                Files.createTempFile(folder, "secret", null), text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

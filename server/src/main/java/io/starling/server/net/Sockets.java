@@ -23,14 +23,25 @@ import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** The kind of socket that this process uses: epoll on Linux, and the JDK's elsewhere. Loops and channels must match. */
+/**
+ * The kinds of socket that this process uses. Loops and channels must match.
+ *
+ * <p>Between nodes it is Netty's epoll on Linux, for its timeout on unacknowledged data. The public ports use the JDK's
+ * sockets everywhere. Netty's epoll (4.2.22 too) takes a half-closed socket out of the poll set and forgets that it
+ * did, so the next write that has to wait fails, and a client that has shut its side down gets half a reply.
+ */
 public final class Sockets {
+    public static final Class<NioServerSocketChannel> PUBLIC_LISTENER = NioServerSocketChannel.class;
+
     private Sockets() {}
 
+    /** Loops for the public ports. */
     public static EventLoopGroup newGroup(String name, int threads) {
-        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), ioHandlers());
+        return new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 
+    /** This and the two channel types below are for connections between nodes. */
     public static IoHandlerFactory ioHandlers() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
@@ -44,11 +55,15 @@ public final class Sockets {
     }
 
     /** Binds a port, and has {@code setUp} fill the pipeline of each connection. */
-    public static Channel listen(InetSocketAddress address, EventLoopGroup loops, Consumer<Channel> setUp)
+    public static Channel listen(
+            InetSocketAddress address,
+            EventLoopGroup loops,
+            Class<? extends ServerSocketChannel> listener,
+            Consumer<Channel> setUp)
             throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops)
-                .channel(serverChannelType())
+                .channel(listener)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override

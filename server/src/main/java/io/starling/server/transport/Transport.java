@@ -40,7 +40,11 @@ public final class Transport {
 
     /** Binds the port, until the loop ends. The loop only reads each preface, so it may be one that must never wait. */
     public void listen(InetSocketAddress address, EventLoop loop) throws IOException {
-        Sockets.listen(address, loop, channel -> channel.pipeline().addLast(new Doorway(this)));
+        Sockets.listen(
+                address,
+                loop,
+                Sockets.serverChannelType(),
+                channel -> channel.pipeline().addLast(new Doorway(this)));
     }
 
     /** Opens a slot, whose connections all run on the given loop. */

@@ -62,6 +62,21 @@ class HttpProtocolTest {
     }
 
     @Test
+    void aClientThatHasShutItsSideDownGetsALargeAnswerWhole() throws Exception {
+        Member member = Member.newBuilder().setId("x".repeat(60)).build();
+        cluster.answer = Answer.newBuilder()
+                .addAllMembers(Collections.nCopies(200_000, member))
+                .build();
+        try (Socket socket = served.connect()) {
+            socket.getOutputStream().write(rawPost("/v1/query", NEAREST).getBytes(UTF_8));
+            socket.shutdownOutput();
+            Thread.sleep(500); // Usually enough for the socket to fill. The answer must be whole either way.
+            String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+            assertThat(response.split(member.getId()).length - 1).isEqualTo(200_000);
+        }
+    }
+
+    @Test
     void repliesKeepTheirOrderWhenBatchesAreAcknowledgedBackwards() throws Exception {
         var held = new LinkedBlockingQueue<Runnable>();
         cluster.acknowledger = held::add;

@@ -90,7 +90,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(part);
             }
         }
-        // To resume reading after the end of the input makes Netty close the channel, with answers still to come.
         if (!inputEnded) {
             boolean room = ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent());
             context.channel().config().setAutoRead(room);

@@ -92,6 +92,11 @@ final class Response {
     /** Sends a piece, and first waits for a slow client. Only a worker may call it. */
     void send(byte[] piece) throws IOException {
         awaitRoom();
+        sendNow(piece);
+    }
+
+    /** For a caller that must never wait. Netty may take back the room that {@link #hasRoom} has just reported. */
+    void sendNow(byte[] piece) {
         if (!started) {
             boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
             HttpUtil.setTransferEncodingChunked(head, chunked);

@@ -33,7 +33,7 @@ final class Spool {
     void add(byte[] piece) throws IOException {
         pump();
         if (isEmpty() && response.hasRoom()) {
-            response.send(piece);
+            response.sendNow(piece);
             return;
         }
         overBudget |= !disk.add(piece.length);
@@ -64,7 +64,7 @@ final class Spool {
                 }
             }
             readAt += piece.capacity();
-            response.send(piece.array());
+            response.sendNow(piece.array());
             if (isEmpty()) {
                 file.truncate(0);
                 disk.give(writeAt);
