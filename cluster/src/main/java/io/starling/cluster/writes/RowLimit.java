@@ -44,10 +44,10 @@ final class RowLimit {
         boolean slow = windowLeastWaitNanos > TOLERATED_WAIT_NANOS;
         if (slow && wasSlow) {
             long enough = windowRows * TOLERATED_WAIT_NANOS / windowNanos + windowLargestStep;
-            // One slow window may be a pause, so it takes only a quarter off a limit that is in use.
-            rows = Math.max(LEAST, Math.min(rows, rows == MOST ? enough : Math.max(enough, rows - rows / 4)));
+            rows = Math.max(LEAST, Math.min(rows, enough));
         } else if (windowLeastWaitNanos < TOLERATED_WAIT_NANOS * 3 / 4) {
-            rows = Math.min(MOST, rows + rows / 4);
+            // As far as the quickest rows had time to spare, so that refusals end as soon as the cluster has room.
+            rows = Math.min(MOST, rows * TOLERATED_WAIT_NANOS / Math.max(1, windowLeastWaitNanos));
         }
         wasSlow = slow;
         windowStartNanos = nowNanos;
