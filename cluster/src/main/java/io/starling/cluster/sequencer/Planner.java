@@ -2,6 +2,7 @@ package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.env.NodeSettings;
@@ -19,6 +20,11 @@ final class Planner {
     private static final long BALANCE_NANOS = MILLISECONDS.toNanos(250);
     private static final long TAKE_OVER_NANOS = MILLISECONDS.toNanos(1_500);
 
+    /** After a loss, the hosts that are left get this long at most to catch up, before they must load any more. */
+    private static final long CATCH_UP_NANOS = SECONDS.toNanos(4);
+
+    private static final long LATE_NANOS = MILLISECONDS.toNanos(100);
+
     final Pace pace;
     final RegionLoads loads;
     final Replicas replicas;
@@ -35,6 +41,7 @@ final class Planner {
     private long repairedNanos;
     private long balancedNanos;
     private long repairedVersion;
+    private long rebuildingNanos;
 
     Planner(
             ClusterState state,
@@ -56,6 +63,7 @@ final class Planner {
         voters = new Voters(state, roster, consensus, settings.name());
         startNanos = nowNanos;
         repairedNanos = nowNanos;
+        rebuildingNanos = nowNanos - CATCH_UP_NANOS;
         balancedNanos = nowNanos - BALANCE_NANOS;
     }
 
@@ -105,7 +113,9 @@ final class Planner {
             primaries.balance(change, replicas.plan(change, nowNanos), nowNanos);
         }
         // Regions that this entry swaps or drops are not standing in the draft, so only a rebuild is in the way.
-        if (!change.hasLastRegion() && !regions.hasHoles() && !isTakingOver(nowNanos)) {
+        if (regions.hasHoles()) {
+            rebuildingNanos = nowNanos;
+        } else if (!change.hasLastRegion() && !isTakingOver(nowNanos) && !isCatchingUp(present, nowNanos)) {
             new Balancer(new RegionDraft(state, loads, consensus.voters(), change), loads).plan();
         }
     }
@@ -113,6 +123,13 @@ final class Planner {
     /** The first rounds over a large map are slow, since that code has never run here, and the city is waiting. */
     private boolean isTakingOver(long nowNanos) {
         return nowNanos - startNanos < roster.patience().extraPeriods() * TAKE_OVER_NANOS;
+    }
+
+    private boolean isCatchingUp(List<Presence> present, long nowNanos) {
+        return nowNanos - rebuildingNanos < CATCH_UP_NANOS
+                && present.stream()
+                        .flatMap(presence -> presence.hosts.values().stream())
+                        .anyMatch(host -> host.lagNanos() > LATE_NANOS + 2 * pace.feedNanos());
     }
 
     private void reviewOutage(Reconfiguration.Builder change, long nowNanos) {
