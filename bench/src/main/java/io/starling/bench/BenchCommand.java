@@ -11,10 +11,12 @@ import io.starling.bench.oracle.Oracle;
 import io.starling.bench.record.Measurements;
 import io.starling.client.ClientOptions;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -32,6 +34,11 @@ public final class BenchCommand implements Callable<Integer> {
 
     /** A second's line waits this long for its operations to end. */
     private static final int TRACE_LAG_SECONDS = 1;
+
+    /** About what the heap holds after a minute, mostly in the results that the objects are members of. */
+    private static final long HEAP_BYTES_PER_OBJECT = 1300;
+
+    private static final int TOUCH_BLOCK_BYTES = 63 << 20;
 
     @Option(names = "--server", paramLabel = "HOST:PORT", split = ",", description = "Default: 127.0.0.1:7000.")
     private List<String> servers = List.of("127.0.0.1:7000");
@@ -127,7 +134,21 @@ public final class BenchCommand implements Callable<Integer> {
         System.err.printf(
                 "The city has %,d objects and %,d standing queries%n",
                 city.fleet().size(), city.questions().seats());
+        touchHeap(HEAP_BYTES_PER_OBJECT * city.fleet().size() / part.count());
         return new Load(city, part, options, evidence);
+    }
+
+    /** Memory that is first touched in a collector's pause doubles that pause, and the pause is in the measured waits. */
+    private static void touchHeap(long bytes) {
+        long blocks = Math.min(bytes, Runtime.getRuntime().maxMemory() / 2) / TOUCH_BLOCK_BYTES;
+        if (blocks > 0) {
+            LongStream.range(0, blocks)
+                    .parallel()
+                    .mapToObj(block -> new byte[TOUCH_BLOCK_BYTES])
+                    .toList()
+                    .forEach(Reference::reachabilityFence);
+            System.gc();
+        }
     }
 
     private Measurements play(Load load, Plan plan, long startMillis) {
