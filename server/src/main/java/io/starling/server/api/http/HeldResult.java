@@ -2,8 +2,9 @@ package io.starling.server.api.http;
 
 import io.starling.api.ChangeReader;
 import io.starling.server.api.json.MemberFields;
+import io.starling.server.api.json.ReadyMembers;
 import io.starling.server.api.json.ResultWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,10 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One standing query's members, and how they differ from what its reader was last told. Each member is an array with
- * its encoded fields, the id's first.
- */
+/** One standing query's {@link ReadyMembers}, and how they differ from what its reader was last told. */
 final class HeldResult {
     /**
      * What the reader asked for.
@@ -39,8 +37,7 @@ final class HeldResult {
     }
 
     final Wishes wishes;
-    /** In the order of their entry, which is much that of their places in memory. */
-    private final Int2ObjectLinkedOpenHashMap<byte[]> byKey = new Int2ObjectLinkedOpenHashMap<>(0);
+    private final Int2ObjectOpenHashMap<byte[]> byKey = new Int2ObjectOpenHashMap<>(0);
     /** By id, because a reset may give an object another key. */
     private Map<String, Touched> touched = new LinkedHashMap<>();
 
@@ -57,7 +54,7 @@ final class HeldResult {
     }
 
     /** Applies the change at which the reader was opened. */
-    void apply(ChangeReader change, long snapshot, boolean stale) {
+    void apply(ChangeReader change, ReadyMembers ready, long snapshot, boolean stale) throws IOException {
         this.snapshot = snapshot;
         this.stale = stale;
         while (change.next()) {
@@ -68,7 +65,7 @@ final class HeldResult {
                 }
                 case LEFT -> onLeft(byKey.remove(change.key()));
                 case ENTERED -> {
-                    byte[] entered = join(change.bytes(), change.idStart(), change);
+                    byte[] entered = ready.entered(change, wishes.measured());
                     onLeft(byKey.put(change.key(), entered));
                     touch(entered, null, entered);
                 }
@@ -77,7 +74,7 @@ final class HeldResult {
                     if (before == null) {
                         throw new IllegalStateException("Object " + change.key() + " moved but is no member");
                     }
-                    byte[] after = join(before, 0, change);
+                    byte[] after = ready.moved(before, change, wishes.measured());
                     byKey.put(change.key(), after);
                     touch(before, before, after);
                 }
@@ -97,7 +94,8 @@ final class HeldResult {
                 }
             } else if (object.told == null) {
                 entered.add(object.now);
-            } else if (wishes.moves() && !fieldsOf(object.told).samePlace(fieldsOf(object.now))) {
+            } else if (wishes.moves()
+                    && !ReadyMembers.fieldsOf(object.told).samePlace(ReadyMembers.fieldsOf(object.now))) {
                 moved.add(object.now);
             }
         });
@@ -121,12 +119,12 @@ final class HeldResult {
     private void write(ResultWriter out, String field, Collection<byte[]> members) throws IOException {
         Iterable<byte[]> ordered = wishes.ranked()
                 ? members.stream()
-                        .map(HeldResult::fieldsOf)
+                        .map(ReadyMembers::fieldsOf)
                         .sorted(MemberFields.RANK)
                         .map(MemberFields::bytes)
                         .toList()
                 : members;
-        out.encodedMembers(field, ordered, snapshot, wishes.measured());
+        out.readyMembers(field, ordered, snapshot);
     }
 
     private void onLeft(byte @Nullable [] member) {
@@ -137,23 +135,7 @@ final class HeldResult {
 
     private void touch(byte[] which, byte @Nullable [] before, byte @Nullable [] after) {
         if (told) {
-            touched.computeIfAbsent(fieldsOf(which).id(), id -> new Touched(before)).now = after;
+            touched.computeIfAbsent(ReadyMembers.fieldsOf(which).id(), id -> new Touched(before)).now = after;
         }
-    }
-
-    /** An id's field, and then the other fields of the member at the reader. */
-    private static byte[] join(byte[] idSource, int idStart, ChangeReader member) {
-        int id = ChangeReader.ID_HEADER_BYTES + idSource[idStart + 1];
-        int head = member.idStart() - member.start();
-        int tail = member.end() - member.idEnd();
-        byte[] joined = new byte[id + head + tail];
-        System.arraycopy(idSource, idStart, joined, 0, id);
-        System.arraycopy(member.bytes(), member.start(), joined, id, head);
-        System.arraycopy(member.bytes(), member.idEnd(), joined, id + head, tail);
-        return joined;
-    }
-
-    private static MemberFields fieldsOf(byte[] member) {
-        return new MemberFields().read(member);
     }
 }

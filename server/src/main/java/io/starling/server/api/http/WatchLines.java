@@ -5,6 +5,7 @@ import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.json.Line;
+import io.starling.server.api.json.ReadyMembers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns one stream's frames into lines. Frames that have queued up are merged, so a reader gets the newest state. */
 final class WatchLines {
     /** About what the heap holds for a member, a query, and an operation that waits for its turn. */
-    private static final long MEMBER_BYTES = 300;
+    private static final long MEMBER_BYTES = 350;
 
     private static final long QUERY_BYTES = 500;
     private static final long STEP_BYTES = 300;
@@ -68,9 +69,7 @@ final class WatchLines {
             for (Receipt receipt : frame.receipts) {
                 onReceipt(receipt);
             }
-            for (Frame.Item result : frame.results) {
-                onResult(result, frame);
-            }
+            onResults(frame);
             if (i == lastProgress) {
                 tellResults();
                 tellProgress(Objects.requireNonNull(frame.progress));
@@ -127,7 +126,17 @@ final class WatchLines {
         }
     }
 
-    private void onResult(Frame.Item result, Frame frame) throws IOException {
+    private void onResults(Frame frame) throws IOException {
+        if (!frame.results.isEmpty()) {
+            try (ReadyMembers ready = new ReadyMembers()) {
+                for (Frame.Item result : frame.results) {
+                    onResult(result, frame, ready);
+                }
+            }
+        }
+    }
+
+    private void onResult(Frame.Item result, Frame frame, ReadyMembers ready) throws IOException {
         HeldResult held = results.get(result.number());
         if (held == null) {
             return; // The reader has dropped it, and the gateway had not heard yet.
@@ -140,7 +149,7 @@ final class WatchLines {
         int before = held.size();
         change.open(
                 result.change().array(), result.change().from(), result.change().to());
-        held.apply(change, frame.snapshot, frame.stale);
+        held.apply(change, ready, frame.snapshot, frame.stale);
         hold(MEMBER_BYTES * (held.size() - before));
     }
 

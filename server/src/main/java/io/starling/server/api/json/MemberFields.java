@@ -28,7 +28,7 @@ public final class MemberFields {
     private int labelsStart;
     private int labelsEnd;
 
-    public MemberFields read(byte[] bytes, int from, int to) {
+    MemberFields read(byte[] bytes, int from, int to) {
         idStart = from;
         idEnd = from;
         epoch = 0;
@@ -63,10 +63,6 @@ public final class MemberFields {
             }
         }
         return this;
-    }
-
-    public MemberFields read(byte[] member) {
-        return read(member, 0, member.length);
     }
 
     public String id() {

@@ -2,7 +2,6 @@ package io.starling.server.api.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -18,6 +17,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,22 +85,35 @@ public final class ResultWriter {
         json.writeBooleanField("stale", stale);
     }
 
-    /** Writes an array of encoded members. They are {@code measured} when the query has a centre. */
-    public void encodedMembers(String field, Iterable<byte[]> members, long snapshot, boolean measured)
-            throws IOException {
+    /** Writes an array of members. They are {@code measured} when the query has a centre to count distances from. */
+    public void members(String field, List<Member> members, long snapshot, boolean measured) throws IOException {
         json.writeArrayFieldStart(field);
-        for (byte[] member : members) {
-            member(fields.read(member), snapshot, measured);
+        for (Member member : members) {
+            member(fields.read(member.toByteArray(), 0, member.getSerializedSize()), snapshot, measured);
         }
         json.writeEndArray();
     }
 
-    public void members(String field, List<Member> members, long snapshot, boolean measured) throws IOException {
-        encodedMembers(field, Lists.transform(members, Member::toByteArray), snapshot, measured);
+    /** The same, from what {@link ReadyMembers} has made. */
+    public void readyMembers(String field, Iterable<byte[]> members, long snapshot) throws IOException {
+        json.writeArrayFieldStart(field);
+        json.flush();
+        ReadyMembers.write(members, snapshot, (OutputStream) json.getOutputTarget());
+        json.writeEndArray();
+    }
+
+    static long ageMs(long reported, long snapshot) {
+        return (snapshot - reported) / 1000;
     }
 
     private void member(MemberFields member, long snapshot, boolean measured) throws IOException {
         json.writeStartObject();
+        timelessFields(member, measured);
+        json.writeNumberField("ageMs", ageMs(member.reported, snapshot));
+        json.writeEndObject();
+    }
+
+    void timelessFields(MemberFields member, boolean measured) throws IOException {
         json.writeFieldName("id");
         json.writeUTF8String(member.bytes(), member.idStart, member.idEnd - member.idStart);
         if (member.epoch != 0) {
@@ -117,8 +130,6 @@ public final class ResultWriter {
             labels("marks", member, Member.MARKS_FIELD_NUMBER);
         }
         json.writeNumberField("speedClass", member.speedClass);
-        json.writeNumberField("ageMs", (snapshot - member.reported) / 1000);
-        json.writeEndObject();
     }
 
     private void labels(String name, MemberFields member, int number) throws IOException {
@@ -161,7 +172,7 @@ public final class ResultWriter {
         }
         texts("tags", object.getTagsList());
         texts("marks", object.getMarksList());
-        json.writeNumberField("ageMs", (reply.getSnapshot() - object.getReported()) / 1000);
+        json.writeNumberField("ageMs", ageMs(object.getReported(), reply.getSnapshot()));
         if (object.getExpires() != 0) {
             json.writeNumberField("expires", object.getExpires());
         }
