@@ -49,7 +49,10 @@ public final class Cursor {
     }
 
     public byte oneByte() {
-        return bytes[skip(1)];
+        if (at >= limit) {
+            throw cutShort();
+        }
+        return bytes[at++];
     }
 
     public long varint() {
@@ -69,10 +72,14 @@ public final class Cursor {
     public int skip(long count) {
         int start = at;
         if (count < 0 || count > limit - start) {
-            throw new Broken("it ends in the middle of a field");
+            throw cutShort();
         }
         at = start + (int) count;
         return start;
+    }
+
+    private static Broken cutShort() {
+        return new Broken("it ends in the middle of a field");
     }
 
     private long restOfVarint(long lowBits) {

@@ -34,17 +34,26 @@ public final class Fields {
         }
         fieldStart = in.position();
         tag = (int) in.varint();
+        int type = type();
         if (number() == 0) {
-            throw new Cursor.Broken("a field has the number 0");
-        }
-        switch (type()) {
-            case WireFormat.WIRETYPE_VARINT -> value = in.varint();
-            case WireFormat.WIRETYPE_FIXED64 -> value = in.fixed64();
-            case WireFormat.WIRETYPE_FIXED32 -> value = in.fixed32();
-            case WireFormat.WIRETYPE_LENGTH_DELIMITED -> start = in.skip(in.varint());
-            default -> throw new Cursor.Broken("field " + number() + " has the wire type " + type());
+            throw broken();
+        } else if (type == WireFormat.WIRETYPE_FIXED64) {
+            value = in.fixed64();
+        } else if (type == WireFormat.WIRETYPE_FIXED32) {
+            value = in.fixed32();
+        } else {
+            value = in.varint();
+            if (type == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                start = in.skip(value);
+            } else if (type != WireFormat.WIRETYPE_VARINT) {
+                throw broken();
+            }
         }
         return true;
+    }
+
+    private Cursor.Broken broken() {
+        return new Cursor.Broken("field " + number() + " has the wire type " + type());
     }
 
     public int number() {

@@ -1,6 +1,7 @@
 package io.starling.model;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
@@ -10,6 +11,9 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +25,11 @@ import java.util.Map;
  * garbage, so an update makes no object here. The getters mean what the message's do.
  */
 public final class WriteFields {
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long HIGH_BITS = 0x8080808080808080L;
+    /** By field number. */
+    private static final int[] TYPES = wireTypes();
+
     private static final int KEPT_TAG_SETS = 256;
     private static final int KEPT_TAG_SET_BYTES = 256;
 
@@ -159,7 +168,7 @@ public final class WriteFields {
     private void readField() throws InvalidProtocolBufferException {
         int number = field.number();
         int type = field.type();
-        if (type != typeOf(number)) {
+        if (number >= TYPES.length || type != TYPES[number]) {
             throw unknownField();
         }
         if (type != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
@@ -171,18 +180,11 @@ public final class WriteFields {
         }
     }
 
-    private static int typeOf(int number) {
-        return switch (number) {
-            case Write.OP_FIELD_NUMBER, Write.EPOCH_FIELD_NUMBER, Write.SEQ_FIELD_NUMBER -> WireFormat.WIRETYPE_VARINT;
-            case Write.LON_FIELD_NUMBER,
-                    Write.LAT_FIELD_NUMBER,
-                    Write.SPEED_FIELD_NUMBER,
-                    Write.HEADING_FIELD_NUMBER,
-                    Write.TTL_SECONDS_FIELD_NUMBER -> WireFormat.WIRETYPE_FIXED64;
-            case Write.ID_FIELD_NUMBER, Write.TAGS_FIELD_NUMBER, Write.MARK_FIELD_NUMBER, Write.STORED_FIELD_NUMBER ->
-                WireFormat.WIRETYPE_LENGTH_DELIMITED;
-            default -> throw unknownField();
-        };
+    private static int[] wireTypes() {
+        List<FieldDescriptor> fields = Write.getDescriptor().getFields();
+        int[] types = new int[fields.size() + 1];
+        fields.forEach(known -> types[known.getNumber()] = known.getLiteType().getWireType());
+        return types;
     }
 
     /** A newer client's field may be a condition, so to skip it could apply what must not be applied. */
@@ -191,16 +193,23 @@ public final class WriteFields {
     }
 
     private void readId() {
-        byte[] bytes = bytes();
         idStart = field.start();
         idEnd = field.end();
-        int allBits = 0;
-        for (int at = idStart; at < idEnd; at++) {
-            allBits |= bytes[at];
-        }
-        if (allBits < 0 && !content().isValidUtf8()) {
+        if (!isAscii(bytes(), idStart, idEnd) && !content().isValidUtf8()) {
             throw new Cursor.Broken("its id is not in UTF-8");
         }
+    }
+
+    /** Says no for a short text, which costs little to check the long way. */
+    private static boolean isAscii(byte[] text, int from, int to) {
+        if (to - from < Long.BYTES) {
+            return false;
+        }
+        long allBits = (long) WORD.get(text, to - Long.BYTES);
+        for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
+            allBits |= (long) WORD.get(text, at);
+        }
+        return (allBits & HIGH_BITS) == 0;
     }
 
     /** No encoder writes a message field twice, and merging very many would take long. */

@@ -97,14 +97,16 @@ final class HostLink {
     /**
      * Returns false if the orders must wait, because the host has just refused two sessions.
      *
-     * @param notBefore a snapshot for the installs to wait for, if it is later than their barrier
+     * @param newestCut what standing installs wait for, so that their first results travel in a frame that is due anyway
+     * @param allWait whether one-shot installs wait for it too, rather than only for their barrier
      */
-    boolean flush(long notBefore) {
+    boolean flush(long newestCut, boolean allWait) {
         if (env.nanos() - quietUntilNanos < 0) {
             return false;
         }
         if (ordersBytes > 0) {
-            orders.setNotBefore(Math.max(notBefore, orders.getNotBefore()));
+            orders.setStandingNotBefore(newestCut)
+                    .setNotBefore(Math.max(allWait ? newestCut : 0, orders.getNotBefore()));
             send();
         }
         return true;

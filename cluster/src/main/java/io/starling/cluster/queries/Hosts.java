@@ -118,8 +118,7 @@ final class Hosts {
     }
 
     /**
-     * Sends the waiting installs. With many hosts that happens only on a beat, and they name the newest cut, which the
-     * hosts are about to reach: the answers then travel in the frames that are due anyway.
+     * Sends the waiting installs. With many hosts that happens only on a beat, and no answer gets a frame of its own.
      *
      * @param beat whether a cut or a tick has just come
      */
@@ -127,9 +126,9 @@ final class Hosts {
         if (feedMicros != 0) {
             flushWithFeed(newestCut);
         } else if (!relayed) {
-            unsent.removeIf(link -> link.flush(0));
+            unsent.removeIf(link -> link.flush(newestCut, false));
         } else if (beat) {
-            unsent.removeIf(link -> link.flush(newestCut));
+            unsent.removeIf(link -> link.flush(newestCut, true));
         }
     }
 
@@ -137,7 +136,7 @@ final class Hosts {
     private void flushWithFeed(long newestCut) {
         if (Snapshots.isFed(flushedCut, newestCut, feedMicros)) {
             flushedCut = newestCut;
-            unsent.removeIf(link -> link.flush(newestCut));
+            unsent.removeIf(link -> link.flush(newestCut, true));
             tickLinks();
         }
     }

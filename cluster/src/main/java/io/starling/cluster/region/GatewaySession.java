@@ -82,8 +82,9 @@ final class GatewaySession {
             unreadBytes -= unreadFrameBytes.dequeueInt();
         }
         for (Install install : orders.getInstallsList()) {
-            (install.getKind() == Install.Kind.STANDING ? waitingStanding : waitingOneShots)
-                    .put(install.getPart(), new Waiting(install, orders.getNotBefore()));
+            boolean stands = install.getKind() == Install.Kind.STANDING;
+            long notBefore = Math.max(orders.getNotBefore(), stands ? orders.getStandingNotBefore() : 0);
+            (stands ? waitingStanding : waitingOneShots).put(install.getPart(), new Waiting(install, notBefore));
         }
         for (int i = 0; i < orders.getDropsCount(); i++) {
             long part = orders.getDrops(i);

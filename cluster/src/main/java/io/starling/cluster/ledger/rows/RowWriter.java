@@ -17,6 +17,7 @@ public final class RowWriter {
     private static final int MOST_FIXED_BYTES = 128;
 
     private static final int USUAL_ROW_BYTES = 64;
+    private static final int KEPT_TAG_SETS = 64;
 
     // A request has few distinct sets of tags, and to sort and encode one costs more than the rest of a row.
     private final Map<List<String>, ByteString> encodedTags = new HashMap<>();
@@ -39,7 +40,9 @@ public final class RowWriter {
     /** Forgets the rows, and keeps the room that they took. */
     public void clear() {
         size = 0;
-        encodedTags.clear();
+        if (encodedTags.size() > KEPT_TAG_SETS) {
+            encodedTags.clear();
+        }
     }
 
     public int add(Write write) {
