@@ -19,21 +19,9 @@ it asks for them.
 
 ## The wrong guess: that parsing would be the cost
 
-Frames were parsed in place from the start. `ClientCost` then gave, with the library as in 75b6906 and on the same cores,
-for 10.2M members, 2.0M result entries and 1.67M writes a second (the made-up load did not reach its 2M):
-
-| Watch threads | Write thread | Caller | Young pauses |
-|---|---|---|---|
-| 3.84 cores | 0.93 | 0.30 | median 13 ms, longest 21 ms |
-
-The pauses are fine, but the aim was two cores in all. In a profile, taken while the machine was overloaded, parsing was
-under a tenth of the watch threads' samples. Most fell on the first touch of a query and of its key table: a result is
-reached through about seven dependent loads, each a cache miss.
-
-Commit a329c25 touches the members of 64 results in one tight loop before it applies them, so that the misses overlap,
-and no longer stores a young object in each changed query. Its gain has not been measured alone. With it and with huge
-pages, the bench's client library took 6.0 cores for 2.0M writes and 1.5M results a second, the bench's listeners included,
-so the aim is still missed threefold. Fewer objects between a result's number and its records are untried.
+Frames were parsed in place from the start. A benchmark of the client alone (`ClientCost`, as in 75b6906) then took 3.84 cores
+for 2.0M result entries a second, and parsing was under a tenth of that. Most samples fell on the first touch of a query and of
+its key table. [What the client costs](61-client-cost.md) goes on from there.
 
 ## Order: one open request for each object
 
@@ -41,6 +29,10 @@ Sending an object's writes down one stream keeps them in order only until one is
 next. Sequence numbers hide that for positions, but a retried tag change would be superseded and lost, and a claim could
 pass its own release. So a write waits while an earlier request for its object is open. That costs a table of the id
 hashes in flight, and lets any batch go whole to any gateway. Streams by id were ruled out by this argument, not built.
+
+Two ids with one hash wait for each other. With 32 bits and 35,000 writes in flight, that would hold back about one request
+of 1,000 writes in a hundred for a whole round trip, which is just where a p99 looks. The hash now has 41 bits. This was
+calculated, not measured alone.
 
 ## Leaving a gateway
 
@@ -52,3 +44,14 @@ A gateway is left only when another does better, so a pause of the whole cluster
 | SIGTERM | never stale | 67 ms |
 | SIGSTOP (two nodes in turn) | 978 and 777 ms | 910 and 695 ms |
 | SIGKILL | 1,177 ms | 947 ms |
+
+Under overload a gateway may be silent only because it is busy, and registering its queries again elsewhere adds to the
+overload. So one that was stale before it fell silent gets 2.5 s, unless another is fresh. For the same reason a one-shot
+query goes to a second gateway only if the first has answered nothing for 500 ms, and repeats have a budget.
+
+## Tests without races
+
+The tests once moved a manual clock while replies were on real sockets, about twenty times faster than real time. On a busy
+machine a reply that took 250 ms was then five seconds late, and a write rightly ended as unknown. Waiting longer would only
+have made that rarer. Now a `Loop` is the client's only source of time, tasks and connections, and the tests run all loops and
+gateways on one thread. They passed 30 times of 30 on one core beside a busy loop.

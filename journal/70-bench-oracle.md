@@ -56,5 +56,5 @@ Five nodes and the bench on one quiet 32-core machine, JDK 17, 30 s of warm-up a
 | G1 with huge pages, 1 GB young | 63 ms | 3.7 | 33 ms | 1,024,000 | 7.4 | 94 ms |
 | Shenandoah with huge pages | 48 ms | 3.9 | 14 ms | 2,000,000 | 8.5 | 36 ms |
 
-The bench uses Shenandoah. At that commit the cluster could fall into a storm of failovers at scale 1, so the lost
-throughput need not be the collectors' doing. ZGC had been the first choice, on its pauses alone.
+Shenandoah won then. At that commit the cluster could fall into a storm of failovers at scale 1, so the lost throughput need
+not be the collectors' doing. With far less garbage, [G1 has since replaced it](61-client-cost.md).
