@@ -13,9 +13,9 @@ Each row is one run of `benchmarks/local --nodes 5 --scale 1 --warmup 40 --secon
 | `1192157` | Shenandoah | 1.1M, overloaded | 5.7 | 8.2 | 3,000 | never |
 | `b563257` | Shenandoah | 1.7M | 3.7 | 5.4 | 580 | 541 |
 | `4fbbf99` | G1 | 1.7M | 3.1 | 4.5 | 660 | 96 |
-| `2251e49` | G1 | 1.7M | 2.8 | 4.1 | | 64 |
+| `cdc2ccf` | G1 | 1.7M | 3.0 | 4.3 | | 68 |
 
-The first row counts the bench's callbacks as the library's, and leaves out the calls that start and move queries. The
+Two other runs with nearly the last row's client gave 2.8 and 2.9. The first row counts the bench's callbacks as the library's, and leaves out the calls that start and move queries. The
 others do neither, but for a few instructions in each listener.
 
 ## Cache misses
