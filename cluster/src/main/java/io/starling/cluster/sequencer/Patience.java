@@ -12,7 +12,7 @@ record Patience(int members, long feedMicros) {
     private static final long LEAST_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
     private static final long TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(600);
     private static final int TIMEOUT_FEEDS = 10;
-    private static final int FEW = 8;
+    private static final int FEW = 16;
     private static final int CROWD = 32;
     private static final int MEMBERS_PER_EXTRA_PERIOD = 400;
     private static final long FEED_MICROS_PER_EXTRA_PERIOD = 50_000;

@@ -192,6 +192,11 @@ final class Cluster {
         onAnyNode(node -> node.admin().drain(request, keepStatus()));
     }
 
+    /** Asks through this node, if it is up. */
+    void drainAt(String name, DrainRequest request) {
+        onNode(name, node -> node.admin().drain(request, keepStatus()));
+    }
+
     /** Whether the status shows every node, and every shard with all its copies. */
     boolean isWhole() {
         long copies = Math.min(3, settings.size());
@@ -221,8 +226,13 @@ final class Cluster {
         List<String> up =
                 running.keySet().stream().filter(name -> world.node(name).up()).toList();
         if (!up.isEmpty()) {
-            String name = up.get(random.nextInt(up.size()));
-            Node node = running.get(name);
+            onNode(up.get(random.nextInt(up.size())), call);
+        }
+    }
+
+    private void onNode(String name, Consumer<Node> call) {
+        Node node = running.get(name);
+        if (node != null && world.node(name).up()) {
             world.node(name).inProcess(() -> call.accept(node));
         }
     }

@@ -108,7 +108,7 @@ final class Faults {
     void strike(String victim) {
         SimNode node = world.node(victim);
         String other = anyNode();
-        switch (random.nextInt(24)) {
+        switch (random.nextInt(25)) {
             case 0, 1 -> harm("crash " + victim, node::crash);
             case 2 -> cutPower(victim);
             case 3 -> harm("power cut everywhere", this::cutAllPower);
@@ -135,6 +135,7 @@ final class Faults {
                         "rest " + victim,
                         () -> cluster.drain(
                                 DrainRequest.newBuilder().setNode(victim).setBrief(true)));
+            case 21 -> harm("stop " + victim + " cleanly", () -> stopCleanly(node));
             default -> spoilDisk(node);
         }
     }
@@ -248,6 +249,17 @@ final class Faults {
         if (node.up()) {
             node.pause();
         }
+    }
+
+    /** As on SIGTERM, except that the node may not wait until its work has been handed over. */
+    private void stopCleanly(SimNode node) {
+        DrainRequest.Builder request =
+                DrainRequest.newBuilder().setNode(node.name()).setBrief(true);
+        cluster.drainAt(node.name(), request.build());
+        world.runFor(random.nextLong(millis(600)));
+        cluster.drainAt(node.name(), request.setLast(true).build());
+        world.runFor(random.nextLong(millis(100)));
+        node.crash();
     }
 
     private void restart(SimNode node) {
