@@ -15,7 +15,18 @@ The second was built. Both regions are exact views of the same snapshots, so the
 
 ## Resuming after a failover
 
-A host must go on at a new primary without loading its regions again, so every copy keeps two seconds of changes. That is about 42 bytes a change, or 500 MB over the cluster at the full load. Scanning the table for rows changed since a snapshot needs no memory, but it cannot tell where an object *was*, and it loses the snapshots in between.
+A host must go on at a new primary without loading its regions again, so every copy keeps two seconds of history.
+
+| Option | For each change | Over the cluster at the full load (calculated) |
+|---|---|---|
+| Whole changes, so that a host gets every snapshot (`1192157`) | About 42 bytes | 500 MB |
+| The slot and the old place. The new state comes from the table. | 12 bytes | 144 MB, and a quarter more as room |
+| None: scan the table for rows that changed since a snapshot. Not built. | 0 | It cannot tell where an object *was*, so every region would be told that it left. |
+
+The second replaced the first in `a3781cf`. Its price is that a resuming host gets the missed snapshots as one. Hosts merge snapshots anyway when they are late.
+
+The first was meant to reuse its pages, but kept only one spare. An allocation profile showed 123 MB a second of new pages, each alive for two seconds, and so copied by every young collection.
+The median pause was 23 to 31 ms in three runs before the change, and 15 ms in the one after it. All four shared the machine, and other code changed between them too.
 
 ## What failed
 

@@ -17,7 +17,7 @@ Every object reports every 2 s, so the image is the smaller one after 3.3 s.
 
 ## The choice
 
-Entries stay in memory for 2 s at most, and only until all replicas have applied them. Anything older takes an image. The log on disk is read at a restart and never else.
+Entries stay in memory for 2 s at most, and only until all replicas have applied them. Anything older takes an image, and so does a backup that has been [silent](15-losing-a-node.md) for less. The log on disk is read at a restart and never else.
 An image is the same series of parts as a checkpoint, and the receiver saves it as its checkpoint before it uses it.
 
 The image is a plain copy of the table's pages, made on the ledger's thread. `TableBenchmark` measured 0.8 to 1.5 ms for a shard, on a busy machine.
