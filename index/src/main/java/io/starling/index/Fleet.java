@@ -64,6 +64,8 @@ final class Fleet {
 
     /** Lets go of the old states, once the queries have seen them. */
     void forgetChanges() {
+        flush();
+        grids.flush();
         for (int change = 0; change < log.size(); change++) {
             int slot = log.slot(change);
             table.lower(slot, LOGGED);

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The caller applies the changes of one or more snapshots and then calls {@link #settle}.
  */
 public final class RegionIndex {
+    private static final int MOST_UNWATCHED_CHANGES = 1_024;
+
     private final Fleet fleet;
     private final StandingQueries queries;
 
@@ -22,6 +24,10 @@ public final class RegionIndex {
     /** Adds or replaces an object. One that comes with an id may or may not be held already. */
     public void put(ObjectState object) {
         fleet.put(object);
+        // No query will ask what these changes were, so a region that is loading need not keep them all for one long step.
+        if (queries.size() == 0 && fleet.log.size() >= MOST_UNWATCHED_CHANGES) {
+            fleet.forgetChanges();
+        }
     }
 
     /** Drops an object, if it is held. */

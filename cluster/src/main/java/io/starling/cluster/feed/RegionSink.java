@@ -17,7 +17,7 @@ public interface RegionSink {
     void ready();
 
     /** The region has just had its rows up to the snapshot, which is announced once the other regions have had theirs. */
-    default void reached(long snapshot) {}
+    void reached(long snapshot);
 
     /** The region's feed has broken for good, and is closed. */
     void lost();

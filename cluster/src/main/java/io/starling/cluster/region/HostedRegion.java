@@ -26,6 +26,7 @@ final class HostedRegion implements RegionSink {
     final RegionIndex index;
 
     private final Env env;
+    private final PartServer server;
     private final Consumer<HostedRegion> onReadyOrLost;
     private State state = State.LOADING;
     private boolean newParts;
@@ -34,7 +35,8 @@ final class HostedRegion implements RegionSink {
     private long measuredNanos;
     private double busy;
 
-    HostedRegion(Env env, long id, Box box, Consumer<HostedRegion> onReadyOrLost) {
+    HostedRegion(Env env, long id, Box box, PartServer server, Consumer<HostedRegion> onReadyOrLost) {
+        this.server = server;
         this.env = env;
         this.id = id;
         this.onReadyOrLost = onReadyOrLost;
@@ -65,6 +67,11 @@ final class HostedRegion implements RegionSink {
     @Override
     public void ready() {
         state = State.LOADED;
+    }
+
+    @Override
+    public void reached(long snapshot) {
+        server.onReached(this, snapshot);
     }
 
     @Override

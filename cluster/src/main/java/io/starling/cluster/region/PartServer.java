@@ -71,13 +71,15 @@ final class PartServer implements PartialSink {
         }
     }
 
-    /** Every ready region holds the snapshot now. */
+    /** Settles a region while its new rows are in the cache. The others follow at once, and then {@link #onSnapshot}. */
+    void onReached(HostedRegion region, long next) {
+        moveTo(next);
+        region.settle(snapshot, this);
+    }
+
+    /** Every ready region has been settled at the snapshot. */
     void onSnapshot(long next) {
-        snapshot = next;
-        install();
-        for (HostedRegion region : regions.values()) {
-            region.settle(snapshot, this);
-        }
+        moveTo(next);
         for (GatewaySession session : sessions.values()) {
             session.flush(snapshot, true);
         }
@@ -113,6 +115,13 @@ final class PartServer implements PartialSink {
     public void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
         Objects.requireNonNull(bySlot.get(GatewaySession.slotOf(tag)))
                 .add(snapshot, tag, count, lastMeters, complete, change, at, length);
+    }
+
+    private void moveTo(long next) {
+        if (snapshot != next) {
+            snapshot = next;
+            install();
+        }
     }
 
     private void install() {

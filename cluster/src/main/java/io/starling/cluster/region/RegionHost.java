@@ -105,7 +105,7 @@ public final class RegionHost implements Actor {
 
     private void open(Region region) {
         Box box = Boxes.of(region.getBounds());
-        HostedRegion hosted = new HostedRegion(env, region.getId(), box, this::onReadyOrLost);
+        HostedRegion hosted = new HostedRegion(env, region.getId(), box, server, this::onReadyOrLost);
         regions.put(hosted.id, hosted);
         feeds.open(hosted.id, box, hosted);
     }

@@ -238,6 +238,9 @@ class FeedTest {
         }
 
         @Override
+        public void reached(long snapshot) {}
+
+        @Override
         public void lost() {
             lost = true;
         }
