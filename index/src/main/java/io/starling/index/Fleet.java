@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
 
 /** A region's objects: applies their reports to the table, the grids and the label lists, and logs what changed. */
 final class Fleet {
-    private static final int BATCH = 128;
+    private static final int BATCH = 256;
 
     /** A region with fewer objects than this stays in the cache, and is spared the batch's memory. */
     private static final int BATCH_FROM_OBJECTS = 256;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the queries that each changed object may have entered, left or moved in. */
 final class Matcher {
-    private static final int BATCH = 128;
+    private static final int BATCH = 256;
 
     /** A new label set is judged by each of them, so further filters are listed under their tags after all. */
     private static final int MOST_PICKY_FILTERS = 64;

@@ -14,7 +14,7 @@ final class QueryCells {
     /** A cover spans at most three cells each way, and these fall in different buckets of a table this large. */
     private static final int LEAST_BUCKETS = 16;
 
-    private static final int BUCKETS_PER_COVER = 3;
+    private static final int BUCKETS_PER_COVER = 6;
     private static final int LEAST_LIST_BITS = 2;
     private static final int INTS_PER_CACHE_LINE = 16;
 

@@ -15,7 +15,7 @@ final class StandingQueries {
     private static final double LOOSEST_COVER = 1.4;
 
     /** This many queries are fetched into the cache together, ahead of their turns. */
-    private static final int BATCH = 64;
+    private static final int BATCH = 256;
 
     private final Fleet fleet;
     private final Workbench bench;
@@ -157,8 +157,8 @@ final class StandingQueries {
         }
         for (int i = from; i < to; i++) {
             long[] words = get(hits.awake(i)).turnWords;
-            int last = words.length - 1;
-            sum += words[Math.min(last, 6)] + words[Math.min(last, 14)] + words[Math.min(last, 22)];
+            // A branch, unlike an index computed from the length, lets these reads start before the length has come.
+            sum += words.length > 22 ? words[6] + words[14] + words[22] : words[Math.min(words.length - 1, 6)];
         }
         touched = sum;
     }
