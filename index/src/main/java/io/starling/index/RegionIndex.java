@@ -24,7 +24,8 @@ public final class RegionIndex {
     /** Adds or replaces an object. One that comes with an id may or may not be held already. */
     public void put(ObjectState object) {
         fleet.put(object);
-        // No query will ask what these changes were, so a region that is loading need not keep them all for one long step.
+        // No query will ask what these changes were, so a region that is loading need not keep them all for one long
+        // step.
         if (queries.size() == 0 && fleet.log.size() >= MOST_UNWATCHED_CHANGES) {
             fleet.forgetChanges();
         }

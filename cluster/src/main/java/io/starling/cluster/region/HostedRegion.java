@@ -8,11 +8,16 @@ import io.starling.index.RegionIndex;
 import io.starling.index.Split;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One region's index, with how far its feed has come and what it costs. */
 final class HostedRegion implements RegionSink {
     private static final double SMOOTHING_NANOS = 1e9;
+
+    /** Sampling a region for every report took a hundredth of its time. One that grows or shrinks is sampled sooner. */
+    private static final long SPLIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private enum State {
         LOADING,
@@ -34,6 +39,9 @@ final class HostedRegion implements RegionSink {
     private long workedNanos;
     private long measuredNanos;
     private double busy;
+    private @Nullable Split split;
+    private long splitNanos;
+    private int sizeAtSplit;
 
     HostedRegion(Env env, long id, Box box, PartServer server, Consumer<HostedRegion> onReadyOrLost) {
         this.server = server;
@@ -131,7 +139,12 @@ final class HostedRegion implements RegionSink {
                 .setObjects(index.objects())
                 .setQueries(index.queries())
                 .setBusy((float) busy);
-        Split split = isReady() ? index.suggestSplit() : null;
+        int size = index.objects() + index.queries();
+        if (isReady() && (now - splitNanos > SPLIT_NANOS || 8L * Math.abs(size - sizeAtSplit) >= sizeAtSplit)) {
+            split = index.suggestSplit();
+            splitNanos = now;
+            sizeAtSplit = size;
+        }
         if (split != null && split.byLongitude()) {
             report.setSplitLon(split.firstE7());
         } else if (split != null) {
