@@ -167,7 +167,7 @@ final class Balancer {
      */
     private void supply(List<List<RegionRecord>> dearestFirst) {
         Queue<Host> idle = draft.hosts.stream()
-                .filter(host -> host.peopled == 0 && host.changing == 0)
+                .filter(host -> host.peopled == 0 && host.changing == 0 && !loads.newcomers.includes(host.owner))
                 .collect(Collectors.toCollection(ArrayDeque::new));
         if (idle.isEmpty() || loads.totalObjects() < LEAST_OBJECTS_EACH * draft.hosts.size()) {
             return;
@@ -208,7 +208,7 @@ final class Balancer {
             }
         }
         List<Host> byShare = draft.hosts.stream()
-                .filter(host -> host.changing == 0)
+                .filter(host -> host.changing == 0 && !host.isFull())
                 .sorted(Comparator.comparingDouble(host -> host.share))
                 .toList();
         double tolerance = draft.hosts.size() > MANY_HOSTS ? 1.6 : 1.2;
@@ -219,6 +219,10 @@ final class Balancer {
             double gap = from.share - to.share;
             if (from.share < tolerance * hostShare && to.share > hostShare / (tolerance * tolerance)) {
                 return;
+            }
+            if (to.isFull()) {
+                light++;
+                continue;
             }
             Trade trade = bestTrade(movable.getOrDefault(from, List.of()), movable.getOrDefault(to, List.of()), gap);
             if (trade != null) {

@@ -42,8 +42,9 @@ final class RegionDraft {
         this.change = change;
         lastRegion = state.lastRegion();
         for (NodeRecord node : owners(voters)) {
+            var room = new Room(loads.newcomers.allowance(node));
             for (int number = 0; number < node.getHosts(); number++) {
-                Host host = new Host(node.getPeer(), number, true);
+                Host host = new Host(node.getPeer(), number, true, room);
                 byAddress.put(new Address(Spread.name(node), number), host);
                 hosts.add(host);
             }
@@ -79,7 +80,7 @@ final class RegionDraft {
         Region region = record.getRegion();
         return byAddress.computeIfAbsent(
                 new Address(region.getOwner().getNode(), region.getHost()),
-                address -> new Host(region.getOwner(), region.getHost(), false));
+                address -> new Host(region.getOwner(), region.getHost(), false, new Room(0)));
     }
 
     /**
@@ -121,7 +122,8 @@ final class RegionDraft {
         double loadingShare = 0.2 / hosts.size();
         return Collections.min(
                 hosts,
-                Comparator.<Host, Boolean>comparing(taken::contains)
+                Comparator.<Host, Boolean>comparing(Host::isFull)
+                        .thenComparing(taken::contains)
                         .thenComparingDouble(host -> host.peopled == 0 && host.changing == 0
                                 ? -1
                                 : host.share + loadingShare * host.changing));
@@ -150,6 +152,16 @@ final class RegionDraft {
         }
     }
 
+    /** What the hosts of one node may have between them. */
+    private static final class Room {
+        final int allowance;
+        int regions;
+
+        Room(int allowance) {
+            this.allowance = allowance;
+        }
+    }
+
     /** One thread that owns regions. */
     static final class Host {
         final Peer owner;
@@ -166,13 +178,22 @@ final class RegionDraft {
         /** Its regions that are building, being replaced or retiring. */
         int changing;
 
-        private Host(Peer owner, int number, boolean fit) {
+        private final Room room;
+
+        private Host(Peer owner, int number, boolean fit, Room room) {
+            this.room = room;
             this.owner = owner;
             this.number = number;
             this.fit = fit;
         }
 
+        /** Whether its node is a newcomer that has enough for now. */
+        boolean isFull() {
+            return room.allowance <= room.regions;
+        }
+
         private void add(RegionRecord record, RegionLoads loads, int sign) {
+            room.regions += sign;
             share += sign * loads.share(record);
             peopled += loads.of(record).objects > 0 ? sign : 0;
         }

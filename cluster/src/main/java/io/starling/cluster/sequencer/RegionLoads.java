@@ -25,6 +25,8 @@ final class RegionLoads {
     private static final double MOST_ON_BORDERS = 0.55;
     private static final double FEW_QUERIES = 1_000;
 
+    final Newcomers newcomers;
+
     private final ClusterState state;
     private final Roster roster;
     private final Map<Long, Load> loads = new HashMap<>();
@@ -36,10 +38,12 @@ final class RegionLoads {
     RegionLoads(ClusterState state, Roster roster) {
         this.state = state;
         this.roster = roster;
+        newcomers = new Newcomers(state);
     }
 
     /** Takes in the hosts' newest reports. */
     void refresh(long nowNanos) {
+        newcomers.refresh(totalObjects > 0, nowNanos);
         loads.keySet().retainAll(state.regions().keySet());
         for (RegionRecord record : state.regions().values()) {
             Region region = record.getRegion();

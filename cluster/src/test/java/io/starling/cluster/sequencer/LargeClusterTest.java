@@ -89,6 +89,25 @@ class LargeClusterTest {
         cluster.await(s -> gateways(s).size() == 8);
     }
 
+    @Test
+    void aNodeThatJoinsUnderLoadStartsWithOneRegion() {
+        var cluster = new TestCluster(3);
+        cluster.place(40_000, 10);
+        cluster.await(s -> s.getRegionsCount() >= 8);
+        cluster.world.runFor(World.millis(5_000));
+        cluster.start(3);
+        cluster.await(s -> regionsOf(s, name(3)) > 0);
+        cluster.world.runFor(World.millis(1_000));
+        assertThat(regionsOf(cluster.await(s -> true), name(3))).isEqualTo(1);
+        cluster.await(s -> regionsOf(s, name(3)) >= 3);
+    }
+
+    private static long regionsOf(ClusterStatus status, String node) {
+        return status.getRegionsList().stream()
+                .filter(region -> region.getOwner().equals(node))
+                .count();
+    }
+
     private static long loadedNodes(ClusterStatus status) {
         return status.getRegionsList().stream()
                 .filter(region -> region.getPhase().equals("serving") && region.getObjects() > 0)
