@@ -22,7 +22,6 @@ final class Gateways {
     private static final Logger LOG = LoggerFactory.getLogger(Gateways.class);
     private static final int ALL_UP_TO = 8;
     private static final int LEAST = 6;
-    private static final int MOST = 64;
     private static final int MEMBERS_TO_BE_CHOOSY = 24;
     private static final double FULL_AT_BUSY = 0.35;
     private static final double SHRINK_BELOW_FILL = 0.3;
@@ -58,19 +57,17 @@ final class Gateways {
         if (change.getJoinedCount() == 0) {
             return;
         }
-        int serving = listed().size();
+        int able = able().size();
         for (NodeRecord.Builder node : change.getJoinedBuilderList()) {
             boolean newcomer = !state.members().containsKey(node.getPeer().getNode());
-            if (newcomer && !node.getApi().isEmpty() && node.getHosts() > 0 && ++serving > ALL_UP_TO) {
+            if (newcomer && !node.getApi().isEmpty() && ++able > ALL_UP_TO && node.getHosts() > 0) {
                 node.setDuty(Duty.STANDBY);
             }
         }
     }
 
     void plan(Reconfiguration.Builder change, List<String> voters, long nowNanos) {
-        List<NodeRecord> able = state.members().values().stream()
-                .filter(node -> !node.getApi().isEmpty() && !node.getExiting())
-                .toList();
+        List<NodeRecord> able = able();
         List<NodeRecord> pinned = able.stream().filter(Gateways::isPinned).toList();
         List<String> wanted;
         if (able.size() <= ALL_UP_TO) {
@@ -158,7 +155,7 @@ final class Gateways {
             }
         }
         if (fill > 1) {
-            count = Math.min(Math.min(MOST, able), count + (count + 1) / 2);
+            count = Math.min(able, RegionDraft.grown(count, state));
         } else if (fill < SHRINK_BELOW_FILL) {
             count = Math.max(LEAST, count - 1);
         }
@@ -173,9 +170,13 @@ final class Gateways {
                 presence.vitals.getGateway().getBusy() / FULL_AT_BUSY, cores / Math.max(1, presence.record.getHosts()));
     }
 
-    private List<NodeRecord> listed() {
+    private List<NodeRecord> able() {
         return state.members().values().stream()
-                .filter(node -> !node.getApi().isEmpty() && node.getDuty() == Duty.LISTED)
+                .filter(node -> !node.getApi().isEmpty() && !node.getExiting())
                 .toList();
+    }
+
+    private List<NodeRecord> listed() {
+        return able().stream().filter(node -> node.getDuty() == Duty.LISTED).toList();
     }
 }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The region map as it will be once the changes under way are done, and the means to start more of them. */
 final class RegionDraft {
-    /** In a cluster this large, gateways, voters and ledger nodes own no regions if the others are many more. */
-    private static final int MEMBERS_TO_SPECIALIZE = 24;
+    /** In a cluster this large, gateways, voters and ledger nodes own no regions if a third of the nodes are left. */
+    private static final int MEMBERS_TO_SPECIALIZE = 32;
 
     /** The hosts that may take regions. */
     final List<Host> hosts = new ArrayList<>();
@@ -69,6 +69,16 @@ final class RegionDraft {
         }
         loads.total(future, hosts.size());
         future.forEach(record -> hostOf(record).add(record, loads, 1));
+    }
+
+    /**
+     * The next larger number of gateways or of ledger nodes. Where they own no regions, each kind gets a quarter of the
+     * nodes at most: in an overload they would else take nearly all, and the regions would have to move back onto them.
+     */
+    static int grown(int count, ClusterState state) {
+        int members = state.members().size();
+        int most = members < MEMBERS_TO_SPECIALIZE ? members : members / 4;
+        return Math.max(count, Math.min(most, count + (count + 1) / 2));
     }
 
     /** The regions that are being built. */
@@ -142,7 +152,7 @@ final class RegionDraft {
         List<NodeRecord> free = fit.stream()
                 .filter(node -> !occupied.contains(Spread.name(node)))
                 .toList();
-        return 3 * free.size() >= 2 * fit.size() ? free : fit;
+        return 3 * free.size() >= fit.size() ? free : fit;
     }
 
     /** A region to be, on the given host or else on the lightest. */
