@@ -40,3 +40,8 @@ With the setting in every seed, 42 of 300 simulated seeds missed the limit on st
 stretched by the time between feeds, which a crowd of nodes needs while they queue for a core. A few nodes do not queue,
 so the stretch now starts above 16 members and is whole at 32. With none up to 8 members, the same 300 seeds passed. A
 cluster of 13 then missed the limit, which is why it starts at 16.
+
+That still left 4 of 1,000 seeds over the limit, when each lost a node and three in four were fed seldom. Loading a region,
+installing its queries and each widening of a nearest query all wait for a feed. So a cluster whose timers are not
+stretched is now fed four times as often for 1.5 s after a loss. Of 1,500 such seeds none failed, and the longest stale
+spell was under 700 ms.

@@ -138,7 +138,7 @@ final class Leader {
                     .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
                     .setIndexed(planner.pace.indexed(state.snapshot()))
-                    .setFeedMicros(planner.pace.feedNanos() / 1000)
+                    .setFeedMicros(planner.feedNanos(env.nanos()) / 1000)
                     .build();
             views.publish(cut, own.settled, own.floor, own.asked);
         }

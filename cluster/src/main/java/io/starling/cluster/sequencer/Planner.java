@@ -25,6 +25,11 @@ final class Planner {
 
     private static final long LATE_NANOS = MILLISECONDS.toNanos(100);
 
+    /** Each step of a recovery waits for a feed, so for this long a cluster that is no crowd is fed more often. */
+    private static final long HURRY_NANOS = MILLISECONDS.toNanos(1_500);
+
+    private static final int HURRY_TIMES = 4;
+
     final Pace pace;
     final RegionLoads loads;
     final Replicas replicas;
@@ -41,7 +46,9 @@ final class Planner {
     private long repairedNanos;
     private long balancedNanos;
     private long repairedVersion;
-    private long rebuildingNanos;
+
+    /** When the leader was last new, removed a member, or lacked a region. */
+    private long lossNanos;
 
     Planner(
             ClusterState state,
@@ -63,14 +70,21 @@ final class Planner {
         voters = new Voters(state, roster, consensus, settings.name());
         startNanos = nowNanos;
         repairedNanos = nowNanos;
-        rebuildingNanos = nowNanos - CATCH_UP_NANOS;
+        lossNanos = nowNanos;
         balancedNanos = nowNanos - BALANCE_NANOS;
+    }
+
+    /** The time between the hosts' feeds, or 0 if they are fed at every cut. */
+    long feedNanos(long nowNanos) {
+        boolean hurry = nowNanos - lossNanos < HURRY_NANOS && roster.patience().extraPeriods() == 0;
+        return pace.feedNanos() / (hurry ? HURRY_TIMES : 1);
     }
 
     /** Returns an empty change when all can stay as it is. */
     Reconfiguration plan(long nowNanos) {
         Reconfiguration.Builder change = Reconfiguration.newBuilder();
         roster.plan(change, nowNanos);
+        lossNanos = change.getRemovedCount() > 0 ? nowNanos : lossNanos;
         gateways.admit(change);
         Relays.admit(state, change);
         // In a large cluster changes are gathered, since each sends every gateway the whole map.
@@ -114,7 +128,7 @@ final class Planner {
         }
         // Regions that this entry swaps or drops are not standing in the draft, so only a rebuild is in the way.
         if (regions.hasHoles()) {
-            rebuildingNanos = nowNanos;
+            lossNanos = nowNanos;
         } else if (!change.hasLastRegion() && !isTakingOver(nowNanos) && !isCatchingUp(present, nowNanos)) {
             new Balancer(new RegionDraft(state, loads, consensus.voters(), change), loads).plan();
         }
@@ -126,7 +140,7 @@ final class Planner {
     }
 
     private boolean isCatchingUp(List<Presence> present, long nowNanos) {
-        return nowNanos - rebuildingNanos < CATCH_UP_NANOS
+        return nowNanos - lossNanos < CATCH_UP_NANOS
                 && present.stream()
                         .flatMap(presence -> presence.hosts.values().stream())
                         .anyMatch(host -> host.lagNanos() > LATE_NANOS + 2 * pace.feedNanos());
