@@ -18,7 +18,6 @@ final class Pace {
     private static final double HOSTS_AT_QUICKEST = 320;
 
     private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
-    private static final double SATURATED_BUSY = 0.7;
 
     /** One host in this many may be behind without holding back the writes, since balancing relieves it. */
     private static final int HOSTS_PER_LAGGARD = 16;
@@ -34,7 +33,7 @@ final class Pace {
     private final long feedNanos;
     private double slowdown = 1;
     private long nanos = QUICKEST_NANOS;
-    private List<Presence> swamped = List.of();
+    private List<Presence> members = List.of();
     private int laggards;
 
     /** Takes the time between the hosts' feeds, or 0 if they are fed at every cut. */
@@ -56,11 +55,11 @@ final class Pace {
         return feedNanos * (long) slowdown;
     }
 
-    /** The snapshot that the hosts have reached, if so many are saturated and late that only fewer writes can help. */
+    /** The snapshot that the hosts have reached, if so many are late that only fewer writes can help. */
     long indexed(long newest) {
-        return swamped.stream()
+        return members.stream()
                 .flatMap(member -> member.hosts.values().stream())
-                .filter(this::isSwamped)
+                .filter(host -> host.lagNanos() > BEHIND_NANOS + 4 * feedNanos())
                 .mapToLong(host -> host.report().getSnapshot())
                 .sorted()
                 .skip(laggards)
@@ -76,9 +75,7 @@ final class Pace {
         long late = hosts.stream()
                 .filter(host -> host.lagNanos() > 2 * (feedNanos == 0 ? nanos : feedNanos()))
                 .count();
-        swamped = members.stream()
-                .filter(member -> member.hosts.values().stream().anyMatch(this::isSwamped))
-                .toList();
+        this.members = members;
         laggards = Math.max(0, hosts.size() - 1) / HOSTS_PER_LAGGARD;
         slowdown = 2 * late > hosts.size() ? Math.min(MOST_SLOWDOWN, slowdown * 1.2) : Math.max(1, slowdown * 0.9);
         double busy = hosts.stream()
@@ -87,9 +84,5 @@ final class Pace {
                 .orElse(0);
         double forSize = Math.max(1, hosts.size() / HOSTS_AT_QUICKEST);
         nanos = (long) (QUICKEST_NANOS * Math.max(slowdown * forSize, 1 + Math.min(MOST_STRETCH, busy)));
-    }
-
-    private boolean isSwamped(Presence.Host host) {
-        return host.lagNanos() > BEHIND_NANOS + 4 * feedNanos() && host.report().getBusy() > SATURATED_BUSY;
     }
 }

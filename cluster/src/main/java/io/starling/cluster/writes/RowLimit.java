@@ -10,7 +10,9 @@ import java.util.concurrent.TimeUnit;
  * has work, and takes in just as much as it finishes.
  */
 final class RowLimit {
-    private static final long MOST = 1_000_000;
+    /** About a second of a busy gateway's writes: enough for a failover, and less than the feeds can hold back. */
+    private static final long MOST = 400_000;
+
     private static final long LEAST = 20_000;
     private static final long TOLERATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
