@@ -31,6 +31,9 @@ final class AreaQuery extends StandingQuery {
     private final boolean moves;
     private final int sampleOneIn;
 
+    /** The first result is only counted, not reported. */
+    boolean quiet;
+
     private boolean searched;
     private int gatheredSlots;
     private int members;
@@ -209,7 +212,9 @@ final class AreaQuery extends StandingQuery {
         if (moves) {
             bench.fleet.table.raise(slot, ObjectTable.HELD);
         }
-        bench.writer.entered(slot, memberMeters(slot, bench));
+        if (isGathered() || !quiet) {
+            bench.writer.entered(slot, memberMeters(slot, bench));
+        }
     }
 
     private double memberMeters(int slot, Workbench bench) {

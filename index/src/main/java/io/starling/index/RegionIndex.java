@@ -62,6 +62,11 @@ public final class RegionIndex {
         fleet.forgetChanges();
     }
 
+    /** Leaves the members out of a new circle's or area's changes, up to and with the first that is complete. */
+    public void keepQuiet(int handle) {
+        queries.keepQuiet(handle);
+    }
+
     /** Whether a first result is unfinished, so that another {@link #settle} would gather more of it. */
     public boolean gathering() {
         return queries.isGathering();

@@ -50,6 +50,12 @@ final class StandingQueries {
         return size;
     }
 
+    void keepQuiet(int handle) {
+        if (byHandle[handle] instanceof AreaQuery area) {
+            area.quiet = true;
+        }
+    }
+
     boolean isGathering() {
         return ungathered > 0;
     }

@@ -33,7 +33,7 @@ public interface QueryPort {
         long backlogBytes();
 
         /**
-         * Counts operations that wait in the gateway against the callers' memory, or gives it back if negative. Any thread
+         * Counts operations or results that wait in the gateway against the callers' memory, or gives it back if negative. Any thread
          * may call it. Returns whether they fit; they are counted either way.
          */
         default boolean hold(long bytes) {

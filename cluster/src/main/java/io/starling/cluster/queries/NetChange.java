@@ -74,8 +74,12 @@ final class NetChange {
         }
         for (int i = 0; i < count; i++) {
             write(fates.get(i), moves, change);
+            if (count <= SMALL_FOLD) {
+                fateByKey.remove(fates.get(i).key);
+            }
         }
         if (count > SMALL_FOLD) {
+            fateByKey.clear();
             fateByKey.trim(SMALL_FOLD);
         }
         count = 0;
@@ -143,6 +147,5 @@ final class NetChange {
             }
             change.append(pieces.source(fate.piece), fate.gapEnd, tail);
         }
-        fateByKey.remove(fate.key);
     }
 }

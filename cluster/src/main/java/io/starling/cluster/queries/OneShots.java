@@ -152,8 +152,8 @@ final class OneShots {
             parts.put(id, part);
             route.link.oneShots.add(shot);
             // With moves, since the places in the answer must be those of its snapshot.
-            route.link.install(
-                    Search.install(query, id, route, onePart, shot.reachMeters, true, kind), freshness.floor());
+            Install.Builder install = Search.install(query, id, route, onePart, shot.reachMeters);
+            route.link.install(install.setMoves(true).setKind(kind).build(), freshness.floor());
         }
     }
 

@@ -17,6 +17,10 @@ final class Outlet {
     private static final long BACKLOG_BYTES_PER_QUERY = 256;
     private static final long MOST_ALLOWANCE_BYTES = 256L << 20;
     private static final long MOST_RECEIPT_BYTES = 64L << 20;
+    /** The pace of large results is 33 MB a second at most. */
+    private static final long NANOS_PER_PIECE_BYTE = 30;
+
+    private static final long BURST_BYTES = 256 << 10;
     private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** What every frame of one step says. The gateway's streams share one. */
@@ -44,6 +48,8 @@ final class Outlet {
 
     private long limitBytes = BASE_BACKLOG_BYTES;
     private boolean slow;
+    private long pieceRoomBytes = BURST_BYTES;
+    private long pieceNanos;
     private long readNanos;
     private long lastBacklogBytes;
 
@@ -51,6 +57,7 @@ final class Outlet {
         this.subscriber = subscriber;
         this.moment = moment;
         progressNanos = nowNanos;
+        pieceNanos = nowNanos;
     }
 
     /** A slow subscriber gets nothing until it has drained, and then the newest state. */
@@ -60,6 +67,23 @@ final class Outlet {
 
     boolean hasRoomForResults() {
         return !slow && subscriber.backlogBytes() < limitBytes / 2;
+    }
+
+    /** Whether a piece of a large result may go now. If so, it is counted against the pace. */
+    boolean takeRoomForPiece(int bytes) {
+        if (pieceRoomBytes < BURST_BYTES) {
+            pieceRoomBytes =
+                    Math.min(BURST_BYTES, pieceRoomBytes + (moment.nowNanos - pieceNanos) / NANOS_PER_PIECE_BYTE);
+        }
+        pieceNanos = moment.nowNanos;
+        boolean room = !slow && pieceRoomBytes > 0 && subscriber.backlogBytes() < BASE_BACKLOG_BYTES / 4;
+        pieceRoomBytes -= room ? bytes : 0;
+        return room;
+    }
+
+    /** Lets this many bytes of pieces go beyond the pace, so that a result which changes faster still becomes whole. */
+    void allowPieces(int bytes) {
+        pieceRoomBytes += bytes;
     }
 
     boolean hasNews() {

@@ -42,6 +42,13 @@ final class Plan {
     /** The last change that the subscriber had was marked {@code more}. */
     boolean inPieces;
 
+    /** Some of its changes wait in {@link LargeResults}. */
+    boolean paced;
+    /** The whole result is among those, and later changes only keep it current. */
+    boolean gathered;
+    /** It is to take over from a plan with the same members, without a word to the subscriber. */
+    boolean quiet;
+
     boolean touched;
     boolean ended;
 
@@ -51,6 +58,34 @@ final class Plan {
         number = query.number;
         parts = new Part[routes.size()];
         Arrays.setAll(parts, index -> new Part(this, routes.get(index), index));
+    }
+
+    /** Whether every part that has begun stands at the frontier. */
+    boolean aligned(long frontier) {
+        for (Part part : parts) {
+            if (part.begun && part.route.link.applied != frontier) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean complete() {
+        for (Part part : parts) {
+            if (!part.complete) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** As of the last entries that took no shortcut. */
+    long members() {
+        long members = 0;
+        for (Part part : parts) {
+            members += part.count;
+        }
+        return members;
     }
 
     /** There is one route for each part. */
@@ -63,6 +98,8 @@ final class Plan {
         published = false;
         current = false;
         inPieces = false;
+        Plan active = query.active;
+        quiet = k == 0 && active != null && (active.current || active.inPieces);
         ended = false;
         for (Part part : parts) {
             part.begin(routes.get(part.index));

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Install;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,10 @@ final class Plans {
 
     final PartTable parts = new PartTable();
     final Shortcuts shortcuts = new Shortcuts();
+    final LargeResults largeResults = new LargeResults();
+    /** The quiet plans. */
+    final Set<Plan> understudies = new LinkedHashSet<>();
+
     final Pieces pieces = new Pieces();
     final Reach reach;
 
@@ -71,16 +77,9 @@ final class Plans {
         for (Part part : plan.parts) {
             parts.onBegun(part);
             part.route.link.standingParts++;
+            Install.Builder install = Search.install(encoded, part.id, part.route, onePart, plan.reachMeters);
             part.route.link.install(
-                    Search.install(
-                            encoded,
-                            part.id,
-                            part.route,
-                            onePart,
-                            plan.reachMeters,
-                            query.moves,
-                            Install.Kind.STANDING),
-                    freshness.floor());
+                    install.setMoves(query.moves).setQuiet(plan.quiet).build(), freshness.floor());
         }
         if (!onePart) {
             borderPlans++;
@@ -90,6 +89,9 @@ final class Plans {
             dropMerge(plan);
         } else if (plan.merge == null) {
             plan.merge = spareMerges.isEmpty() ? new NearestMerge() : spareMerges.removeLast();
+        }
+        if (plan.quiet) {
+            understudies.add(plan);
         }
         query.next = plan;
         return routes.size();
@@ -101,6 +103,10 @@ final class Plans {
             return;
         }
         plan.ended = true;
+        largeResults.drop(plan);
+        if (plan.quiet) {
+            understudies.remove(plan);
+        }
         for (Part part : plan.parts) {
             HostLink link = part.route.link;
             pieces.release(part);
@@ -155,6 +161,9 @@ final class Plans {
         end(plan);
         if (plan.published) {
             query.stream.markLate(query);
+            if (query.next != null && query.next.quiet) {
+                end(query.next);
+            }
         }
         if (query.next == null) {
             query.stream.wantPlan(query);

@@ -9,6 +9,7 @@ import io.starling.model.geo.Footprint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class Publisher {
 
     private static final int MOST_HELD_MEMBERS = 8192;
     private static final int KEPT_CHANGE_BYTES = 1 << 20;
+    private static final long RESEND_NANOS_PER_MEMBER = TimeUnit.MICROSECONDS.toNanos(5);
     private static final long NARROWING_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Env env;
@@ -93,6 +95,12 @@ final class Publisher {
                 publish(plan, frontier);
             }
         }
+        plans.largeResults.send().forEach(drained -> publish(drained, frontier));
+        for (Plan understudy : List.copyOf(plans.understudies)) {
+            if (understudy.aligned(frontier) && understudy.complete()) {
+                stepIn(understudy);
+            }
+        }
     }
 
     private void apply(ByteString entries) {
@@ -122,6 +130,9 @@ final class Publisher {
         part.complete = entry.complete();
         part.count = entry.count();
         part.lastMeters = entry.lastMeters();
+        if (part.plan.quiet) {
+            return;
+        }
         NearestMerge merge = part.plan.merge;
         if (merge == null) {
             pieces.add(part, entry.bytes(), entry.changeOffset(), entry.changeLength());
@@ -133,29 +144,35 @@ final class Publisher {
     }
 
     private void touch(Plan plan) {
-        if (!plan.touched) {
+        if (!plan.touched && !plan.quiet) {
             plan.touched = true;
             touched.add(plan);
         }
     }
 
     private void publish(Plan plan, long frontier) {
-        boolean aligned = true;
-        boolean complete = true;
-        long members = 0;
-        for (Part part : plan.parts) {
-            aligned &= !part.begun || part.route.link.applied == frontier;
-            complete &= part.complete;
-            members += part.count;
-        }
+        boolean aligned = plan.aligned(frontier);
         if (plan.stream.slow()) {
             plans.abandon(plan);
-        } else if (aligned && complete && (plan.k == 0 || certify(plan))) {
+        } else if (aligned && plan.complete() && (plan.k == 0 || certify(plan))) {
             send(plan, false);
-        } else if (aligned && plan.k == 0 && (members > MOST_HELD_MEMBERS || plan.published)) {
+        } else if (aligned && plan.k == 0 && (plan.members() > MOST_HELD_MEMBERS || plan.published)) {
             send(plan, true); // Too large to hold until it is whole.
         } else if (!plan.ended) {
             hold(plan);
+        }
+    }
+
+    /** Two exact results at one snapshot are the same, so the subscriber need not hear that another plan has taken over. */
+    private void stepIn(Plan understudy) {
+        Plan active = Objects.requireNonNull(understudy.query.active);
+        if (active.current) {
+            plans.understudies.remove(understudy);
+            understudy.quiet = false;
+            afterSending(understudy, false);
+        } else if (!active.inPieces
+                && env.nanos() - understudy.madeNanos > understudy.members() * RESEND_NANOS_PER_MEMBER) {
+            plans.abandon(understudy); // The old plan's host is late, and to send the result again is quicker.
         }
     }
 
@@ -229,12 +246,29 @@ final class Publisher {
             bytes = change.array();
             length = change.size();
         }
-        // After pieces with `more`, even an empty change is news.
-        if (length > 0 || (plan.inPieces && !more)) {
+        boolean large = plan.k == 0 && !plan.current && (more || length > LargeResults.PIECE_BYTES);
+        if (plan.paced || (large && length > 0 && plan.stream.queries() > 1)) {
+            pace(plan, bytes, offset, length, more);
+        } else if (length > 0 || (plan.inPieces && !more)) { // After pieces, even an empty change is news.
             plan.stream.result(plan.number, bytes, offset, length, more, more || !plan.current);
             plan.inPieces = more;
         }
         change.clear(KEPT_CHANGE_BYTES);
+        afterSending(plan, more || plan.paced);
+    }
+
+    private void pace(Plan plan, byte[] bytes, int offset, int length, boolean gathering) {
+        if (plan.paced && plan.gathered) {
+            plan.stream.outlet.allowPieces(length);
+        }
+        plan.gathered = !gathering;
+        plan.inPieces = true;
+        if (!plans.largeResults.add(plan, bytes, offset, length)) {
+            streams.end(plan.stream, "The node has no room for this stream's large results. Give it more heap.");
+        }
+    }
+
+    private void afterSending(Plan plan, boolean more) {
         for (Part part : plan.parts) {
             part.published = part.begun;
             pieces.release(part);

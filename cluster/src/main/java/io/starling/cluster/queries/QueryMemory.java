@@ -3,16 +3,16 @@ package io.starling.cluster.queries;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a gateway's standing queries within a share of the heap. A query is charged the most that it can take, with what
+ * Keeps a gateway's standing queries within a share of the heap. A query is charged about what it takes, with what
  * its hosts keep for it: the gateways of a cluster together then ask no more of the nodes than each would give.
  */
 final class QueryMemory {
-    /** A query's objects and the longest name, and a part's objects at both ends. */
-    private static final int QUERY_BYTES = 800;
+    /** A query's objects and its name, and a part's objects at both ends. */
+    private static final int QUERY_BYTES = 600;
 
-    private static final int PART_BYTES = 600;
-    /** A nearest query's member, as a host's candidates and in a merge. */
-    private static final int MEMBER_BYTES = 250;
+    private static final int PART_BYTES = 500;
+    /** A nearest query's member, as a host's candidates and in a merge. Looking ahead needs twice the candidates. */
+    private static final int MEMBER_BYTES = 120;
     /** A host holds a query parsed, and an area with an index of its edges. */
     private static final int PART_BYTES_PER_ENCODED_BYTE = 3;
 
@@ -71,6 +71,6 @@ final class QueryMemory {
     private static long partBytesOf(Search search) {
         return PART_BYTES
                 + (long) PART_BYTES_PER_ENCODED_BYTE * search.encodedBytes()
-                + (long) MEMBER_BYTES * search.k();
+                + (long) MEMBER_BYTES * search.k() * (search.looksAhead() ? 2 : 1);
     }
 }

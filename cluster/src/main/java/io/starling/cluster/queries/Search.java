@@ -97,6 +97,10 @@ final class Search {
         return kind;
     }
 
+    boolean looksAhead() {
+        return aheadSeconds > 0;
+    }
+
     boolean nearest() {
         return k > 0;
     }
@@ -119,22 +123,12 @@ final class Search {
     }
 
     /** The only part of a query has no reach, so that even a result that fails tells how far to look next. */
-    static Install install(
-            ByteString query,
-            long part,
-            Route route,
-            boolean onlyPart,
-            double reachMeters,
-            boolean moves,
-            Install.Kind kind) {
+    static Install.Builder install(ByteString query, long part, Route route, boolean onlyPart, double reachMeters) {
         return Install.newBuilder()
                 .setPart(part)
                 .setRegion(route.region)
                 .setQuery(query)
-                .setReachMeters(onlyPart ? Double.POSITIVE_INFINITY : reachMeters)
-                .setMoves(moves)
-                .setKind(kind)
-                .build();
+                .setReachMeters(onlyPart ? Double.POSITIVE_INFINITY : reachMeters);
     }
 
     /** Whether the footprint, at that reach, touches no place outside the box. */

@@ -119,6 +119,9 @@ final class GatewaySession {
             long tag = (long) slot << SLOT_SHIFT | (long) install.getKindValue() << KIND_SHIFT | install.getPart();
             region.begin();
             int handle = region.index.watch(parse(install), install.getReachMeters(), install.getMoves(), tag);
+            if (install.getQuiet()) {
+                region.index.keepQuiet(handle);
+            }
             region.end();
             region.onNewPart();
             handles.computeIfAbsent(region, GatewaySession::noHandles).put(install.getPart(), handle);

@@ -47,6 +47,8 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     long backlogBytes;
     String ending = "";
     int frames;
+    long bytes;
+    long mostBytesAtOneSnapshot;
     int results;
     int pieces;
     int progressesWithStaleness;
@@ -56,6 +58,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     private final ArrayDeque<Watched> unreceipted = new ArrayDeque<>();
     private final Map<Integer, Watched> byNumber = new LinkedHashMap<>();
     private long snapshot;
+    private long bytesAtSnapshot;
     private long progressNanos;
 
     CheckingSubscriber(Rig rig) {
@@ -96,14 +99,17 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     }
 
     @Override
-    public void frame(ByteString bytes) {
+    public void frame(ByteString encoded) {
         WatchFrame frame;
         try {
-            frame = WatchFrame.parseFrom(bytes);
+            frame = WatchFrame.parseFrom(encoded);
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);
         }
         frames++;
+        bytes += encoded.size();
+        bytesAtSnapshot = encoded.size() + (frame.getSnapshot() == snapshot ? bytesAtSnapshot : 0);
+        mostBytesAtOneSnapshot = Math.max(mostBytesAtOneSnapshot, bytesAtSnapshot);
         frame.getReceiptsList().forEach(this::onReceipt);
         frame.getResultsList().forEach(result -> onResult(result, frame.getSnapshot()));
         if (frame.hasProgress()) {

@@ -211,6 +211,33 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void aLargeResultLeavesRoomForOtherQueriesAndIsNotSentAgainWhenRegionsChange() {
+        Rig rig = new Rig(10, 40_000);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig);
+        subscriber.watch("rider", nearest(0, 3), false, 0);
+        subscriber.watch(
+                "all",
+                Query.newBuilder()
+                        .setWithin(Town.square(0, 0, Town.STEPS * Town.STEP_E7))
+                        .build(),
+                false,
+                0);
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(1000))).isTrue();
+        assertThat(subscriber.bytes).isGreaterThan(1_200_000);
+        assertThat(subscriber.mostBytesAtOneSnapshot)
+                .as("a burst, a piece, and 10 ms at the pace")
+                .isLessThan(750_000);
+
+        int pieces = subscriber.pieces;
+        for (int i = 0; i < 2; i++) {
+            rig.changeMap();
+            assertThat(rig.world.runUntil(rig::settled, millis(2000))).isTrue();
+        }
+        assertThat(subscriber.pieces).isEqualTo(pieces);
+        assertThat(subscriber.progressesWithStaleness).isZero();
+    }
+
+    @Test
     void aBadWatchFailsAloneAndLeavesTheOldOneStanding() {
         Rig rig = new Rig(7, OBJECTS);
         CheckingSubscriber subscriber = new CheckingSubscriber(rig);
@@ -225,7 +252,7 @@ final class QueryGatewayTest {
     void aSmallHeapRefusesWatchesUntilOthersHaveGone() {
         Rig rig = new Rig(8, OBJECTS, 16 << 20);
         CheckingSubscriber first = new CheckingSubscriber(rig);
-        for (int i = 0; i < 20; i++) {
+        for (int i = 0; i < 35; i++) {
             first.watch("q" + i, nearest(0, 1000, 1), false, 0);
         }
         assertThat(rig.world.runUntil(first::allFresh, millis(200))).isTrue();
@@ -249,7 +276,7 @@ final class QueryGatewayTest {
         CheckingSubscriber modest = new CheckingSubscriber(rig);
         modest.watch("q", nearest(0, 3), false, 0);
         CheckingSubscriber greedy = new CheckingSubscriber(rig);
-        for (int i = 0; i < 10; i++) {
+        for (int i = 0; i < 20; i++) {
             greedy.watch("q" + i, nearest(0, 1000), false, 0); // Each comes to need all four regions.
         }
         rig.world.runFor(millis(500));
