@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedPublisher implements ShardWatcher {
     private static final long SESSION_NANOS = SECONDS.toNanos(4);
 
-    /** One step reads this many slots, or one whole shard: about a millisecond of work. */
+    /** One step reads this many slots, or one whole shard: a few milliseconds of work. */
     private static final int SLOTS_PER_STEP = 50_000;
 
     private static final long STEP_GAP_NANOS = MILLISECONDS.toNanos(1);
@@ -51,7 +51,11 @@ public final class FeedPublisher implements ShardWatcher {
     private final BoxTree.Batch batch = new BoxTree.Batch();
     private final TreeSet<Long> newSnapshots = new TreeSet<>();
     private final List<Target> loading = new ArrayList<>();
-    private @Nullable BoxTree<Target> tree;
+    private BoxTree<Target> tree = new BoxTree<>(List.of(), target -> target.box);
+
+    /** The tree and the lists of subscribers follow at the next step, so that a crowd of new sessions shares the cost. */
+    private boolean sessionsChanged;
+
     private boolean stepScheduled;
     private long feedMicros;
 
@@ -73,7 +77,7 @@ public final class FeedPublisher implements ShardWatcher {
         } else if (message.hasSubscribe()) {
             Subscription subscription = new Subscription(from, message, env.nanos());
             subscriptions.put(from, subscription);
-            tree = null;
+            sessionsChanged = true;
             scheduleStep();
         }
     }
@@ -115,21 +119,20 @@ public final class FeedPublisher implements ShardWatcher {
     @Override
     public void flush() {
         if (feedMicros == 0 || !newSnapshots.isEmpty()) {
-            reviewLoading();
+            dropLoaded();
+            if (!loading.isEmpty()) {
+                scheduleStep();
+            }
             sendAll();
         }
     }
 
     private void route(int shard) {
-        BoxTree<Target> targets = tree == null ? indexTargets() : tree;
-        feedOf(shard).routeChanges(subscribersByShard.get(shard), targets, batch);
+        feedOf(shard).routeChanges(subscribersByShard.get(shard), tree, batch);
     }
 
-    private void reviewLoading() {
+    private void dropLoaded() {
         loading.removeIf(target -> (target.subscription().shards & ~target.loaded) == 0);
-        if (!loading.isEmpty()) {
-            scheduleStep();
-        }
     }
 
     /** A session that has lost its last shard ends only here, once its host has been told. */
@@ -138,11 +141,13 @@ public final class FeedPublisher implements ShardWatcher {
         newSnapshots.clear();
         long longAgo = env.nanos() - SESSION_NANOS - MICROSECONDS.toNanos(MORE_FEEDS_KEPT * feedMicros);
         if (subscriptions.values().removeIf(s -> s.shards == 0 || s.heardNanos - longAgo < 0)) {
-            tree = null;
+            sessionsChanged = true;
+            scheduleStep();
         }
     }
 
-    private BoxTree<Target> indexTargets() {
+    private void indexTargets() {
+        sessionsChanged = false;
         loading.clear();
         subscribersByShard.forEach(List::clear);
         for (Subscription subscription : subscriptions.values()) {
@@ -151,7 +156,6 @@ public final class FeedPublisher implements ShardWatcher {
                     subscription.shards, shard -> subscribersByShard.get(shard).add(subscription));
         }
         tree = new BoxTree<>(loading, target -> target.box);
-        return tree;
     }
 
     private void scheduleStep() {
@@ -163,16 +167,19 @@ public final class FeedPublisher implements ShardWatcher {
 
     /** Resumes new sessions, and sends a bounded amount of contents. */
     private void step() {
+        stepScheduled = false;
+        if (sessionsChanged) {
+            indexTargets();
+        }
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             if (feeds[shard] != null) {
                 route(shard);
             }
         }
-        reviewLoading();
+        dropLoaded();
         if (feedMicros == 0) {
             sendAll();
         }
-        stepScheduled = false;
         long now = env.nanos();
         List<Target> due = loading.stream()
                 .filter(target -> target.subscription().nextContentsNanos - now <= CONTENTS_CREDIT_NANOS)

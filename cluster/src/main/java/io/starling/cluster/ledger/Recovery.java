@@ -162,6 +162,7 @@ final class Recovery {
         if (copy == null
                 || copy.epoch != stepped.getEpoch()
                 || copy.applied() != step.getFrom()
+                || step.getTo() <= step.getFrom()
                 || copy.log.length() < step.getTo()) {
             return null;
         }
