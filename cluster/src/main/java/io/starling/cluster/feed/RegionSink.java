@@ -4,8 +4,10 @@ import io.starling.model.ObjectState;
 
 /** Where a feed puts one region's objects. */
 public interface RegionSink {
+    /** One that comes with an id replaces whatever has its key, which may have been another id's. */
     void put(ObjectState object);
 
+    /** The key need not be held. */
     void remove(int key);
 
     /** Brackets a run of puts and removes, so that the host can tell what each region costs. */

@@ -11,13 +11,22 @@ import java.util.TreeMap;
 
 /** A ledger's 64 tables as plain lists, changed at random and told to any number of watchers. */
 final class FakeShards {
-    record Row(int key, int lon, int lat, long seq, long reported, long expires, ByteString labels, boolean placed) {
+    record Row(
+            int key,
+            String id,
+            int lon,
+            int lat,
+            long seq,
+            long reported,
+            long expires,
+            ByteString labels,
+            boolean placed) {
         boolean presentAt(long snapshot) {
             return placed && expires > snapshot;
         }
 
         String describe() {
-            return "id-" + key + " " + lon + " " + lat + " " + seq + " " + reported + " " + labels.toStringUtf8();
+            return id + " " + lon + " " + lat + " " + seq + " " + reported + " " + labels.toStringUtf8();
         }
     }
 
@@ -51,13 +60,17 @@ final class FakeShards {
     private void change(long snapshot, int key) {
         Row old = rowOf(key);
         if (old.placed && random.nextInt(10) == 0) {
-            rows.put(key, new Row(key, 0, 0, old.seq + 1, snapshot, 0, ByteString.EMPTY, false));
+            // The slot goes to another id at once, as after the restore of an old tombstone.
+            rows.put(
+                    key,
+                    new Row(key, "id-" + key + "-" + old.seq, 0, 0, old.seq + 1, snapshot, 0, ByteString.EMPTY, false));
             watchers.forEach(watcher -> watcher.removed(key, old.lon, old.lat));
             return;
         }
         ByteString labels = random.nextInt(4) == 0 ? ByteString.copyFromUtf8("tag" + random.nextInt(100)) : old.labels;
         long expires = random.nextBoolean() ? ObjectState.NEVER : snapshot + random.nextLong(1, 300_000);
-        Row row = new Row(key, random.nextInt(10), random.nextInt(10), old.seq + 1, snapshot, expires, labels, true);
+        Row row = new Row(
+                key, old.id, random.nextInt(10), random.nextInt(10), old.seq + 1, snapshot, expires, labels, true);
         rows.put(key, row);
         watchers.forEach(
                 watcher -> watcher.placed(key, !labels.equals(old.labels), old.presentAt(snapshot), old.lon, old.lat));
@@ -93,7 +106,7 @@ final class FakeShards {
 
             @Override
             public void readIdAndLabels(int slot, ObjectState into) {
-                into.idBytes = ByteString.copyFromUtf8("id-" + row(slot).key).toByteArray();
+                into.idBytes = ByteString.copyFromUtf8(row(slot).id).toByteArray();
                 into.idLength = into.idBytes.length;
                 into.labels = row(slot).labels;
             }
@@ -105,6 +118,6 @@ final class FakeShards {
     }
 
     private Row rowOf(int key) {
-        return rows.getOrDefault(key, new Row(key, 0, 0, 0, 0, 0, ByteString.EMPTY, false));
+        return rows.getOrDefault(key, new Row(key, "id-" + key, 0, 0, 0, 0, 0, ByteString.EMPTY, false));
     }
 }

@@ -200,18 +200,17 @@ class FeedTest {
 
         @Override
         public void put(ObjectState object) {
-            if (object.idLength == 0) {
-                assertThat(rows).containsKey(object.key);
-            } else {
-                assertThat(ByteString.copyFrom(object.idBytes, object.idOffset, object.idLength)
-                                .toStringUtf8())
-                        .isEqualTo("id-" + object.key);
-            }
+            assertThat(object.idLength > 0 || rows.containsKey(object.key)).isTrue();
+            String id = object.idLength == 0
+                    ? rows.get(object.key).id()
+                    : ByteString.copyFrom(object.idBytes, object.idOffset, object.idLength)
+                            .toStringUtf8();
             ByteString labels = object.labels == null ? rows.get(object.key).labels() : object.labels;
             rows.put(
                     object.key,
                     new Row(
                             object.key,
+                            id,
                             object.lonE7,
                             object.latE7,
                             object.seq,
