@@ -59,6 +59,7 @@ public final class Agent implements Actor {
     private long usageNanos;
     private long lateNanos;
     private boolean urgent;
+    private boolean standby;
     private boolean sendScheduled;
     private boolean turnedAway;
 
@@ -93,7 +94,7 @@ public final class Agent implements Actor {
     public void onMessage(Address from, Envelope message) {
         if (message.hasReport()) {
             reports.onReport(from.slot(), message.getReport(), env.nanos());
-            urgent |= !message.getReport().hasQueries();
+            urgent |= !message.getReport().hasQueries() && !(standby && message.getReport().hasWrites());
             return;
         }
         SequencerMessage body = message.getSequencer();
@@ -151,6 +152,7 @@ public final class Agent implements Actor {
         }
         if (lead.getView().getVersion() > view) {
             view = lead.getView().getVersion();
+            standby = !lead.getView().getStandby().isEmpty();
             urgent = true;
             Envelope message = Envelope.newBuilder().setView(lead.getView()).build();
             for (int slot = Address.LEDGER; slot < Address.FIRST_HOST + settings.regionHosts(); slot++) {
