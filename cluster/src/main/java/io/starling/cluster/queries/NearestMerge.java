@@ -3,39 +3,42 @@ package io.starling.cluster.queries;
 import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
 import io.starling.model.Invariant;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
  * The members of all the parts of one nearest query, in rank order, and which of them the subscriber holds. Members
- * stay encoded, in slots of one array: the id field, then the other fields.
+ * stay encoded, in slots of one array: the id field, then the other fields. All else that a change needs is in one
+ * short row for each member, since each array and each line is a cache miss.
  */
 final class NearestMerge {
-    private static final int USUAL_SLOTS = 16;
-    private static final int INTS_PER_CACHE_LINE = 16;
+    private static final int USUAL_SLOTS = 12;
+    private static final int LONGS_PER_CACHE_LINE = 8;
 
-    /** The columns of a slot's row in {@link #rows}. */
-    private static final int KEY = 0;
+    /** A row's columns: the distance's bits, which order as it does; the part and the key; and how it is stored. */
+    private static final int METERS = 0;
 
-    private static final int PART = 1;
-    private static final int ID_BYTES = 2;
-    private static final int BYTES = 3;
-    private static final int STATE = 4;
-    private static final int COLUMNS = 5;
+    private static final int NAME = 1;
+    private static final int STORED = 2;
+    private static final int COLUMNS = 3;
 
-    private static final int UNSENT = 0;
-    private static final int SENT = 1;
-    private static final int SENT_AND_CHANGED = 2;
+    /** {@link #STORED} holds the slot, the encoded length, that of the id's field, and these flags. */
+    private static final int SLOT_SHIFT = 32;
 
-    /** Keys that the subscriber holds and that have left their part, perhaps for another. */
-    private final IntArrayList departed = new IntArrayList(0);
+    private static final long SLOT_MASK = -1L << SLOT_SHIFT;
+    private static final int BYTES_SHIFT = 10;
+    private static final int ID_SHIFT = 2;
+    private static final long ID_MASK = 0xFFL << ID_SHIFT;
+    private static final long SENT = 1;
+    private static final long CHANGED = 2;
 
-    /** The members' slots by rank, then the free slots. */
-    private int[] order = new int[0];
+    /** The members' rows by rank. The rows after them hold the free slots. */
+    private long[] rows = new long[0];
 
-    private int[] rows = new int[0];
-    private double[] meters = new double[0];
     private byte[] encoded = new byte[0];
+    /** Keys that the subscriber holds and that have left their part, perhaps for another. */
+    private int[] departed = new int[USUAL_SLOTS];
+
+    private int departures;
     private int slotBytes;
     private int size;
 
@@ -49,25 +52,21 @@ final class NearestMerge {
 
     /** The distance of the member with this rank, from 0. */
     double meters(int rank) {
-        return meters[order[rank]];
+        return Double.longBitsToDouble(rows[rank * COLUMNS + METERS]);
     }
 
-    /** Reads once from each cache line that a change to a usual result needs. */
+    /** Reads once from each cache line of a usual result's rows. */
     long touch() {
-        long read = departed.size();
-        if (size > 0) {
-            int slots = Math.min(order.length, USUAL_SLOTS);
-            read += order[slots - 1] + (long) (meters[0] + meters[slots - 1]) + encoded.length;
-            for (int at = slots * COLUMNS - 1; at >= 0; at -= INTS_PER_CACHE_LINE) {
-                read += rows[at];
-            }
+        long read = encoded.length + (long) rows.length;
+        for (int at = Math.min(size, USUAL_SLOTS) * COLUMNS - 1; at >= 0; at -= LONGS_PER_CACHE_LINE) {
+            read += rows[at];
         }
         return read;
     }
 
     void clear() {
         size = 0;
-        departed.clear();
+        departures = 0;
     }
 
     /** Applies the change at which the reader was opened. Parts need not stand at one snapshot meanwhile. */
@@ -76,14 +75,14 @@ final class NearestMerge {
             switch (change.step()) {
                 case RESET -> {
                     for (int rank = size - 1; rank >= 0; rank--) {
-                        if (rows[order[rank] * COLUMNS + PART] == part) {
+                        if (rows[rank * COLUMNS + NAME] >>> Integer.SIZE == part) {
                             leave(rank);
                         }
                     }
                 }
-                case LEFT -> leave(rankOf(part, change.key()));
-                case ENTERED -> enter(part, change);
-                case MOVED -> move(rankOf(part, change.key()), change);
+                case LEFT -> leave(rankOf(nameOf(part, change)));
+                case ENTERED -> enter(nameOf(part, change), change);
+                case MOVED -> store(rankOf(nameOf(part, change)), change);
             }
         }
     }
@@ -91,122 +90,147 @@ final class NearestMerge {
     /** Writes what turns the subscriber's members into the first k. The parts stand at one snapshot. */
     void diff(int k, ProtoBuffer change) {
         for (int rank = 0; rank < size; rank++) {
-            int slot = order[rank];
-            int row = slot * COLUMNS;
-            int state = rows[row + STATE];
+            int row = rank * COLUMNS;
+            long stored = rows[row + STORED];
             if (rank >= k) {
-                if (state != UNSENT) {
-                    departed.add(rows[row + KEY]);
-                    rows[row + STATE] = UNSENT;
-                }
-            } else if (state != SENT) {
-                boolean held = state == SENT_AND_CHANGED || departed.rem(rows[row + KEY]);
-                int skipped = held ? rows[row + ID_BYTES] : 0;
-                int length = rows[row + BYTES] - skipped;
+                unsend(row);
+            } else if ((stored & (SENT | CHANGED)) != SENT) {
+                boolean held = (stored & SENT) != 0 || undepart((int) rows[row + NAME]);
+                int skipped = held ? idBytes(row) : 0;
+                int length = ((int) stored >>> BYTES_SHIFT) - skipped;
                 change.beginField(held ? Change.MOVED_FIELD_NUMBER : Change.ENTERED_FIELD_NUMBER, length);
-                change.append(encoded, slot * slotBytes + skipped, length);
-                rows[row + STATE] = SENT;
+                change.append(encoded, offset(row) + skipped, length);
+                rows[row + STORED] = (stored & ~CHANGED) | SENT;
             }
         }
-        for (int i = 0; i < departed.size(); i++) {
-            change.varintField(Change.LEFT_FIELD_NUMBER, departed.getInt(i));
+        for (int i = 0; i < departures; i++) {
+            change.varintField(Change.LEFT_FIELD_NUMBER, departed[i]);
         }
-        departed.clear();
+        departures = 0;
     }
 
-    private void enter(int part, ChangeReader member) {
-        reserve(size == order.length ? Math.max(USUAL_SLOTS, 2 * size) : order.length, member.end() - member.start());
-        int slot = order[size++];
-        int row = slot * COLUMNS;
-        rows[row + KEY] = member.key();
-        rows[row + PART] = part;
-        rows[row + ID_BYTES] = member.idEnd() - member.idStart();
-        rows[row + STATE] = UNSENT;
-        System.arraycopy(member.bytes(), member.idStart(), encoded, slot * slotBytes, rows[row + ID_BYTES]);
+    private void enter(long name, ChangeReader member) {
+        int slots = rows.length / COLUMNS;
+        reserve(size == slots ? Math.max(USUAL_SLOTS, 2 * size) : slots, member.end() - member.start());
+        int row = size++ * COLUMNS;
+        rows[row + NAME] = name;
+        rows[row + STORED] = (rows[row + STORED] & SLOT_MASK) | (long) (member.idEnd() - member.idStart()) << ID_SHIFT;
+        System.arraycopy(member.bytes(), member.idStart(), encoded, offset(row), idBytes(row));
         store(size - 1, member);
     }
 
-    private void move(int rank, ChangeReader member) {
-        int row = order[rank] * COLUMNS;
-        reserve(order.length, rows[row + ID_BYTES] + member.end() - member.start());
-        if (rows[row + STATE] == SENT) {
-            rows[row + STATE] = SENT_AND_CHANGED;
-        }
-        store(rank, member);
-    }
-
     private void leave(int rank) {
-        int slot = order[rank];
-        if (rows[slot * COLUMNS + STATE] != UNSENT) {
-            departed.add(rows[slot * COLUMNS + KEY]);
-        }
-        System.arraycopy(order, rank + 1, order, rank, --size - rank);
-        order[size] = slot;
+        unsend(rank * COLUMNS);
+        moveRow(rank, --size);
     }
 
     /** Stores all but the id, and moves the member to its new rank. */
     private void store(int rank, ChangeReader member) {
-        int slot = order[rank];
-        int idBytes = rows[slot * COLUMNS + ID_BYTES];
+        int row = rank * COLUMNS;
+        int id = idBytes(row);
         int head = member.idStart() - member.start();
         int tail = member.end() - member.idEnd();
-        System.arraycopy(member.bytes(), member.start(), encoded, slot * slotBytes + idBytes, head);
-        System.arraycopy(member.bytes(), member.idEnd(), encoded, slot * slotBytes + idBytes + head, tail);
-        rows[slot * COLUMNS + BYTES] = idBytes + head + tail;
-        meters[slot] = member.meters();
-        for (; rank > 0 && precedes(slot, order[rank - 1]); rank--) {
-            order[rank] = order[rank - 1];
+        reserve(rows.length / COLUMNS, id + head + tail);
+        System.arraycopy(member.bytes(), member.start(), encoded, offset(row) + id, head);
+        System.arraycopy(member.bytes(), member.idEnd(), encoded, offset(row) + id + head, tail);
+        long kept = rows[row + STORED] & (SLOT_MASK | ID_MASK | SENT);
+        rows[row + STORED] = kept | (long) (id + head + tail) << BYTES_SHIFT | CHANGED;
+        rows[row + METERS] = Double.doubleToRawLongBits(Math.abs(member.meters()));
+        int to = rank;
+        while (to > 0 && precedes(row, (to - 1) * COLUMNS)) {
+            to--;
         }
-        for (; rank < size - 1 && precedes(order[rank + 1], slot); rank++) {
-            order[rank] = order[rank + 1];
+        while (to >= rank && to < size - 1 && precedes((to + 1) * COLUMNS, row)) {
+            to++;
         }
-        order[rank] = slot;
+        moveRow(rank, to);
     }
 
-    private boolean precedes(int slot, int other) {
-        if (meters[slot] != meters[other]) {
-            return meters[slot] < meters[other];
+    private void moveRow(int from, int to) {
+        long meters = rows[from * COLUMNS + METERS];
+        long name = rows[from * COLUMNS + NAME];
+        long stored = rows[from * COLUMNS + STORED];
+        if (to < from) {
+            System.arraycopy(rows, to * COLUMNS, rows, (to + 1) * COLUMNS, (from - to) * COLUMNS);
+        } else {
+            System.arraycopy(rows, (from + 1) * COLUMNS, rows, from * COLUMNS, (to - from) * COLUMNS);
         }
+        rows[to * COLUMNS + METERS] = meters;
+        rows[to * COLUMNS + NAME] = name;
+        rows[to * COLUMNS + STORED] = stored;
+    }
+
+    private void unsend(int row) {
+        if ((rows[row + STORED] & SENT) != 0) {
+            rows[row + STORED] &= ~SENT;
+            if (departures == departed.length) {
+                departed = Arrays.copyOf(departed, 2 * departures);
+            }
+            departed[departures++] = (int) rows[row + NAME];
+        }
+    }
+
+    /** Returns whether the key had departed. */
+    private boolean undepart(int key) {
+        for (int i = 0; i < departures; i++) {
+            if (departed[i] == key) {
+                departed[i] = departed[--departures];
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean precedes(int row, int other) {
+        if (rows[row + METERS] != rows[other + METERS]) {
+            return rows[row + METERS] < rows[other + METERS];
+        }
+        int id = offset(row) + ChangeReader.ID_HEADER_BYTES;
+        int otherId = offset(other) + ChangeReader.ID_HEADER_BYTES;
         return Arrays.compareUnsigned(
-                        encoded,
-                        slot * slotBytes + ChangeReader.ID_HEADER_BYTES,
-                        slot * slotBytes + rows[slot * COLUMNS + ID_BYTES],
-                        encoded,
-                        other * slotBytes + ChangeReader.ID_HEADER_BYTES,
-                        other * slotBytes + rows[other * COLUMNS + ID_BYTES])
+                        encoded, id, offset(row) + idBytes(row), encoded, otherId, offset(other) + idBytes(other))
                 < 0;
     }
 
-    private int rankOf(int part, int key) {
+    private static long nameOf(int part, ChangeReader member) {
+        return (long) part << Integer.SIZE | Integer.toUnsignedLong(member.key());
+    }
+
+    private int rankOf(long name) {
         int rank = 0;
-        while (rank < size
-                && (rows[order[rank] * COLUMNS + KEY] != key || rows[order[rank] * COLUMNS + PART] != part)) {
+        while (rank < size && rows[rank * COLUMNS + NAME] != name) {
             rank++;
         }
         if (rank == size) {
-            Invariant.check(false, "A region changed object %d, which is no member of its result", key);
+            Invariant.check(false, "A region changed object %d, which is no member of its result", (int) name);
         }
         return rank;
     }
 
+    private int offset(int row) {
+        return (int) (rows[row + STORED] >>> SLOT_SHIFT) * slotBytes;
+    }
+
+    private int idBytes(int row) {
+        return (int) (rows[row + STORED] & ID_MASK) >>> ID_SHIFT;
+    }
+
     private void reserve(int slots, int memberBytes) {
-        if (slots == order.length && memberBytes <= slotBytes) {
+        int before = rows.length / COLUMNS;
+        if (slots == before && memberBytes <= slotBytes) {
             return;
         }
         int wider = memberBytes <= slotBytes ? slotBytes : memberBytes + 16;
         byte[] moved = new byte[slots * wider];
-        for (int slot = 0; slot < order.length; slot++) {
+        for (int slot = 0; slot < before; slot++) {
             System.arraycopy(encoded, slot * slotBytes, moved, slot * wider, slotBytes);
         }
         encoded = moved;
         slotBytes = wider;
-        int before = order.length;
         if (slots > before) {
             rows = Arrays.copyOf(rows, slots * COLUMNS);
-            meters = Arrays.copyOf(meters, slots);
-            order = Arrays.copyOf(order, slots);
             for (int slot = before; slot < slots; slot++) {
-                order[slot] = slot;
+                rows[slot * COLUMNS + STORED] = (long) slot << SLOT_SHIFT;
             }
         }
     }
