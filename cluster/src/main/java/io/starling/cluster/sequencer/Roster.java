@@ -223,11 +223,13 @@ final class Roster {
                 LOG.info("Setting the drain of {} to {}", name, drain);
                 change.addJoined(
                         member.toBuilder().setDrain(drain).setLeaving(false).setExiting(false));
-            } else if (leavers.contains(name) && !member.getLeaving()) {
-                LOG.info("{} is drained and stops, so it no longer counts towards a majority", name);
-                change.addJoined(member.toBuilder().setLeaving(true));
-            } else if (exiting.contains(name) && drain != NodeRecord.Drain.NONE && !member.getExiting()) {
-                change.addJoined(member.toBuilder().setExiting(true).setDuty(NodeRecord.Duty.STANDBY));
+            } else {
+                // A drained node may say both within one round.
+                boolean leaves = leavers.contains(name) && !member.getLeaving();
+                boolean exits = exiting.contains(name) && drain != NodeRecord.Drain.NONE && !member.getExiting();
+                if (leaves || exits) {
+                    change.addJoined(stopping(member, leaves, exits));
+                }
             }
         });
         drains.clear();
@@ -238,6 +240,15 @@ final class Roster {
                 change.addJoined(admit(presence.record).toBuilder().setAdmission(state.version() + 1));
             }
         }
+    }
+
+    private static NodeRecord.Builder stopping(NodeRecord member, boolean leaves, boolean exits) {
+        NodeRecord.Builder record = member.toBuilder();
+        if (leaves) {
+            LOG.info("{} is drained and stops, so it no longer counts towards a majority", Spread.name(member));
+            record.setLeaving(true);
+        }
+        return exits ? record.setExiting(true).setDuty(NodeRecord.Duty.STANDBY) : record;
     }
 
     private NodeRecord admit(NodeRecord node) {

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SequencerTest {
     @Test
@@ -143,11 +145,16 @@ class SequencerTest {
         assertThat(voters(status)).hasSize(3).doesNotContain(name(2));
     }
 
-    @Test
-    void nobodyWaitsForTheWritesOfAGatewayThatHasExited() {
+    @ParameterizedTest(name = "drained for good: {0}")
+    @ValueSource(booleans = {false, true})
+    void nobodyWaitsForTheWritesOfAGatewayThatHasExited(boolean forGood) {
         var cluster = new TestCluster(5, node -> "machine" + node, node -> "", 0, 5);
         cluster.place(500, 10);
-        cluster.announceStop(4);
+        if (forGood) {
+            cluster.drain(4);
+        } else {
+            cluster.announceStop(4);
+        }
         cluster.await(s -> s.getNodes(4).getDrained() && !s.getLeader().equals(name(4)));
 
         cluster.exit(4);

@@ -136,8 +136,11 @@ final class TestCluster {
                 DrainRequest.newBuilder().setNode(name(node)).setBrief(true).build());
     }
 
-    /** Gives the last word of a handover, and exits. */
+    /** Stops as a node does that has nothing to hand over: its last word follows its goodbye at once. */
     void exit(int node) {
+        var goodbye =
+                DrainRequest.newBuilder().setNode(name(node)).setBrief(true).build();
+        nodes.get(name(node)).admin().drain(goodbye, collectInto(new ArrayList<>()));
         ask(
                 name(node),
                 DrainRequest.newBuilder().setNode(name(node)).setLast(true).build());
@@ -162,7 +165,13 @@ final class TestCluster {
 
     private Optional<ClusterStatus> ask(String node, DrainRequest request) {
         List<Optional<ClusterStatus>> answers = new ArrayList<>();
-        nodes.get(node).admin().drain(request, new Reply<>() {
+        nodes.get(node).admin().drain(request, collectInto(answers));
+        world.runUntil(() -> !answers.isEmpty(), World.millis(10_000));
+        return answers.get(0);
+    }
+
+    private static Reply<ClusterStatus> collectInto(List<Optional<ClusterStatus>> answers) {
+        return new Reply<>() {
             @Override
             public void done(ClusterStatus status) {
                 answers.add(Optional.of(status));
@@ -172,8 +181,6 @@ final class TestCluster {
             public void unavailable(String reason) {
                 answers.add(Optional.empty());
             }
-        });
-        world.runUntil(() -> !answers.isEmpty(), World.millis(10_000));
-        return answers.get(0);
+        };
     }
 }
