@@ -46,7 +46,12 @@ Five and more machines, at a tenth of the load: from 3 nodes to 12, drained to 5
 
 1. The seven drained nodes stopped together, and the five that were left waited for a majority of twelve for ever. A drained node now says that it leaves when it gets SIGTERM.
 2. After that no write was refused, and `verify` saw 77 ms stale at most. But the bench's 30,000 queries were stale for 20 s when two gateways joined. In a separate run the client's one watch thread went from 48% to 95% busy at that point.
-3. Moving queries a quarter as fast was the guess, and it was wrong or not enough: 19 s. The cause is still open.
+3. Moving queries a quarter as fast was the guess, and it was wrong or not enough: 19 s.
+
+Later runs were on one machine of 28 cores, at the same load, with [the cheaper client](61-client-cost.md). The 19 s did not come back. The watch thread had probably saturated, but that was not reproduced. The whole bench now took about one core with three gateways and with eight, and no write was refused. Two other causes showed:
+
+- **Every clean stop left all results stale for 15 to 420 ms.** The stopped gateway's mark of settled writes stood still until the leader removed it for silence. A node now says when it exits, and goes on standby at once. Four restarts in turn then had no stale result; the run was cut off before the fifth. One of seven drained nodes still did, because its two last requests fell into one round. That is fixed, and tested only in simulation.
+- **Nine nodes that join at once** left results stale for up to 1.25 s, and after new nodes were eased in, for about a third of 3 s. Cold JVMs were hosts and gateways within a second of their start, and the nodes took 22 to 26 of the 28 cores. This is still open.
 
 ## Thirty minutes
 
