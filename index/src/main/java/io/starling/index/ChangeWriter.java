@@ -23,6 +23,7 @@ final class ChangeWriter {
     private static final int MEMBER_BYTES = 72 + Limits.ID_BYTES;
 
     private static final int KEPT_BYTES = 1 << 17;
+    private static final int MOST_EVENTS = 512;
 
     // In place of a field's number.
     private static final int END = 0;
@@ -78,6 +79,11 @@ final class ChangeWriter {
         add(Packed.of(complete ? END : UNFINISHED_END, count), Double.doubleToRawLongBits(lastMeters));
         add(tag, 0);
         endedLongs = eventLongs;
+    }
+
+    /** Whether more objects would no longer stay in the cache from their fetch until they are encoded. */
+    boolean isFull() {
+        return eventLongs >= 2 * MOST_EVENTS;
     }
 
     /** Hands the ended changes to the sink. */

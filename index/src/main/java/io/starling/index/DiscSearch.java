@@ -3,7 +3,6 @@ package io.starling.index;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 
 /**
  * Offers a subclass every object that matches a query's filter and may lie within a radius of its centre, nearer cells
@@ -69,6 +68,9 @@ abstract class DiscSearch {
 
     /** Returns false if an object at the same place with a higher id would be of no use either. */
     abstract boolean offer(int slot, long place);
+
+    /** A subclass that shrinks the radius sorts the objects here, so that it is offered the nearest first and few others. */
+    void order(long[] objects, int count) {}
 
     /** A negative radius ends the search. */
     final void shrink(double meters) {
@@ -214,10 +216,11 @@ abstract class DiscSearch {
         fetchRecords();
         plainBlocks.clear();
         projectedBlocks.clear();
-        Arrays.sort(near, 0, nearCount);
-        for (int i = 0; i < nearCount && (!flat || isNear(near[i]) != 0); i++) {
-            int slot = Packed.low(near[i]);
-            offer(slot, fleet.table.place(slot));
+        order(near, nearCount);
+        for (int i = 0; i < nearCount; i++) {
+            if (!flat || isNear(near[i]) != 0) {
+                offer(Packed.low(near[i]), fleet.table.place(Packed.low(near[i])));
+            }
         }
     }
 

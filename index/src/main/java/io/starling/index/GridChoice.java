@@ -26,7 +26,7 @@ final class GridChoice {
     /** One-shot queries come and go, and sorting a region anew takes milliseconds. */
     static final long LINGER_MICROS = 60_000_000;
 
-    private static final int SLOTS_PER_SETTLE = 16_000;
+    static final int SLOTS_PER_SETTLE = 16_000;
 
     private final ObjectTable table;
     private final Labels labels;

@@ -3,6 +3,7 @@ package io.starling.index;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
+import java.util.Arrays;
 
 /** Finds the objects nearest to a query's centre, from nothing. */
 final class NearestSearch extends DiscSearch {
@@ -86,6 +87,11 @@ final class NearestSearch extends DiscSearch {
     private void start(double meters) {
         Ranking.truncate(found, 0);
         reachMeters = meters;
+    }
+
+    @Override
+    void order(long[] objects, int count) {
+        Arrays.sort(objects, 0, count);
     }
 
     @Override

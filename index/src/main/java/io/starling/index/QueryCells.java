@@ -18,11 +18,15 @@ final class QueryCells {
     private static final int LEAST_LIST_BITS = 2;
     private static final int INTS_PER_CACHE_LINE = 16;
 
-    /** The slice of look-ahead time of its queries, or {@link QueryLayer#PRESENT}. */
-    final int slice;
+    /** A bit for each slice of look-ahead time that its queries may be in. None if they are about the present. */
+    final int slices;
 
     /** A cell is 2 to this power wide and high. */
     final int bits;
+
+    // The shortest and longest look-ahead among the queries that it has had.
+    double leastSeconds = Double.POSITIVE_INFINITY;
+    double mostSeconds;
 
     /** How many of the covers belong to circles and areas. */
     int areaCovers;
@@ -46,8 +50,8 @@ final class QueryCells {
     @SuppressWarnings("UnusedVariable")
     private int touched;
 
-    QueryCells(int slice, int bits) {
-        this.slice = slice;
+    QueryCells(int slices, int bits) {
+        this.slices = slices;
         this.bits = bits;
         resize(LEAST_BUCKETS);
     }

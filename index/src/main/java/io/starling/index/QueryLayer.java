@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import io.starling.model.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +13,11 @@ import java.util.List;
 final class QueryLayer {
     static final int SLICE_SECONDS = 10;
 
-    /** In place of a slice: the queries that do not look ahead. */
-    static final int PRESENT = -1;
+    static final int ALL_SLICES = (2 << (Limits.AHEAD_SECONDS / SLICE_SECONDS)) - 1;
 
-    // Each size in use costs every change a look. These are 45 m, and 180 m where a piece of track is about that long.
+    // Each size in use costs every change a look. These are 45 m, and 360 m, which a piece of track seldom outgrows.
     private static final int LEAST_CELL_BITS = 12;
-    private static final int LEAST_AHEAD_CELL_BITS = 14;
+    private static final int LEAST_AHEAD_CELL_BITS = 15;
 
     final WideCovers wide = new WideCovers();
     final List<QueryCells> present = new ArrayList<>();
@@ -40,6 +40,8 @@ final class QueryLayer {
             Cover.write(query, i, cover);
             QueryCells cells = cellsFor(query, cover);
             cells.add(cover);
+            cells.leastSeconds = Math.min(cells.leastSeconds, query.aheadSeconds);
+            cells.mostSeconds = Math.max(cells.mostSeconds, query.aheadSeconds);
             cells.areaCovers += query instanceof AreaQuery ? 1 : 0;
         }
     }
@@ -55,25 +57,32 @@ final class QueryLayer {
             cells.remove(cover);
             cells.areaCovers -= query instanceof AreaQuery ? 1 : 0;
             if (cells.isEmpty()) {
-                (cells.slice == PRESENT ? present : ahead).remove(cells);
+                (cells.slices == 0 ? present : ahead).remove(cells);
             }
         }
     }
 
     static int slice(double aheadSeconds) {
-        return aheadSeconds > 0 ? (int) (aheadSeconds / SLICE_SECONDS) : PRESENT;
+        return (int) (aheadSeconds / SLICE_SECONDS);
     }
 
     private QueryCells cellsFor(StandingQuery query, int[] cover) {
-        int slice = slice(query.aheadSeconds);
-        int bits = Math.max(slice == PRESENT ? LEAST_CELL_BITS : LEAST_AHEAD_CELL_BITS, Cover.cellBits(cover));
-        List<QueryCells> all = slice == PRESENT ? present : ahead;
+        boolean now = query.aheadSeconds == 0;
+        int bits = Math.max(now ? LEAST_CELL_BITS : LEAST_AHEAD_CELL_BITS, Cover.cellBits(cover));
+        int slices = now ? 0 : slicesSharing(slice(query.aheadSeconds), bits);
+        List<QueryCells> all = now ? present : ahead;
         for (int i = 0; i < all.size(); i++) {
-            if (all.get(i).bits == bits && all.get(i).slice == slice) {
+            if (all.get(i).bits == bits && all.get(i).slices == slices) {
                 return all.get(i);
             }
         }
-        all.add(new QueryCells(slice, bits));
+        all.add(new QueryCells(slices, bits));
         return all.get(all.size() - 1);
+    }
+
+    /** A track takes twice as long to cross a cell that is twice as large, so such cells serve twice the slices. */
+    private static int slicesSharing(int slice, int bits) {
+        int count = 1 << Math.min(bits - LEAST_AHEAD_CELL_BITS, 4);
+        return (((1 << count) - 1) << (slice & -count)) & ALL_SLICES;
     }
 }

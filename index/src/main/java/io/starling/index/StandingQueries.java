@@ -131,9 +131,12 @@ final class StandingQueries {
             fetch(from, to);
             for (int i = from; i < to; i++) {
                 takeTurn(get(hits.awake(i)));
+                if (bench.writer.isFull()) {
+                    bench.writer.flush(sink);
+                }
             }
-            bench.writer.flush(sink);
         }
+        bench.writer.flush(sink);
         hits.clear();
         if (!isGathering()) {
             bench.writer.trim();

@@ -9,7 +9,6 @@ import java.util.List;
 /** Finds the look-ahead queries whose cover holds an object at the time that they look to. */
 final class TrackMatcher {
     private static final int MOST_PROBES = 256;
-    private static final int ALL_SLICES = -1;
 
     // A track is a straight line in 1e-7 degrees and seconds, and the most by which the great circle strays from it.
     private static final int LON = 0;
@@ -36,19 +35,17 @@ final class TrackMatcher {
     }
 
     void match(List<QueryCells> all, IntArrayList changes) {
-        int lastSlice = 0;
+        double seconds = 0;
         int areaSlices = 0;
         for (int i = 0; i < all.size(); i++) {
-            lastSlice = Math.max(lastSlice, all.get(i).slice);
-            areaSlices |= all.get(i).areaCovers > 0 ? 1 << all.get(i).slice : 0;
+            seconds = Math.max(seconds, all.get(i).mostSeconds);
+            areaSlices |= all.get(i).areaCovers > 0 ? all.get(i).slices : 0;
         }
-        layTracks(changes, (lastSlice + 1.0) * QueryLayer.SLICE_SECONDS, areaSlices);
+        layTracks(changes, seconds, areaSlices);
         for (int i = 0; i < all.size(); i++) {
             QueryCells cells = all.get(i);
             for (int track = 0; track < size; track++) {
-                if ((Packed.low(purposes[track]) >> cells.slice & 1) != 0) {
-                    probe(cells, track);
-                }
+                probe(cells, track);
             }
             scanProbes(cells);
         }
@@ -62,7 +59,7 @@ final class TrackMatcher {
         size = 0;
         for (int i = 0; i < changes.size(); i++) {
             int change = changes.getInt(i);
-            lay(change, ALL_SLICES, log.place(change), log.motion(change), seconds);
+            lay(change, QueryLayer.ALL_SLICES, log.place(change), log.motion(change), seconds);
         }
         for (int i = 0; i < changes.size(); i++) {
             int change = changes.getInt(i);
@@ -96,11 +93,11 @@ final class TrackMatcher {
         }
     }
 
-    /** Looks in the cells under the box around the track's piece in their slice. */
+    /** Looks in the cells under the box around the track's piece at the times that their queries look to. */
     private void probe(QueryCells cells, int track) {
         int at = DOUBLES * track;
-        double halfSeconds = QueryLayer.SLICE_SECONDS / 2.0;
-        double midSeconds = (2 * cells.slice + 1) * halfSeconds;
+        double halfSeconds = (cells.mostSeconds - cells.leastSeconds) / 2;
+        double midSeconds = cells.leastSeconds + halfSeconds;
         double midLon = tracks[at + LON] + tracks[at + LON_PER_SECOND] * midSeconds;
         double midLat = tracks[at + LAT] + tracks[at + LAT_PER_SECOND] * midSeconds;
         double halfWidth = Math.abs(tracks[at + LON_PER_SECOND]) * halfSeconds + tracks[at + LON_SLACK] + 2;
@@ -109,13 +106,19 @@ final class TrackMatcher {
         int south = (int) (midLat - halfHeight) >> cells.bits;
         int columns = ((int) (midLon + halfWidth) >> cells.bits) - west + 1;
         int rows = ((int) (midLat + halfHeight) >> cells.bits) - south + 1;
-        if ((long) columns * rows > cells.buckets()) {
-            columns = cells.buckets(); // A row this long has every bucket.
-            rows = 1;
-        }
-        for (int row = south; row < south + rows; row++) {
-            for (int column = west; column < west + columns; column++) {
-                probes.add(cells.bucket(column, row), track, 1);
+        int wanted = -(Packed.low(purposes[track]) & cells.slices) >>> 31;
+        if (columns <= 2 && rows <= 2) {
+            // The usual case has no loop, whose end would be mispredicted.
+            probes.add(cells.bucket(west, south), track, wanted);
+            probes.add(cells.bucket(west + 1, south), track, wanted & (columns - 1));
+            probes.add(cells.bucket(west, south + 1), track, wanted & (rows - 1));
+            probes.add(cells.bucket(west + 1, south + 1), track, wanted & (columns - 1) & (rows - 1));
+        } else if (wanted != 0) {
+            boolean all = (long) columns * rows > cells.buckets(); // A row as long as the table has every bucket.
+            for (int row = 0; row < (all ? 1 : rows); row++) {
+                for (int column = 0; column < (all ? cells.buckets() : columns); column++) {
+                    probes.add(cells.bucket(west + column, south + row), track, 1);
+                }
             }
         }
         if (probes.size() >= MOST_PROBES) {

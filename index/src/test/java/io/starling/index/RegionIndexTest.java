@@ -105,6 +105,51 @@ class RegionIndexTest {
     }
 
     @Test
+    void theFirstLookAheadInALargeRegionWaitsForItsObjectsToBeSortedAndNoOtherQueryDoes() {
+        int objects = 40_000;
+        for (int key = 0; key < objects; key++) {
+            drive(key, key % 3 == 0 ? "free" : "busy");
+        }
+        long now = region.watch(nearest(5), ANYWHERE, false);
+        long ahead = region.watch(lookAhead("free"), ANYWHERE, false);
+        region.settle(0);
+        assertThat(region.subscribers.get(now).complete).isTrue();
+        assertThat(region.subscribers.get(ahead).changes).isZero();
+        for (int snapshot = 1; region.index.gathering(); snapshot++) {
+            assertThat(snapshot).isLessThan(5);
+            for (int i = 0; i < 2_000; i++) {
+                drive(random.nextInt(objects), i % 2 == 0 ? "free" : "busy");
+            }
+            region.settle(snapshot);
+        }
+        assertThat(members(ahead)).hasSize(5);
+
+        region.unwatch(ahead);
+        region.settle(10);
+        long again = region.watch(lookAhead("free"), ANYWHERE, false);
+        region.settle(11);
+        assertThat(members(again)).as("the sorting outlasts its query").hasSize(5);
+    }
+
+    @Test
+    void lookAheadWorksWithManyFiltersAndAfterALongPause() {
+        long snapshot = 0;
+        for (int round = 0; round < 3; round++) {
+            for (int tag = 0; tag < 12; tag++) {
+                for (int i = 0; i < 500; i++) {
+                    drive(random.nextInt(2_000), "kind-" + random.nextInt(12));
+                }
+                long ahead = region.watch(lookAhead("kind-" + tag), ANYWHERE, false);
+                region.settle(++snapshot);
+                assertThat(members(ahead)).hasSize(5);
+            }
+            List.copyOf(region.subscribers.keySet()).forEach(region::unwatch);
+            snapshot += GridChoice.LINGER_MICROS;
+            region.settle(snapshot);
+        }
+    }
+
+    @Test
     void aPileRanksByIdAsItGrowsAndScatters() {
         for (int k : new int[] {1, 5, 1_000}) {
             region.watch(nearest(k), ANYWHERE, false);
@@ -235,6 +280,30 @@ class RegionIndexTest {
 
     private void putWithin(int key, int spreadE7) {
         put(key, LON + random.nextInt(-spreadE7, spreadE7 + 1), LAT + random.nextInt(-spreadE7, spreadE7 + 1));
+    }
+
+    private void drive(int key, String tag) {
+        region.put(
+                new Report(
+                        key,
+                        "car-" + key,
+                        LON + random.nextInt(-300_000, 300_000),
+                        LAT + random.nextInt(-300_000, 300_000),
+                        random.nextInt(40_000_000),
+                        random.nextInt(-1_800_000_000, 1_800_000_000),
+                        ++seq,
+                        0,
+                        ObjectState.NEVER,
+                        List.of(tag),
+                        List.of()),
+                true);
+    }
+
+    private static Query lookAhead(String tag) {
+        return nearest(5).toBuilder()
+                .setFilter(Filter.newBuilder().addAll(tag))
+                .setAheadSeconds(30)
+                .build();
     }
 
     private Report moving(int key, int latE7, int speedMicros, long reported, long expires) {
