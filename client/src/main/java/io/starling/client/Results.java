@@ -149,6 +149,10 @@ final class Results {
         boolean stale = query.staleAt(now);
         if (stale != query.toldStale && query.shownVersion > 0 && !query.closed) {
             query.toldStale = stale;
+            Registration source = query.source();
+            if (source != null && !source.stream.isFresh(now)) {
+                source.stream.seenStale = true;
+            }
             Loop.guarded(() -> query.listener.onStale(query, stale));
         }
     }

@@ -42,6 +42,9 @@ final class WatchStream extends Link {
 
     boolean wasBehindWhenLastHeard;
 
+    /** A listener has been told that it is stale. A pong may renew it before the stream itself has noticed. */
+    boolean seenStale;
+
     private final Watcher watcher;
     private final Results results;
     private final Queue<Registration> unsent = new ArrayDeque<>();
@@ -272,7 +275,9 @@ final class WatchStream extends Link {
     private boolean noteStaleness() {
         long now = loop.now();
         boolean stale = now >= freshUntilNanos();
-        if (stale == toldStale) {
+        boolean turned = stale != toldStale || (seenStale && !stale);
+        seenStale = false;
+        if (!turned) {
             return false;
         }
         toldStale = stale;

@@ -32,6 +32,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     private final List<Integer> except = new ArrayList<>();
     private long snapshot = 1000;
+    private long listenerMillis;
     private StandingQuery query;
     private ScriptedGateway home;
     private ScriptedGateway spare;
@@ -80,6 +81,21 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         streamOf(home).send(frame);
 
         expect(events.toArray(String[]::new));
+    }
+
+    @Test
+    void turnsFreshAgainWhenItWasStaleOnlyWithinOneFrame() {
+        time.advance(400);
+        Subscriber stream = streamOf(home);
+        stream.pong = stream.ping;
+        var frame = WatchFrame.newBuilder().setSnapshot(snapshot).setProgress(stream.progress(snapshot));
+        for (int at = 0; at <= 2 * Frame.GROUP; at++) {
+            frame.addResults(Result.newBuilder().setNumber(at == 0 || at == Frame.GROUP ? NUMBER : NUMBER + 1));
+        }
+        listenerMillis = 100;
+        stream.send(frame);
+
+        expect("+[] ~[] -[]", "+[] ~[] -[]", "stale", "fresh");
     }
 
     @Test
@@ -262,6 +278,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     @Override
     public void onResult(StandingQuery query, Changes changes) {
+        time.jump(listenerMillis);
         heard.add("+" + ids(changes.entered()) + " ~" + ids(changes.moved()) + " -" + ids(changes.left())
                 + (changes.first() ? " first" : ""));
     }
