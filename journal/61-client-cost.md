@@ -3,7 +3,7 @@
 ## The problem
 
 At the full load the client library took 5 to 6 cores, against a goal of 2. The bench shares the machine with the cluster,
-and every wait ends in it, so its own delays were in all the figures. **The goal is still missed: it takes 2.8 to 3.0.**
+and every wait ends in it, so its own delays were in all the figures. **The goal is still missed: it takes 2.8 to 3.1.**
 
 Each row is one run of `benchmarks/local --nodes 5 --scale 1 --warmup 40 --seconds 20` with a profiler, on 28 cores of a shared
 32-core VM. The servers changed between the rows too, so only the client's columns compare.
@@ -38,7 +38,8 @@ is 40% of the watch threads' 1.9 cores. So only fewer lines help now.
 
 With the garbage cut to a fifth, quiet seconds had a p99 of 60 to 80 ms, and every 15 s came one of 360 to 650. Each was a
 Shenandoah cycle, which took about four core-seconds to walk the results. G1 had lost earlier, at 3 GB of garbage a second.
-Now it pauses three times a second, for 5 to 17 ms. Its profile and log showed three causes, and each was removed:
+It then paused three times a second, for 5 to 17 ms. After the three changes below, the most that a batch was sent late in a
+steady second fell from about 15 ms to about 7:
 
 - **Old objects that point to young ones.** Each move stored a new definition in an old query. It is now copied in place.
 - **First touches of memory** in a pause. The bench touches its heap before it starts.
