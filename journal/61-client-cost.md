@@ -38,8 +38,8 @@ is 40% of the watch threads' 1.9 cores. So only fewer lines help now.
 
 With the garbage cut to a fifth, quiet seconds had a p99 of 60 to 80 ms, and every 15 s came one of 360 to 650. Each was a
 Shenandoah cycle, which took about four core-seconds to walk the results. G1 had lost earlier, at 3 GB of garbage a second.
-It then paused three times a second, for 5 to 17 ms. After the three changes below, the most that a batch was sent late in a
-steady second fell from about 15 ms to about 7:
+Now it won, with three short pauses a second. Its profile and log showed three more causes of delay. With them removed, the
+latest batch of a steady second went out about 7 ms late, not 15:
 
 - **Old objects that point to young ones.** Each move stored a new definition in an old query. It is now copied in place.
 - **First touches of memory** in a pause. The bench touches its heap before it starts.
