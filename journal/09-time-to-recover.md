@@ -34,6 +34,10 @@ was wrong. The times are from `status`, asked every quarter of a second.
 So detection is a seventh of the time. The rest is CPU: eight host threads take over the work of ten, load a fifth of the
 objects and queries, and work off the backlog. The balancer now waits while they are late.
 
+A second run, at `7ec80f1`, had that change and others. The hosts had caught up after 2.3 s, no write was refused, and the
+stale share of the 18 s fell from 0.19 to 0.11. That is still over twice the target. Its longest spell was 7,071 ms, since
+under 0.05% of the queries stayed marked stale for about as long as a query goes between moves.
+
 ## With `--feed-every`
 
 With the setting in every seed, 42 of 300 simulated seeds missed the limit on staleness after a loss. All timers had been
