@@ -36,7 +36,9 @@ objects and queries, and work off the backlog. The balancer now waits while they
 
 A second run, at `7ec80f1`, had that change and others. The hosts had caught up after 2.3 s, no write was refused, and the
 stale share of the 18 s fell from 0.19 to 0.11. That is still over twice the target. Its longest spell was 7,071 ms, since
-under 0.05% of the queries stayed marked stale for about as long as a query goes between moves.
+under 0.05% of the queries stayed marked stale for about as long as a query goes between moves. The
+client library had a fault that does this, and it is fixed: a listener that was told "stale" in the middle of a frame was
+not told "fresh" until its next result.
 
 ## With `--feed-every`
 
