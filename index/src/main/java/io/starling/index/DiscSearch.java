@@ -9,7 +9,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * first. The subclass judges each exactly, and may shrink the radius as it goes.
  *
  * <p>For a look-ahead query each grid is searched where its objects would have to be now to arrive in the disc: the
- * narrower a grid's range of velocities, the smaller that window.
+ * narrower a grid's range of velocities, the smaller that window. It reads only projected grids, whose cells tell where
+ * each object will be. A plain grid's cells tell only its labels, and its record is read for the place.
  */
 abstract class DiscSearch {
     /** Blocks are read this many at a time, so that their cache misses overlap. */
@@ -100,7 +101,7 @@ abstract class DiscSearch {
         latE7 = query.latE7;
         cosLat = query.cosLat;
         aheadSeconds = query.aheadSeconds;
-        travelMeters = aheadSeconds == 0 ? 0 : aheadSeconds * grids.topSpeed();
+        travelMeters = aheadSeconds == 0 ? 0 : aheadSeconds * grids.velocities.topSpeed(grids.occupied());
         shrink(meters);
         Box box = grids.box;
         long wanted = aheadSeconds == 0 ? -1 : -1L << GridChoice.PROJECTED_STILL;
@@ -120,10 +121,10 @@ abstract class DiscSearch {
         }
         double latsPerMeter = 1 / Sphere.METERS_PER_E7;
         double lonsPerMeter = latsPerMeter / cosLat;
-        west = lonE7 - (long) ((grids.velocityBound(grid, 1) * aheadSeconds + flatMeters) * lonsPerMeter) - 1;
-        east = lonE7 - (long) ((grids.velocityBound(grid, 0) * aheadSeconds - flatMeters) * lonsPerMeter) + 1;
-        south = latE7 - (long) ((grids.velocityBound(grid, 3) * aheadSeconds + flatMeters) * latsPerMeter) - 1;
-        north = latE7 - (long) ((grids.velocityBound(grid, 2) * aheadSeconds - flatMeters) * latsPerMeter) + 1;
+        west = lonE7 - (long) ((grids.velocities.bound(grid, 1) * aheadSeconds + flatMeters) * lonsPerMeter) - 1;
+        east = lonE7 - (long) ((grids.velocities.bound(grid, 0) * aheadSeconds - flatMeters) * lonsPerMeter) + 1;
+        south = latE7 - (long) ((grids.velocities.bound(grid, 3) * aheadSeconds + flatMeters) * latsPerMeter) - 1;
+        north = latE7 - (long) ((grids.velocities.bound(grid, 2) * aheadSeconds - flatMeters) * latsPerMeter) + 1;
     }
 
     private void visit(int top, long topWest, long topSouth, int topBits) {
@@ -157,7 +158,7 @@ abstract class DiscSearch {
             link = grids.cells.link(cell);
         }
         if (link == Grids.PILE) {
-            scanPile(grids.pile(cell), Packed.of((int) x, (int) y));
+            scanPile(grids.piles.at(cell), Packed.of((int) x, (int) y));
             aim();
         } else if (link != Grids.EMPTY) {
             (GridChoice.isProjected(grid) && flat ? projectedBlocks : plainBlocks).add(~link);

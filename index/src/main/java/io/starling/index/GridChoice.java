@@ -11,8 +11,9 @@ import java.util.List;
  * two <i>plain</i> grids, for the still and the moving, where a report that stays in its cell costs nothing.
  */
 final class GridChoice {
-    static final int PLAIN_STILL = 0;
-    static final int PLAIN_MOVING = 1;
+    /** Grid 0 is the plain one of the still class. */
+    private static final int PLAIN_MOVING = 1;
+
     static final int PROJECTED_STILL = 2;
     static final int GRIDS = 31;
 

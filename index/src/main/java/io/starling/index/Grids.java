@@ -1,14 +1,12 @@
 package io.starling.index;
 
 import io.starling.model.geo.Box;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Objects;
 
 /**
  * The grids of cells that {@link GridChoice} sorts objects into. A full cell divides into quarters, and nearly empty quarters join again. A cell
- * of a single coordinate cannot divide: it is a pile, kept in id order, which is the order in which its objects rank.
+ * of a single coordinate cannot divide: it is one of the {@link Piles}.
  */
 final class Grids {
     // A leaf's link is one of these two, or else the complement of its block.
@@ -32,15 +30,12 @@ final class Grids {
 
     final Quadtree cells = new Quadtree(GridChoice.GRIDS);
     final Blocks blocks = new Blocks();
+    final Velocities velocities = new Velocities();
+    final Piles piles;
 
     private final ObjectTable table;
-    private final Ids ids;
     private final GridChoice choice;
-    private final Int2ObjectOpenHashMap<IntArrayList> piles = new Int2ObjectOpenHashMap<>(0);
     private final int[] sizes = new int[GridChoice.GRIDS];
-
-    /** For each grid, the least and most eastward and northward speed steps seen since it was last empty. */
-    private final short[] velocityBounds = new short[4 * GridChoice.GRIDS];
 
     private long occupied;
 
@@ -62,30 +57,13 @@ final class Grids {
         this.choice = choice;
         this.box = box;
         this.table = table;
-        this.ids = ids;
+        piles = new Piles(ids);
         rootBits = Quadtree.bitsToSpan((box.east() - box.west()) | (box.north() - box.south()) | 1);
     }
 
     /** A bit for each grid that has objects. */
     long occupied() {
         return occupied;
-    }
-
-    /** Returns the least eastward, most eastward, least northward or most northward speed, for sides 0 to 3. */
-    double velocityBound(int grid, int side) {
-        return velocityBounds[4 * grid + side] * CellEntry.SPEED_STEP;
-    }
-
-    /** Returns at least the speed at which any object is projected, in metres a second. */
-    double topSpeed() {
-        int mostSquared = 0;
-        for (long left = occupied; left != 0; left &= left - 1) {
-            int at = 4 * Long.numberOfTrailingZeros(left);
-            int east = Math.max(-velocityBounds[at], velocityBounds[at + 1]);
-            int north = Math.max(-velocityBounds[at + 2], velocityBounds[at + 3]);
-            mostSquared = Math.max(mostSquared, east * east + north * north);
-        }
-        return Math.sqrt(mostSquared) * CellEntry.SPEED_STEP + CellEntry.SPEED_ERROR;
     }
 
     /** Estimates the square 1e-7 degrees per object around a place, from the fullest grid's cell nearest to it. */
@@ -106,10 +84,6 @@ final class Grids {
         }
         // A cell that is nearly empty has fuller siblings, or it would not be so small.
         return Math.scalb(1.0, 2 * bits) / Math.max(JOIN_AT / 2, leafSize(cell)) * (sizes[fullest] + 1) / total;
-    }
-
-    IntArrayList pile(int cell) {
-        return Objects.requireNonNull(piles.get(cell));
     }
 
     /** Notes a report that left the object's labels as they were. */
@@ -205,8 +179,8 @@ final class Grids {
     private void countIn(int grid) {
         if (sizes[grid]++ == 0) {
             occupied |= 1L << grid;
-            for (int side = 0; side < 4 && GridChoice.isProjected(grid); side++) {
-                velocityBounds[4 * grid + side] = side % 2 == 0 ? Short.MAX_VALUE : Short.MIN_VALUE;
+            if (GridChoice.isProjected(grid)) {
+                velocities.reset(grid);
             }
         }
     }
@@ -218,7 +192,7 @@ final class Grids {
         long details = CellEntry.of(slot, table.labels(slot));
         if (projected) {
             details = CellEntry.withVelocity(details, table.motion(slot));
-            widenVelocityBounds(grid, details);
+            velocities.widen(grid, details);
         }
         if (table.cellBits(slot) > 0) {
             blocks.setDetails(table.entry(slot), details);
@@ -226,16 +200,6 @@ final class Grids {
                 blocks.setPlace(table.entry(slot), table.place(slot));
             }
         }
-    }
-
-    private void widenVelocityBounds(int grid, long details) {
-        int east = CellEntry.eastSteps(details);
-        int north = CellEntry.northSteps(details);
-        int at = 4 * grid;
-        velocityBounds[at] = (short) Math.min(velocityBounds[at], east);
-        velocityBounds[at + 1] = (short) Math.max(velocityBounds[at + 1], east);
-        velocityBounds[at + 2] = (short) Math.min(velocityBounds[at + 2], north);
-        velocityBounds[at + 3] = (short) Math.max(velocityBounds[at + 3], north);
     }
 
     /** Returns the leaf at or below a cell that holds the place, packed with its size in bits. */
@@ -257,7 +221,8 @@ final class Grids {
         int grid = table.grid(slot);
         int link = cells.link(cell);
         if (bits == 0) {
-            addToPile(cell, slot);
+            piles.add(cell, slot);
+            cells.setLeaf(cell, PILE);
         } else if (link == EMPTY) {
             link = ~blocks.allocate(cell, GridChoice.isProjected(grid));
             cells.setLeaf(cell, link);
@@ -284,29 +249,6 @@ final class Grids {
         blocks.free(block);
     }
 
-    private void addToPile(int cell, int slot) {
-        if (cells.link(cell) == EMPTY) {
-            piles.put(cell, new IntArrayList());
-            cells.setLeaf(cell, PILE);
-        }
-        IntArrayList pile = pile(cell);
-        pile.add(firstNotBefore(pile, slot), slot);
-    }
-
-    private int firstNotBefore(IntArrayList pile, int slot) {
-        int low = 0;
-        int high = pile.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (ids.compare(pile.getInt(middle), slot) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
-    }
-
     private void detach(int slot) {
         int grid = table.grid(slot);
         if (grid == ObjectTable.NO_GRID) {
@@ -326,15 +268,7 @@ final class Grids {
     /** Returns the cell. */
     private int leavePile(int slot) {
         int cell = table.entry(slot);
-        IntArrayList pile = pile(cell);
-        int at = firstNotBefore(pile, slot);
-        // Within one settle an id can be here under its new key before its old key is dropped.
-        while (pile.getInt(at) != slot) {
-            at++;
-        }
-        pile.removeInt(at);
-        if (pile.isEmpty()) {
-            piles.remove(cell);
+        if (piles.remove(cell, slot)) {
             cells.setLeaf(cell, EMPTY);
         }
         return cell;
@@ -373,8 +307,7 @@ final class Grids {
             int link = cells.link(quarter);
             cells.setLeaf(quarter, EMPTY);
             if (link == PILE) {
-                IntArrayList pile = pile(quarter);
-                piles.remove(quarter);
+                IntArrayList pile = piles.take(quarter);
                 for (int i = 0; i < pile.size(); i++) {
                     insert(pile.getInt(i), cell, bits);
                 }
@@ -389,7 +322,7 @@ final class Grids {
         if (link == EMPTY) {
             return 0;
         }
-        return link == PILE ? pile(cell).size() : blocks.size(~link);
+        return link == PILE ? piles.at(cell).size() : blocks.size(~link);
     }
 
     private int x(long place) {
