@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This part's standing queries. Starts, moves and ends them on time, and counts how long they are stale. */
 final class Subscribers {
+    /** The target without any overload. Some query is always stale for a moment, while its search is widened. */
+    private static final double USUAL_STALE_SHARE = 1e-4;
+
     private static final double TICK_SECONDS = 0.002;
 
     /** Seats are visited this often in one step, for the sake of a crowd in a hurry. */
@@ -140,7 +143,7 @@ final class Subscribers {
         long staleNow = Math.max(0, stale.sum());
         second.count(Count.QUERY_MICROS, filled * micros);
         second.count(Count.STALE_QUERY_MICROS, staleNow * micros);
-        second.count(Count.LAST_TROUBLE_MICROS, staleNow > 0 ? (long) (now * 1e6) : 0);
+        second.count(Count.LAST_TROUBLE_MICROS, staleNow > USUAL_STALE_SHARE * filled ? (long) (now * 1e6) : 0);
         second.count(Count.RESULTS, lanes.results.sumThenReset());
     }
 

@@ -22,7 +22,7 @@ public enum Count {
     LONGEST_ACK_GAP_MICROS(true),
     /** How long after it was due a batch was handed to the client library. */
     GENERATOR_LAG_MICROS(true),
-    /** The last time, from the start of the run, at which a query was stale or a report that was not applied was due. */
+    /** The last time, from the start of the run, at which many queries were stale or an unapplied report was due. */
     LAST_TROUBLE_MICROS(true),
     /** Applied reports that lie in another region than the applied one before them. An estimate, from a sample. */
     CROSSINGS,
