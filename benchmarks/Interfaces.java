@@ -46,7 +46,9 @@ public final class Interfaces {
                 .usePlaintext()
                 .maxInboundMessageSize(64 << 20)
                 .build());
-        post("/v1/write", lines(OBJECTS, Interfaces::update)).readAllBytes();
+        for (long applied = 0; applied < OBJECTS; ) { // A cold cluster may refuse some.
+            applied = applied(post("/v1/write", lines(OBJECTS, Interfaces::update)));
+        }
         System.out.println("| Feature | HTTP, ms | gRPC, ms |\n|---|---|---|");
         for (int n : new int[] {1, 10_000}) {
             write(n + " updates", n, Interfaces::update);
@@ -72,8 +74,7 @@ public final class Interfaces {
         var call = grpc.write();
         row(name, () -> {
             byte[] body = lines(count, line);
-            return () -> require(new String(post("/v1/write", body).readAllBytes(), UTF_8)
-                    .lines().filter(reply -> reply.contains("applied")).count() == count);
+            return () -> require(applied(post("/v1/write", body)) == count);
         }, () -> {
             var request = WriteRequest.newBuilder();
             parse(lines(count, line)).forEach(parsed -> request.addWrites(((Line.Writing) parsed).write()));
@@ -81,6 +82,10 @@ public final class Interfaces {
                     && call.read().getOutcomesList().stream().allMatch(Outcome.APPLIED::equals));
         });
         call.halfClose();
+    }
+
+    private static long applied(InputStream replies) throws Exception {
+        return new String(replies.readAllBytes(), UTF_8).lines().filter(reply -> reply.contains("\"applied\"")).count();
     }
 
     private static void query(String name, String fields) throws Exception {
