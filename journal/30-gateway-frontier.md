@@ -18,8 +18,8 @@ These were weighed on paper. Only the chosen ones were built.
 | How does a query move or widen? | A second plan takes over with a reset. | Changing a plan's parts in place. It sends less, but needs a rule for each change at each stage of a result. |
 | Who is left out when hosts disagree? | The late ones, if they hold under half of the parts or are silent. | Always the late ones. In an overload an empty region's host is the only quick one, and nobody else would get results. |
 
-The price of the second plan is that a large area is sent whole again whenever one of its regions changes, and is stale
-meanwhile if it has over 8,192 members.
+The price of the second plan was that a large area was sent whole again whenever one of its regions changed.
+[Quiet plans](35-large-areas.md) removed that.
 
 ## What was wrong at first
 

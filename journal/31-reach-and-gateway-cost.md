@@ -43,4 +43,4 @@ store. With no such stores in the prefetcher, the list of touched plans, the hel
 took 772 ns a change under G1, against 997 ns with no prefetcher and 1,161 ns with the first one, which commit 66d4e47
 holds (one run each, at once).
 
-Parts and plans in flat arrays would save more, and were not tried.
+Most changes now [avoid these objects altogether](34-shortcuts.md).

@@ -39,20 +39,26 @@ figure the median of 5 calls. Small requests mostly wait for cuts.
 | first results of 10000 watches | 184.4 | 113.7 |
 | first result of a watch of all 200000 | 444.1 | 162.1 |
 
-The worst gap between the interfaces is the first result of a huge watch, at 2.7 times. The first guess was the JSON
-writer. It is not the main cost: it takes 53 ms of CPU for 200,000 members, and 54 ms with field names encoded
-beforehand, so that change was dropped. HTTP must also hold all the members before it can start the line, while gRPC
-passes pieces on as they come. That has not been measured by itself, and the gap stays.
+The worst gap between the interfaces was the first result of a huge watch, at 2.7 times. The first guess was the JSON
+writer, which took only 53 ms of CPU for 200,000 members. A profile showed the collector copying the parsed members, and
+cache misses when they were read again. These are later runs, on two nodes and five shared cores, one run each:
 
-The slowest one-shot row was as slow through both, because the gateway assembled and sorted the whole area. Areas now go
-out in unsorted parts, which also bounds their memory. The table was measured before that change.
+| How HTTP holds a member | Watch of all 200,000: HTTP, ms | gRPC, ms | One-shot of all: HTTP, ms | gRPC, ms |
+|---|---|---|---|---|
+| Encoded, in one array (`b8bcc52`) | 405 | 148 | 207 | 189 |
+| Encoded, with its JSON made on arrival (`944993e`, kept) | 393, then 300 | 101, then 142 | 197, then 146 | 121, then 116 |
+
+A reader that only counts bytes got the line after 349 to 422 ms with the first, and 284 to 369 ms with the second. **The
+gap stays at two to four times.** The line is 24 MB, and cannot begin before the result is whole, since a member may still
+leave. Each member is also an object that the collector copies. Pages of members in the order of their arrival would
+remove that and the misses, and were not built.
 
 ## Cost
 - **HTTP writes.** A `curl` of 1,000,000 updates (168 MB) took 2.1 to 3.0 s over three runs. In the first, the workers and
   event loops used 3.25 s of CPU, checking and packing included: about 310,000 updates a second per core.
 - **gRPC writes.** With a stub in place of the ledger, batches of 1,000 cost the event loop 0.33 to 0.54 s of CPU for
   2,000,000 updates once warm, parsed, checked and answered. That leaves out the router's packing.
-- The whole gRPC path at the full load, results included, has not been measured.
+- **The whole gRPC path at the full load** is in [the gateway's and the port's costs](34-shortcuts.md).
 
 ## What failed
 A client that shut its side down after the request lost the last answers: 72,365 of 100,000 reply lines arrived. The

@@ -94,7 +94,8 @@ public final class Agent implements Actor {
     public void onMessage(Address from, Envelope message) {
         if (message.hasReport()) {
             reports.onReport(from.slot(), message.getReport(), env.nanos());
-            urgent |= !message.getReport().hasQueries() && !(standby && message.getReport().hasWrites());
+            urgent |= !message.getReport().hasQueries()
+                    && !(standby && message.getReport().hasWrites());
             return;
         }
         SequencerMessage body = message.getSequencer();

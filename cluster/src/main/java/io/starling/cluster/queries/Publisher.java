@@ -43,10 +43,10 @@ final class Publisher {
     private List<Plan> touched = new ArrayList<>();
 
     Publisher(Env env, Plans plans, Streams streams) {
-        this.streams = streams;
-        shortcuts = plans.shortcuts;
         this.env = env;
         this.plans = plans;
+        this.streams = streams;
+        shortcuts = plans.shortcuts;
         pieces = plans.pieces;
         netChange = new NetChange(pieces);
         prefetcher = new Prefetcher(plans.parts, pieces);
@@ -65,7 +65,21 @@ final class Publisher {
                 changed.add(link);
             }
         }
-        // A shortcut does not fold changes, so a backlog goes out snapshot by snapshot.
+        applyFrames(before, frontier, due);
+        if (!changed.isEmpty()) {
+            touchPlansAt(changed);
+        }
+        publishTouched(frontier);
+        plans.largeResults.send().forEach(drained -> publish(drained, frontier));
+        for (Plan understudy : List.copyOf(plans.understudies)) {
+            if (understudy.aligned(frontier) && understudy.complete()) {
+                stepIn(understudy);
+            }
+        }
+    }
+
+    /** A shortcut does not fold changes, so a backlog goes out snapshot by snapshot. */
+    private void applyFrames(long before, long frontier, List<HostLink> due) {
         long snapshot;
         do {
             snapshot = frontier;
@@ -77,14 +91,18 @@ final class Publisher {
                 link.apply(snapshot, this::apply);
             }
         } while (snapshot < frontier);
-        if (!changed.isEmpty()) {
-            changed.forEach(link -> link.marked = true);
-            plans.parts.forEach(route -> route.link.marked, part -> {
-                shortcuts.close(part);
-                touch(part.plan);
-            });
-            changed.forEach(link -> link.marked = false);
-        }
+    }
+
+    private void touchPlansAt(List<HostLink> links) {
+        links.forEach(link -> link.marked = true);
+        plans.parts.forEach(route -> route.link.marked, part -> {
+            shortcuts.close(part);
+            touch(part.plan);
+        });
+        links.forEach(link -> link.marked = false);
+    }
+
+    private void publishTouched(long frontier) {
         for (int i = 0; i < touched.size(); i++) {
             if (i % Prefetcher.BATCH == 0) {
                 prefetcher.fetch(touched, i);
@@ -93,12 +111,6 @@ final class Publisher {
             plan.touched = false;
             if (!plan.ended) {
                 publish(plan, frontier);
-            }
-        }
-        plans.largeResults.send().forEach(drained -> publish(drained, frontier));
-        for (Plan understudy : List.copyOf(plans.understudies)) {
-            if (understudy.aligned(frontier) && understudy.complete()) {
-                stepIn(understudy);
             }
         }
     }

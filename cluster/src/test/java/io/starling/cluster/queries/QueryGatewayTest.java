@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class QueryGatewayTest {
     private static final int OBJECTS = 300;
@@ -235,6 +236,33 @@ final class QueryGatewayTest {
         }
         assertThat(subscriber.pieces).isEqualTo(pieces);
         assertThat(subscriber.progressesWithStaleness).isZero();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {11, 12})
+    void aPacedResultStaysExactWhileHostsAreLateAndRegionsChange(long seed) {
+        Rig rig = new Rig(seed, 12_000);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig);
+        subscriber.watch("rider", nearest(0, 3), false, 0);
+        subscriber.backlogBytes = 300_000; // Too much for pieces, and not enough to be slow.
+        subscriber.watch(
+                "all",
+                Query.newBuilder()
+                        .setWithin(Town.square(0, 0, Town.STEPS * Town.STEP_E7))
+                        .build(),
+                true,
+                0);
+        rig.world.runFor(millis(100));
+        rig.changeMap();
+        rig.world.node("h1").pause();
+        rig.world.runFor(millis(300));
+        assertThat(subscriber.pieces).isZero();
+        subscriber.backlogBytes = 0;
+        rig.world.runFor(millis(50));
+        rig.world.node("h1").resume();
+        assertThat(rig.world.runUntil(() -> rig.settled() && subscriber.allFresh(), millis(3000)))
+                .isTrue();
+        assertThat(subscriber.pieces).isPositive();
     }
 
     @Test
