@@ -19,6 +19,15 @@ differed by a third.
 
 The ratio follows the pace. It is for a snapshot every 10 ms; by calculation it would be about 20 at 25 ms.
 
+It was measured again at commit 42c56fb, on `rush 0.02`, against a throwaway build that lists and matches nothing and searches for
+every query at each snapshot. That build neither compares nor encodes its results, so it flatters recomputing.
+
+| CPU for each update, µs | Seed 31 | Seed 32 | Seed 33 |
+|---|---|---|---|
+| Search at each snapshot | 125.3 | 106.4 | 105.5 |
+| Incremental | 2.14 | 1.49 | 1.50 |
+| Ratio | 58 | 71 | 70 |
+
 ## The choice
 
 Incremental. A nearest query keeps spare candidates inside a guard circle. With k = 5, keeping 9 cost 2.56 µs an update
@@ -30,4 +39,4 @@ Queries have cells of their own, apart from the objects' cells. Sharing would li
 and could not keep the reports of busy cars away from the queries for free ones. Sharing was not built.
 
 Letting a slow object skip the lists inside a safe distance was not built either. An early prototype had gained about a
-tenth from it.
+tenth from it. The grids do skip work in that spirit: see [the second round](23-cheaper-updates.md).

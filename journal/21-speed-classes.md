@@ -57,3 +57,22 @@ Fewer headings won because outside the hotspots a heading's cell is wider than i
 
 **The ratio is now 1.6 to 1.7, and the target is still missed.** What to try next: keep the objects that most queries want
 (the free ones) in grids of their own, so that a search in a hotspot reads a third of the entries.
+
+## A third attempt
+
+That was built (commit a8bda56): only objects that a look-ahead query wants are divided by class and heading. The others are in
+two grids, still and moving. The rival got the same gift, and keeps the wanted objects in one grid and the rest in another. It was a
+throwaway change of three lines to commit 42c56fb. All ran at scale 0.25 in one JVM, taking turns.
+
+| µs for each update, seeds 41, 42 and 43 | `ahead` | `rush` |
+|---|---|---|
+| Before (commit 1192157) | 3.65, 4.24, 3.41 | 2.14, 1.90, 1.98 |
+| With classes | 2.58, 2.97, 2.33 | 1.57, 1.44, 1.44 |
+| One class | 3.27, 3.66, 2.89 | 1.60, 1.43, 1.43 |
+
+**Classes now cost nothing on `rush`. On `ahead` the ratio fell to 1.2 to 1.3, so that target is missed by more.** Cheaper
+searches helped the rival most, since it searches most. Searches are now a fifth of `ahead`, so even free ones would give only
+about 1.5. Four and eight headings for the two fast classes, or four for the slowest, changed the cost by 2%, which is noise.
+
+A ratio of 3 needs a rival that has no better way to meet an update's queries than to list each over all the ground that an object
+could cover. Following each report's track does better than that with or without classes, so such a rival was not built.

@@ -58,4 +58,4 @@ The budget is missed: 2.1 to 2.6 µs at the full load, on the busy machine. The 
 | 8% | Fetching queries into the cache |
 | 5% | Listing and unlisting queries |
 
-What to try next: covers of 16 bytes, not 24, and letting a slow object skip the lists inside a safe distance.
+[The second round](23-cheaper-updates.md) starts from here.
