@@ -15,6 +15,10 @@ return after 3 s. No promise was broken.
 In the slowest, a new leader stood 328 ms after the pause. It removed the old one at 468 ms, and had new primaries and
 regions planned at 486 ms.
 
+That covers only the recorder's few queries. So at `c27213f` the leader was stopped for good under the bench's 30,000, on the
+same cores. The longest stale spell was 440 ms with five nodes and 536 ms with three, in one run each. The four nodes
+that were left had three copies of every shard after 9.8 s.
+
 ## At the full load
 
 One of five nodes was killed for good, at `50ee86a`, on 32 cores. The longest stale spell was 3,627 ms, and no checked answer
