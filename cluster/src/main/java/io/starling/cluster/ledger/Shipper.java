@@ -59,6 +59,10 @@ final class Shipper {
             this.waitingNanos = nowNanos;
             this.heardNanos = nowNanos;
         }
+
+        boolean isGone(long nowNanos) {
+            return nowNanos - heardNanos >= GONE_NANOS;
+        }
     }
 
     Shipper(Env env, Copies copies, ImageServer images) {
@@ -123,8 +127,13 @@ final class Shipper {
         long nowNanos = env.nanos();
         Arrays.fill(leastApplied, Long.MAX_VALUE);
         for (Map<Integer, Backup> ofNode : backups.values()) {
-            ofNode.forEach(
-                    (shard, backup) -> leastApplied[shard] = Math.min(leastApplied[shard], needless(backup, nowNanos)));
+            for (Backup backup : ofNode.values()) {
+                if (backup.isGone(nowNanos) && backup.confirmed < backup.copy.log.base()) {
+                    backup.sent = backup.confirmed; // It will need an image, so more entries are of no use to it.
+                }
+                int shard = backup.copy.shard;
+                leastApplied[shard] = Math.min(leastApplied[shard], needless(backup, nowNanos));
+            }
         }
         for (Copy copy : copies) {
             if (copy.primary) {
@@ -139,7 +148,7 @@ final class Shipper {
         if (backup.sent < copy.log.base() && !images.isServing(copy.shard, nowNanos)) {
             return copy.applied(); // The image that it waits for will have these.
         }
-        if (nowNanos - backup.heardNanos < GONE_NANOS) {
+        if (!backup.isGone(nowNanos)) {
             return backup.applied;
         }
         long keptBytes = Math.max(ShardLog.LEAST_KEPT_BYTES, copy.table.bytes() / TABLE_BYTES_PER_BYTE_KEPT);

@@ -207,6 +207,49 @@ class LedgerTest {
     }
 
     @Test
+    void aSilentBackupIsSentNoMoreOnceItNeedsAnImage() {
+        var cluster = new LedgerCluster(7);
+        cluster.loaded = false;
+        cluster.run(200);
+        int shard = Ids.shard("car".getBytes(StandardCharsets.UTF_8));
+        List<String> backups = new ArrayList<>();
+        cluster.world.network().tap((from, to, message) -> {
+            if (message.getLedger().getAppends().getShardsList().stream()
+                    .anyMatch(append -> append.getEntries().getShard() == shard)) {
+                backups.add(to.node());
+            }
+            return message;
+        });
+        cluster.write(reports(0, 1));
+        cluster.run(50);
+        SimNode silent = cluster.world.node(backups.get(0));
+        silent.pause();
+        cluster.run(600);
+        // More than is kept for it, in entries of which the last are still held.
+        for (int seq = 1; seq < 80_000; seq += 10_000) {
+            cluster.write(reports(seq, 10_000));
+        }
+        cluster.run(100);
+
+        backups.clear();
+        cluster.write(reports(80_001, 1));
+        assertThat(backups).isNotEmpty().doesNotContain(silent.name());
+        silent.resume();
+        cluster.finish();
+    }
+
+    private static Write[] reports(int firstSeq, int count) {
+        return IntStream.range(firstSeq, firstSeq + count)
+                .mapToObj(seq -> Write.newBuilder()
+                        .setId("car")
+                        .setSeq(seq)
+                        .setLon(1)
+                        .setLat(2)
+                        .build())
+                .toArray(Write[]::new);
+    }
+
+    @Test
     void diskUseLevelsOffAndAnExportUnderLoadIsExact() {
         var cluster = new LedgerCluster(5);
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
