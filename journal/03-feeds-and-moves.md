@@ -30,5 +30,6 @@ The median pause was 23 to 31 ms in three runs before the change, and 15 ms in t
 
 ## What failed
 
+- The merged changes were first given the snapshot of the last of them. But a mark on an expired object changes the table and is no change for a feed, so a host that resumed could show the mark too early. The simulation found it in one seed of about 2,400. They now have the snapshot that the table is at.
 - A host gave up its regions as soon as the primary lacked the changes. A primary that has just taken an image has none, so one such failover rebuilt every region in the cluster. A host now asks every copy first.
 - Finding a change's region took 23% of the ledger's thread in a run with many rebuilds, in a tree of objects with a branch at each level. A flat tree without branches, and a test of whether the old place is in the same cell, took 5% in a steady run. The two runs differ in more than that.

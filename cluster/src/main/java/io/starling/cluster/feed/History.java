@@ -59,11 +59,6 @@ final class History {
         return end;
     }
 
-    /** The newest snapshot that has changes. There must be one. */
-    long lastChanged() {
-        return runs.getLast().snapshot;
-    }
-
     void add(int slot, int flags, int oldLonE7, int oldLatE7) {
         if ((end - first) * CHANGE_INTS == ring.length) {
             resize();
@@ -110,9 +105,9 @@ final class History {
         return number;
     }
 
-    /** Whether the changes from this number on belong to more than one snapshot. */
-    boolean spansSnapshots(long number) {
-        return number < end && number < runs.getLast().from;
+    /** Whether the change with this number applied before the reached snapshot. */
+    boolean isEarlier(long number) {
+        return number < end && (number < runs.getLast().from || runs.getLast().snapshot < reached);
     }
 
     int slot(long number) {

@@ -10,8 +10,9 @@ import java.util.List;
 /**
  * Turns one copy's table and history into rows for the regions that they concern.
  *
- * <p>A row always has the object's present state. So a subscriber that is several snapshots behind gets their changes as
- * one, and is told to pass over those snapshots.
+ * <p>A row always has the object's state at the reached snapshot. So a subscriber that is several snapshots behind gets
+ * their changes as that one's, and is told to pass over the others. No earlier snapshot would do, even if no change was
+ * told since: an expired object's marks change untold.
  */
 final class ShardFeed {
     final History history;
@@ -44,8 +45,8 @@ final class ShardFeed {
                 subscription.nextChange = history.firstAfter(through);
                 from = Math.min(from, subscription.nextChange);
             }
-            if (history.spansSnapshots(subscription.nextChange)) {
-                subscription.skipTo(history.lastChanged());
+            if (history.isEarlier(subscription.nextChange)) {
+                subscription.skipTo(reached);
             }
             subscription.advance(shard, reached);
         }
@@ -84,7 +85,7 @@ final class ShardFeed {
     }
 
     private void route(long from, int count, BoxTree<Target> targets, BoxTree.Batch batch) {
-        long snapshot = history.lastChanged();
+        long snapshot = history.reached();
         for (int i = 0; i < count; i++) {
             int slot = history.slot(from + i);
             batch.set(i, contents.lonE7(slot, snapshot), contents.latE7(slot));

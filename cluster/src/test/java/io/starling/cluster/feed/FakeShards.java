@@ -57,6 +57,21 @@ final class FakeShards {
         }
     }
 
+    /** Gives a slot a new object in the next cut. */
+    void put(Row row) {
+        Row old = rowOf(row.key);
+        rows.put(row.key, row);
+        watchers.forEach(watcher -> watcher.removed(row.key, old.lon, old.lat));
+        watchers.forEach(watcher -> watcher.placed(row.key, true, false, 0, 0));
+    }
+
+    /** No watcher hears of that. */
+    void markExpired(int key) {
+        Row old = rowOf(key);
+        ByteString marked = ByteString.copyFromUtf8("marked");
+        rows.put(key, new Row(key, old.id, old.lon, old.lat, old.seq, old.reported, old.expires, marked, true));
+    }
+
     private void change(long snapshot, int key) {
         Row old = rowOf(key);
         if (old.placed && random.nextInt(10) == 0) {

@@ -38,6 +38,7 @@ class FeedTest {
     private long announced;
     private long lastId;
     private int checked;
+    private int changesPerCut = 20;
 
     static LongStream seeds() {
         return LongStream.range(0, 12);
@@ -85,6 +86,24 @@ class FeedTest {
 
         assertThat(announced).isEqualTo(snapshot);
         assertThat(checked - checkedBefore).isBetween(1, 5);
+    }
+
+    @Test
+    void aHostThatResumesShowsNoMarkBeforeItWasSet() {
+        startWithRegion();
+        Box box = regions.get(lastId).box;
+        changesPerCut = 0;
+        // One of them is the primary of the object's shard.
+        for (String node : LEDGERS) {
+            world.network().cut(node, "host");
+            shards.put(
+                    new Row(0, "car", box.west(), box.south(), 1, snapshot, snapshot + 25_000, ByteString.EMPTY, true));
+            cutFor(4);
+            shards.markExpired(0);
+            world.network().heal();
+            cutFor(5);
+            assertThat(announced).isEqualTo(snapshot);
+        }
     }
 
     @Test
@@ -146,7 +165,7 @@ class FeedTest {
 
     private void cut() {
         snapshot = Snapshots.next(snapshot, snapshot + 10_000);
-        shards.cut(snapshot, 20);
+        shards.cut(snapshot, changesPerCut);
         truth.put(snapshot, List.copyOf(shards.rows.values()));
         world.runFor(World.millis(10));
     }

@@ -28,8 +28,7 @@ class HistoryTest {
             List<Long> later = snapshots.stream().filter(at -> at > since).toList();
             long first = history.firstAfter(since);
             assertThat(first).isEqualTo(snapshots.size() - later.size());
-            assertThat(history.spansSnapshots(first))
-                    .isEqualTo(later.stream().distinct().count() > 1);
+            assertThat(history.isEarlier(first)).isEqualTo(!later.isEmpty() && later.get(0) < snapshot);
             for (long number = first; number < history.end(); number++) {
                 assertThat(history.slot(number) == number
                                 && history.has(number, History.HAD_PLACE) == (number % 2 == 0)
