@@ -39,7 +39,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         switch (event.kind()) {
             case QUERY -> onQuery(event);
             case GET -> onLookup(event);
-            case SAMPLE, GLANCE -> onSample(event);
+            case SAMPLE, GLANCE, HEARD -> onSample(event);
             case END -> freshByGateway.values().forEach(fresh -> checkFresh(fresh, event.got()));
             default -> streams.accept(event);
         }
@@ -52,6 +52,11 @@ final class Answers implements Consumer<Event>, Stream.Claims {
             times.checkFirstAnswer(event, standing.askedMicros, snapshot);
         }
         checkStanding(event, standing, snapshot, news);
+    }
+
+    @Override
+    public void onPart() {
+        findings.count("parts of large results");
     }
 
     @Override
@@ -147,11 +152,13 @@ final class Answers implements Consumer<Event>, Stream.Claims {
             findings.add(
                     Violation.SNAPSHOT_WENT_BACK, event, () -> event.note() + " got " + snapshot + " after " + before);
         }
-        if (!answer.getStale()) {
+        if (event.kind() == Event.Kind.HEARD) {
+            times.checkFirstAnswer(event, event.sent(), snapshot);
+        } else if (!answer.getStale()) {
             times.checkFresh(event, event.sent(), snapshot);
         }
-        if (snapshot != 0 && event.kind() == Event.Kind.SAMPLE) {
-            findings.count("client results");
+        if (snapshot != 0 && event.kind() != Event.Kind.GLANCE) {
+            findings.count(event.kind() == Event.Kind.HEARD ? "listeners' results" : "client results");
             fleet.checkResult(
                     event, event.request(Query.parser()), snapshot, answer.getMembersList(), member -> Detail.PLACE);
         }

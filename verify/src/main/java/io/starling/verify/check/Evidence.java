@@ -31,7 +31,7 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
     public void accept(Event event) {
         switch (event.kind()) {
             case WRITE -> onWrite(event);
-            case QUERY, SAMPLE, GLANCE -> {
+            case QUERY, SAMPLE, GLANCE, HEARD -> {
                 Answer answer = event.reply(Answer.parser());
                 onShown(event, answer.getSnapshot(), answer.getMembersList());
             }

@@ -25,6 +25,9 @@ final class Stream {
         /** The query has a whole result. The news are the members that this frame told of. */
         void onResult(Event event, Standing standing, long snapshot, List<Member> news);
 
+        /** A large result is still being assembled. */
+        default void onPart() {}
+
         /** The query has no unsent change up to the snapshot. */
         default void onUnchanged(Event event, Standing standing, long snapshot) {}
 
@@ -131,7 +134,9 @@ final class Stream {
         if (!fits) {
             claims.onViolation(Violation.BROKEN_STREAM, event, "keys that do not fit " + standing.watch.getName());
         }
-        if (!result.getMore()) {
+        if (result.getMore()) {
+            claims.onPart();
+        } else {
             if (snapshot < standing.through) {
                 claims.onViolation(
                         Violation.SNAPSHOT_WENT_BACK,

@@ -1,6 +1,6 @@
 package io.starling.verify.drive;
 
-import io.starling.api.v1.Answer;
+import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.ShardStatus;
@@ -8,8 +8,6 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
-import io.starling.client.QueryResult;
-import io.starling.client.StandingQuery;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResult;
 import io.starling.verify.history.Event;
@@ -24,14 +22,13 @@ import java.util.function.Consumer;
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks run on the loop, and a failed call is only a gap.
 final class Failover implements Route {
     private static final int QUERIES = 5;
+    private static final int RESTLESS = 2;
     private static final int LOOKS_PER_SAMPLE = 8;
-
-    private record Watched(StandingQuery standing, Query query) {}
 
     private final Loop loop;
     private final StarlingClient client;
     private final Inputs inputs;
-    private final List<Watched> watched = new ArrayList<>();
+    private final List<ClientWatch> watched = new ArrayList<>();
     private final Map<WriteRequest, Long> openSince = new LinkedHashMap<>();
     private long numbers;
     private long looks;
@@ -41,9 +38,8 @@ final class Failover implements Route {
         this.client = client;
         this.inputs = inputs;
         for (int i = 0; i <= QUERIES; i++) {
-            Query query = i == 0 ? inputs.fleet() : inputs.query();
-            watched.add(new Watched(
-                    client.watch(i == 0 ? "fleet" : "q" + i, query, true, (standing, changes) -> {}), query));
+            watched.add(new ClientWatch(
+                    loop, client, i == 0 ? "fleet" : "q" + i, i == 0 ? inputs.fleet() : inputs.query()));
         }
     }
 
@@ -92,29 +88,22 @@ final class Failover implements Route {
                         loop);
     }
 
+    void get() {
+        var request = GetRequest.newBuilder().setId(inputs.anyId()).build();
+        long sent = loop.nowMicros();
+        client.get(request.getId())
+                .thenAcceptAsync(
+                        reply -> loop.record(Event.of(Kind.GET, Event.CLIENT, sent, loop.nowMicros(), request, reply)),
+                        loop);
+    }
+
+    void replace() {
+        watched.get(1 + inputs.random.nextInt(RESTLESS)).replace(inputs.query());
+    }
+
     void look() {
-        boolean whole = looks++ % LOOKS_PER_SAMPLE == 0;
-        for (Watched one : watched) {
-            long before = loop.nowMicros();
-            QueryResult result = one.standing.result();
-            var answer = Answer.newBuilder().setSnapshot(result.snapshot()).setStale(result.stale());
-            Event event = whole
-                    ? Event.of(
-                            Kind.SAMPLE,
-                            Event.CLIENT,
-                            before,
-                            loop.nowMicros(),
-                            one.query,
-                            answer.addAllMembers(result.members()).build())
-                    : Event.of(
-                            Kind.GLANCE,
-                            Event.CLIENT,
-                            before,
-                            loop.nowMicros(),
-                            Query.getDefaultInstance(),
-                            answer.build());
-            loop.record(event.withNote(one.standing.name()));
-        }
+        boolean withMembers = looks++ % LOOKS_PER_SAMPLE == 0;
+        watched.forEach(one -> one.look(withMembers));
     }
 
     void countCopies() {

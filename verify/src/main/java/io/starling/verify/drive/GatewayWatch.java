@@ -43,6 +43,8 @@ final class GatewayWatch {
             for (int i = 0; i < QUERIES; i++) {
                 request.addOps(watch("q" + i, inputs.query(), inputs.chance(0.5)));
             }
+        } else if (inputs.chance(0.02)) {
+            request.addOps(watch("crowd", inputs.crowd(), inputs.chance(0.3)));
         } else if (inputs.chance(0.3)) {
             String name = "q" + inputs.random.nextInt(RESTLESS);
             if (inputs.chance(0.3)) {
@@ -59,6 +61,7 @@ final class GatewayWatch {
 
     private ClientCallStreamObserver<WatchRequest> open() {
         int mine = generation;
+        var strangers = new Strangers(inputs.tag);
         heardMicros = loop.nowMicros();
         loop.note(Kind.WATCH_OPEN, gateway.address, "");
         gateway.channel.resetConnectBackoff();
@@ -72,7 +75,7 @@ final class GatewayWatch {
                                 heardMicros,
                                 heardMicros,
                                 WatchRequest.getDefaultInstance(),
-                                frame));
+                                strangers.removeFrom(frame)));
                     }
                 },
                 status -> {

@@ -17,11 +17,14 @@ final class Inputs {
     /** Places on this lattice make piles, and lie on the corners and edges of the areas. */
     private static final int LATTICE = 4;
 
+    /** How far the middle reaches, as a share of the box's side. */
+    private static final double MIDDLE = 0.02;
+
     record Place(double lon, double lat) {}
 
     final SplittableRandom random;
 
-    /** Every object of the run has this tag, and every query asks for it, so other traffic does not show. */
+    /** Every object of the run has this tag, and all queries but one ask for it, so other traffic does not show. */
     final String tag;
 
     private final Box box;
@@ -40,7 +43,14 @@ final class Inputs {
         return tag + "-" + object;
     }
 
+    String anyId() {
+        return id(random.nextInt(OBJECTS));
+    }
+
     Place place() {
+        if (chance(0.06)) {
+            return inMiddle();
+        }
         if (chance(0.12)) {
             return remotePlace();
         }
@@ -64,9 +74,20 @@ final class Inputs {
                 .build();
     }
 
+    /** The only query that other traffic's objects pass, so that it has a large result where the box is busy. */
+    Query crowd() {
+        Place centre = inMiddle();
+        return Queries.circle(centre.lon, centre.lat, boxMeters() * MIDDLE).build();
+    }
+
+    Query nearest() {
+        Query query = query();
+        return query.hasNearest() ? query : nearest();
+    }
+
     Query query() {
         Place centre = place();
-        double boxMeters = (box.north() - box.south()) * 111_000;
+        double boxMeters = boxMeters();
         int k = 1 + random.nextInt(chance(0.1) ? 20 : 6);
         Query.Builder query = switch (random.nextInt(8)) {
             case 0, 1, 2 -> Queries.nearest(centre.lon, centre.lat, k);
@@ -81,7 +102,7 @@ final class Inputs {
         switch (random.nextInt(6)) {
             case 0 -> filter.addAll(FREE).addNone(CLAIMED);
             case 1 -> filter.addAny(VAN).addAny(CLAIMED);
-            case 2 -> query.addExclude(id(random.nextInt(OBJECTS)));
+            case 2 -> query.addExclude(anyId());
             default -> {}
         }
         return query.setFilter(filter).build();
@@ -98,6 +119,14 @@ final class Inputs {
         Ring outer = ring(onLattice(x, y), onLattice(x + 2, y), onLattice(x, y + 2));
         Ring hole = ring(onLattice(x + 0.2, y + 0.2), onLattice(x + 0.2, y + 0.9), onLattice(x + 0.9, y + 0.2));
         return area.addPolygons(Polygon.newBuilder().addRings(outer).addRings(hole));
+    }
+
+    private double boxMeters() {
+        return (box.north() - box.south()) * 111_000;
+    }
+
+    private Place inMiddle() {
+        return inBox(0.5 + random.nextDouble(-MIDDLE, MIDDLE), 0.5 + random.nextDouble(-MIDDLE, MIDDLE));
     }
 
     private Place remotePlace() {

@@ -16,6 +16,7 @@ public final class Recorder {
     private static final int TICK_MS = 100;
     private static final int LOOK_MS = 25;
     private static final int STATUS_MS = 250;
+    private static final int REPLACE_MS = 400;
     private static final long STALL_MICROS = 150_000;
     private static final long SETTLE_MICROS = 30_000_000;
 
@@ -65,7 +66,8 @@ public final class Recorder {
         for (Gateway gateway : gateways) {
             routes.add(new GatewayWrites(gateway));
             loop.every(TICK_MS, new GatewayWatch(gateway, inputs)::tick);
-            loop.every(TICK_MS, () -> ask(gateway));
+            var questions = new GatewayQuestions(gateway);
+            loop.every(TICK_MS, () -> ask(gateway, questions));
         }
         for (int i = 0; i < Inputs.OBJECTS; i++) {
             boolean throughClient = i % THROUGH_CLIENT == 0;
@@ -79,14 +81,17 @@ public final class Recorder {
         lookedMicros = loop.nowMicros();
         loop.every(LOOK_MS, this::look);
         loop.every(TICK_MS, failover::query);
+        loop.every(TICK_MS, failover::get);
+        loop.every(REPLACE_MS, failover::replace);
         loop.every(STATUS_MS, failover::countCopies);
         when(over, this::settle);
     }
 
-    private void ask(Gateway gateway) {
+    private void ask(Gateway gateway, GatewayQuestions questions) {
         gateway.askIfReady();
         gateway.query(inputs.chance(0.1 / gateways.size()) ? inputs.fleet() : inputs.query(), () -> {});
-        gateway.get(inputs.id(inputs.random.nextInt(Inputs.OBJECTS)));
+        questions.ask(inputs.nearest(), inputs.nearest());
+        gateway.get(inputs.anyId());
     }
 
     private void look() {

@@ -47,6 +47,8 @@ public record Event(
         SAMPLE,
         /** As a sample, without the members. */
         GLANCE,
+        /** As a sample, but the sum of the changes that its listener got. {@code sent} is when the query was asked. */
+        HEARD,
         /** A call of /readyz. */
         READY,
         /** The note is the least number of up-to-date copies that any shard has. */

@@ -90,6 +90,14 @@ final class Script {
                 Answer.newBuilder().setSnapshot(snapshot).setStale(stale).build());
     }
 
+    Script heard(Query.Builder query, long snapshot, Member... members) {
+        query(query, snapshot, members);
+        Event asked = events.remove(events.size() - 1);
+        events.add(new Event(
+                Kind.HEARD, Event.CLIENT, asked.sent(), asked.got(), asked.got(), asked.request(), asked.reply(), "q"));
+        return this;
+    }
+
     Script watch(Query.Builder query, boolean moves) {
         events.add(Event.noted(Kind.WATCH_OPEN, GATEWAY, nowMicros, nowMicros, ""));
         return send(WatchOp.newBuilder()

@@ -217,6 +217,14 @@ class VerdictTest {
                         FALSE_PONG,
                         (s, bad) -> s.watch(all(), true).ping(1).progress(bad ? 19 : 20, 1)),
                 new Case(
+                        "a listener is not told of a move",
+                        LOST_WRITE,
+                        (s, bad) -> moved(s).heard(all(), 30, bad ? A : A_MOVED, B)),
+                new Case(
+                        "a replaced query misses an acknowledged write",
+                        MISSED_OWN_WRITE,
+                        (s, bad) -> s.heard(nearest(1), bad ? 10 : 20, A)),
+                new Case(
                         "a stream hides a waiting write",
                         LATE_UNMARKED,
                         (s, bad) -> moved(s).answeredAfter(900)
