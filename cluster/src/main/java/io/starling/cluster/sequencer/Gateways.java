@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,19 +22,19 @@ final class Gateways {
     private static final int ALL_UP_TO = 8;
     private static final int LEAST = 6;
     private static final int MEMBERS_TO_BE_CHOOSY = 24;
-    private static final double FULL_AT_BUSY = 0.35;
-    private static final double SHRINK_BELOW_FILL = 0.3;
+
+    // Of the threads for queries, which are the one part of a gateway that more cores do not help.
+    private static final double GROW_ABOVE_BUSY = 0.4;
+    private static final double SHRINK_BELOW_BUSY = 0.1;
 
     /** Long enough for clients to learn of a change and move their queries. */
     private static final long SETTLE_NANOS = SECONDS.toNanos(10);
-
-    private record Reading(long cpuMicros, long atNanos) {}
 
     private final ClusterState state;
     private final Roster roster;
     private final Map<Peer, Long> listedNanos = new HashMap<>();
     private final long startNanos;
-    private Map<Peer, Reading> readings = new HashMap<>();
+    private double busy;
     private int count;
     private long resizedNanos;
 
@@ -139,35 +138,22 @@ final class Gateways {
     }
 
     private void resize(int able, long nowNanos) {
-        if (nowNanos - resizedNanos < SETTLE_NANOS) {
-            return;
-        }
-        resizedNanos = nowNanos;
-        Map<Peer, Reading> before = readings;
-        readings = new HashMap<>();
-        double fill = 0;
-        for (NodeRecord node : listed()) {
-            Presence presence = roster.of(Spread.name(node));
-            if (presence != null) {
-                var reading = new Reading(presence.vitals.getCpuMicros(), nowNanos);
-                readings.put(node.getPeer(), reading);
-                fill += fill(presence, before.get(node.getPeer()), reading) / count;
+        List<NodeRecord> listed = listed();
+        double now = listed.stream()
+                .map(node -> roster.of(Spread.name(node)))
+                .mapToDouble(presence ->
+                        presence == null ? 0 : presence.vitals.getGateway().getBusy())
+                .average()
+                .orElse(0);
+        busy += (now - busy) / 16;
+        if (nowNanos - resizedNanos > SETTLE_NANOS) {
+            resizedNanos = nowNanos;
+            if (busy > GROW_ABOVE_BUSY) {
+                count = Math.min(able, RegionDraft.grown(count, Spread.names(listed), state));
+            } else if (busy < SHRINK_BELOW_BUSY) {
+                count = Math.max(LEAST, count - 1);
             }
         }
-        if (fill > 1) {
-            count = Math.min(able, RegionDraft.grown(count, state));
-        } else if (fill < SHRINK_BELOW_FILL) {
-            count = Math.max(LEAST, count - 1);
-        }
-    }
-
-    /** A gateway is full when its query thread is a third busy, or it uses as many cores as it has threads for regions. */
-    private static double fill(Presence presence, @Nullable Reading before, Reading now) {
-        double cores = before == null || isPinned(presence.record)
-                ? 0
-                : 1e3 * (now.cpuMicros - before.cpuMicros) / (now.atNanos - before.atNanos);
-        return Math.max(
-                presence.vitals.getGateway().getBusy() / FULL_AT_BUSY, cores / Math.max(1, presence.record.getHosts()));
     }
 
     private List<NodeRecord> able() {

@@ -94,6 +94,9 @@ final class Leader {
                 || (presence != null && !state.isMember(presence.record.getPeer()));
         if (beat.hasNode()) {
             views.greet(node);
+            if (presence != null && node.equals(settings.name())) {
+                planner.onOwnVitals(presence, env.nanos());
+            }
         }
     }
 

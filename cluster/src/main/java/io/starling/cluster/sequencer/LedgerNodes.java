@@ -84,7 +84,7 @@ final class LedgerNodes {
             resizedNanos = nowNanos;
             double feeding = FEEDING_BUSY * Math.min(1, state.members().size() / 1000.0);
             if (busy > GROW_ABOVE_BUSY + feeding && count <= chosen.size()) {
-                change.setLedgerNodes(Math.min(Shards.COUNT / 2, RegionDraft.grown(count, state)));
+                change.setLedgerNodes(Math.min(Shards.COUNT / 2, RegionDraft.grown(count, chosen, state)));
             } else if (busy < SHRINK_BELOW_BUSY && count > LEAST) {
                 change.setLedgerNodes(count - 1);
             }

@@ -14,8 +14,8 @@ final class Pace {
 
     private static final long QUICKEST_NANOS = MILLISECONDS.toNanos(10);
 
-    /** Each cut costs every ledger node and gateway some work for each host. Past this many, cuts slow down in step. */
-    private static final double HOSTS_AT_QUICKEST = 320;
+    /** A relay's messages for each cut grow with the root of the hosts. Past this many, the cuts slow down in step. */
+    private static final double HOSTS_AT_QUICKEST = 96;
 
     private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
 
@@ -82,7 +82,7 @@ final class Pace {
                 .mapToDouble(host -> host.report().getBusy())
                 .average()
                 .orElse(0);
-        double forSize = Math.max(1, hosts.size() / HOSTS_AT_QUICKEST);
+        double forSize = Math.sqrt(Math.max(1, hosts.size() / HOSTS_AT_QUICKEST));
         nanos = (long) (QUICKEST_NANOS * Math.max(slowdown * forSize, 1 + Math.min(MOST_STRETCH, busy)));
     }
 }

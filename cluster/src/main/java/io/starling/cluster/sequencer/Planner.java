@@ -10,6 +10,7 @@ import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.ShardRecord;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,9 @@ final class Planner {
     private static final long REPAIR_NANOS = MILLISECONDS.toNanos(25);
     private static final long BALANCE_NANOS = MILLISECONDS.toNanos(250);
     private static final long TAKE_OVER_NANOS = MILLISECONDS.toNanos(1_500);
+
+    /** A new leader is busy compiling, and is not judged by that. */
+    private static final long LEAST_TERM_NANOS = MILLISECONDS.toNanos(10_000);
 
     /** After a loss, the hosts that are left get this long at most to catch up, before they must load any more. */
     private static final long CATCH_UP_NANOS = SECONDS.toNanos(4);
@@ -109,6 +113,18 @@ final class Planner {
             balance(change, nowNanos);
         }
         return change.build();
+    }
+
+    /** Follows each full heartbeat of the leader's own node. */
+    void onOwnVitals(Presence own, long nowNanos) {
+        if (roster.patience().crowded() || nowNanos - startNanos < LEAST_TERM_NANOS) {
+            return;
+        }
+        List<Presence> heard = consensus.voters().stream()
+                .map(roster::of)
+                .filter(Objects::nonNull)
+                .toList();
+        stragglers.successorOf(own, heard).ifPresent(consensus::handOver);
     }
 
     private boolean isFounding() {

@@ -9,6 +9,7 @@ import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,12 +74,25 @@ final class RegionDraft {
 
     /**
      * The next larger number of gateways or of ledger nodes. Where they own no regions, each kind gets a quarter of the
-     * nodes at most: in an overload they would else take nearly all, and the regions would have to move back onto them.
+     * nodes at most, or an overload would leave too few for the regions. All of a kind get equal work, so it takes on no
+     * node that is smaller than those it has.
      */
-    static int grown(int count, ClusterState state) {
-        int members = state.members().size();
-        int most = members < MEMBERS_TO_SPECIALIZE ? members : members / 4;
-        return Math.max(count, Math.min(most, count + (count + 1) / 2));
+    static int grown(int count, Collection<String> present, ClusterState state) {
+        Collection<NodeRecord> members = state.members().values();
+        long more = (count + 1L) / 2;
+        if (members.size() >= MEMBERS_TO_SPECIALIZE) {
+            Set<String> central = state.centralNodes(List.of());
+            int smallest = members.stream()
+                    .filter(node -> present.contains(Spread.name(node)))
+                    .mapToInt(NodeRecord::getHosts)
+                    .min()
+                    .orElse(0);
+            long spare = members.stream()
+                    .filter(node -> node.getHosts() >= smallest && !central.contains(Spread.name(node)))
+                    .count();
+            more = Math.min(more, Math.min(spare, members.size() / 4 - count));
+        }
+        return count + (int) Math.max(0, more);
     }
 
     /** The regions that are being built. */

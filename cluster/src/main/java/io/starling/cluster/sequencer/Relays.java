@@ -33,10 +33,11 @@ final class Relays {
             Map<Integer, List<NodeRecord>> groups = new TreeMap<>();
             state.members().values().stream()
                     .filter(node -> node.getHosts() > 0)
-                    // A node that was ever slow goes last, and one that has just joined displaces nobody.
+                    // A node that was ever slow goes last, and one that has just joined displaces none of its size.
                     .sorted(Comparator.comparing(NodeRecord::getDrain)
                             .thenComparingLong(NodeRecord::getSlowUntil)
                             .thenComparing(node -> central.contains(Spread.name(node)))
+                            .thenComparingInt(node -> -node.getHosts())
                             .thenComparingLong(NodeRecord::getAdmission))
                     .forEach(node -> groups.computeIfAbsent(node.getRelayGroup(), group -> new ArrayList<>())
                             .add(node));

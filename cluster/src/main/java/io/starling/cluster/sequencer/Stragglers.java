@@ -8,10 +8,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -25,24 +27,30 @@ final class Stragglers {
     private static final int LEAST_MEMBERS = 8;
 
     private static final long MARGIN_NANOS = MILLISECONDS.toNanos(15);
-    private static final int STRIKES = 6;
+    private static final int STRIKES = 4;
     private static final long FIRST_REST_MICROS = MINUTES.toMicros(1);
     private static final long REST_MICROS = MINUTES.toMicros(5);
     private static final long WARM_UP_MICROS = SECONDS.toMicros(45);
+    private static final long ELECTION_MICROS = SECONDS.toMicros(4);
 
     private final ClusterState state;
+    private final long firstVersion;
+    private final long firstSnapshot;
     private final Map<String, Integer> strikes = new HashMap<>();
-    private final Map<Peer, Long> firstWork = new HashMap<>();
+    private final Map<Peer, Long> warmAt = new HashMap<>();
+    private int leaderStrikes;
 
     Stragglers(ClusterState state) {
         this.state = state;
+        firstVersion = state.version();
+        firstSnapshot = state.snapshot();
     }
 
     void plan(List<Presence> present, List<String> voters, long paceNanos, Reconfiguration.Builder change) {
         if (present.size() < LEAST_MEMBERS) {
             return;
         }
-        firstWork.keySet().removeIf(peer -> !state.isMember(peer));
+        warmAt.keySet().removeIf(peer -> !state.isMember(peer));
         Relays relays = new Relays(state, voters);
         Set<String> central = state.centralNodes(voters);
         long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos()));
@@ -53,13 +61,15 @@ final class Stragglers {
                 .count();
         for (Presence presence : present) {
             String name = Spread.name(presence.record);
+            NodeRecord member = Objects.requireNonNull(state.members().get(name));
             if (central.contains(name) || hasObjects(presence)) {
-                firstWork.putIfAbsent(presence.record.getPeer(), state.snapshot());
+                // One that worked under the leader before this one needs only to get over the election.
+                boolean inherited =
+                        member.getAdmission() <= firstVersion && state.snapshot() < firstSnapshot + ELECTION_MICROS;
+                warmAt.putIfAbsent(member.getPeer(), state.snapshot() + (inherited ? ELECTION_MICROS : WARM_UP_MICROS));
             }
             // A process is slow at its first work anyway, while it compiles its code.
-            boolean warm = state.snapshot() - firstWork.getOrDefault(presence.record.getPeer(), state.snapshot())
-                    > WARM_UP_MICROS;
-            NodeRecord member = Objects.requireNonNull(state.members().get(name));
+            boolean warm = state.snapshot() > warmAt.getOrDefault(member.getPeer(), Long.MAX_VALUE);
             boolean lags = lagNanos(presence) > lagLimit && !hasSuspectRelay(member, relays);
             boolean late = warm && (presence.vitals.getLateNanos() > timerLimit || lags);
             int count = Math.max(0, strikes.getOrDefault(name, 0) + (late ? 2 : -1));
@@ -76,6 +86,21 @@ final class Stragglers {
                 change.addJoined(member.toBuilder().setSlowUntil(state.snapshot() + restMicros));
             }
         }
+    }
+
+    /**
+     * Returns a voter that should lead in place of a leader that is short of CPU. Such a leader may be too far behind
+     * with its heartbeats to commit anything, so this is asked at each of its own, and needs no entry.
+     */
+    Optional<String> successorOf(Presence leader, List<Presence> voters) {
+        long lateNanos = leader.vitals.getLateNanos();
+        Optional<Presence> promptest =
+                voters.stream().min(Comparator.comparingLong(voter -> voter.vitals.getLateNanos()));
+        boolean slow = state.members().size() >= LEAST_MEMBERS
+                && promptest.isPresent()
+                && lateNanos > 4 * promptest.get().vitals.getLateNanos() + MARGIN_NANOS;
+        leaderStrikes = slow ? leaderStrikes + 1 : 0;
+        return promptest.filter(voter -> leaderStrikes >= STRIKES).map(voter -> Spread.name(voter.record));
     }
 
     private static boolean hasObjects(Presence presence) {

@@ -102,6 +102,24 @@ class LargeClusterTest {
         cluster.await(s -> regionsOf(s, name(3)) >= 3);
     }
 
+    @Test
+    void aSlowLeaderHandsOverAndThenLosesItsRegions() {
+        var cluster = new TestCluster(9);
+        cluster.place(2000, 10);
+        cluster.world.runFor(World.millis(12_000));
+        String slow = cluster.await(s -> loadedNodes(s) == 9).getLeader();
+        for (int turn = 0; turn < 200; turn++) {
+            cluster.world.node(slow).pause();
+            cluster.world.runFor(World.millis(67));
+            cluster.world.node(slow).resume();
+            cluster.world.runFor(World.millis(7));
+        }
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(status.getLeader()).isNotEqualTo(slow);
+        assertThat(status.getProblemsList()).anyMatch(problem -> problem.contains(slow + " has been slow"));
+        assertThat(regionsOf(status, slow)).isZero();
+    }
+
     private static long regionsOf(ClusterStatus status, String node) {
         return status.getRegionsList().stream()
                 .filter(region -> region.getOwner().equals(node))
