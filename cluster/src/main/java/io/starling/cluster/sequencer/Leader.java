@@ -152,12 +152,6 @@ final class Leader {
         long now = env.nanos();
         long pace = planner.pace.nanos();
         long waitNanos = proposal != null ? RETRY_NANOS : wanted ? pace : planner.pace.idleNanos(settlement.watched());
-        long period = Long.getLong("cut.period", 0);
-        if (period > 0 && proposal == null && wanted && pace <= 15_000_000) {
-            long sinceMicros = (now - proposedNanos) / 1000;
-            long lateMicros = Math.floorMod(env.wallMicros() - Long.getLong("cut.phase", 6500), period);
-            waitNanos = sinceMicros > lateMicros + period / 4 ? 0 : (sinceMicros + period - lateMicros) * 1000;
-        }
         if (now - proposedNanos < waitNanos) {
             wakeIn(proposedNanos + waitNanos - now);
             return;
@@ -175,7 +169,7 @@ final class Leader {
             return;
         }
         propose(now);
-        wakeIn(Math.min(pace, 5_000_000));
+        wakeIn(pace);
     }
 
     private void propose(long nowNanos) {
