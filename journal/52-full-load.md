@@ -2,10 +2,11 @@
 
 ## The problem
 
-The goal is p99 freshness of 100 ms on 12 cores and 8 GB. **It was not reached.** The baseline, `b26a2d1`, applied 0.84 to
-1.10 million of the 2 million updates a second, with 99% of queries stale. Today all are applied, on 15 to 17 cores, and p99
-is 150 to 260 ms on a quiet host and up to 790 on a busy one. [Benchmarks](../docs/benchmarks.md) has the figures. The work on the
-[ledger](13-ledger-bottlenecks.md), the [index](22-index-costs.md) and the [gateway](31-reach-and-gateway-cost.md) came first.
+The goal is p99 freshness of 100 ms on 12 cores and 8 GB. The baseline, `b26a2d1`, applied 0.84 to 1.10 million of the
+2 million updates a second, with 99% of queries stale. A first round of work on the [ledger](13-ledger-bottlenecks.md), the
+[index](22-index-costs.md) and the [gateway](31-reach-and-gateway-cost.md) got all of them applied, on 15 to 17 cores, with a p99
+of 150 to 790 ms (`1192157`). A [second round](#the-second-round) reached the goal on a quiet host.
+[Benchmarks](../docs/benchmarks.md) has the figures.
 
 All runs here are `benchmarks/local --scale 1`, on a 32-core AMD EPYC VM that holds the five nodes and the bench. Each row is
 one run with a seed of its own, unless it says otherwise. No answer was wrong in any.
@@ -14,7 +15,7 @@ The VM's host had other tenants, and they mattered more than any change below. "
 for the host's, summed over a run of about 70 s. Four runs with about 100 s of steal or more never
 caught up. Single runs can therefore show only large effects.
 
-## Where the cores go
+## Where the cores went
 
 From `benchmarks/threads` and `perf`, in a run that took 15.4 cores:
 
@@ -44,7 +45,7 @@ The guess was that wake-ups and system calls were the waste. The kernel has 2.3 
 
 Each message is also sent at once now, not at the end of its actor's burst. That was not measured alone.
 
-## Why the tail is long
+## Why the tail was long
 
 The median was 43 to 53 ms in the best runs, and a quiet second had a p99 of 62 to 77. But a request's writes go to all 64 shards,
 and a snapshot needs every ledger node. So a pause on any node is felt by all. The five nodes pause about nine times a second
@@ -56,13 +57,43 @@ When the queries start to join, nodes and bench together take 27 to 33 cores, mu
 backlog reached into the measured time, so the default at large scales is now 40 s. That hides a weakness: **a cold cluster
 cannot take the full load at once**. More compiler threads and lower inlining limits did not cure it, in one noisy run each.
 
-A cluster that lacks CPU stays behind. It applies 1.4 to 1.6 million updates a second on the cores that otherwise carry 2, and
-the rate swings between about 0.7 and 1.9. Two causes are suspected and neither is proven: the door cuts its share too far
-before the hosts' lag responds, and the bench sends tags with every report that follows a refused one.
+A cluster that lacked CPU stayed behind, and its rate swung between 0.7 and 1.9 million a second. [The door](54-overload.md) was one cause.
 
-## What to try next
+## The second round
 
-1. Apply rows on backups later and in bulk, or only at checkpoints. Two of every three applications serve nobody until a failover.
-2. Two ledger threads a node, so that a pause's backlog clears sooner.
-3. Keep frames and log entries off the heap, so that a pause has little to copy.
-4. Steer the door by the trend of the hosts' lag, not by its level.
+A profile of allocations showed 2.7 GB of garbage a second, and the collector's log showed 110 MB copied in each pause.
+So the rule became: allocate little for each update, and let nothing of it live for seconds.
+
+| Threads | Cores before | After | What did it |
+|---|---|---|---|
+| Region hosts | 5.8 | 4.4 | [Cheaper updates](23-cheaper-updates.md) |
+| Ledger | 3.4 | 2.2 | [Larger groups](13-ledger-bottlenecks.md), a history in a ring, and [one timetable](14-one-timetable.md) |
+| Query gateway | 2.1 | 1.1 | [Shortcuts](34-shortcuts.md) |
+| Public port | 2.0 | 1.4 | Writes packed from their bytes, and one-shot queries on a stream |
+| The rest | 2.2 | 1.7 | Less to collect |
+
+Once the nodes' pauses were short, the tail that remained was [the bench's own collector](61-client-cost.md).
+
+Each row below is one run, or two where it has two figures, on a host with under 18 s of steal. Compare rows of one commit only.
+
+| Commit | Setting | Cores | Freshness p99 | Ack p99 | Kept |
+|---|---|---|---|---|---|
+| `01bc6b1` | Default: cuts every 14 ms or so, three hosts a node | 12.8 | 72 | 47 | Yes |
+| | Cuts every 16 ms, on the ledger's timetable | 13.9, 12.8 | 133, 75 | 68, 49 | No |
+| | Every 24 ms | 12.6, 11.9 | 99, 82 | 60, 56 | No: acks miss 50 ms |
+| `d0b0fac` | Default | 10.9, 10.8 | 55, 75 | 41, 46 | |
+| | Two hosts a node | 9.8 | 55 | 42 | No |
+| | One public thread a node, not two | 10.9 | 65 | 46 | No |
+| | `PerMethodTrapLimit=1` | 11.0 | 58 | 43 | Yes |
+| | `PerMethodTrapLimit=0` | 11.8 | 66 | 46 | No |
+
+- The guess was that a cut just after the timetable's reports would save 3 ms. It saved nothing. The trial is in `dba44cb`.
+- Two hosts a node are a core cheaper on `rush`, but ten threads were 79% busy on `ahead`, with a p99 of 170 ms. A cluster that
+  packs its regions onto fewer threads while they have room would get both. It is not built.
+- A fault takes branches that never ran, and the compiler then discards the hot loops: it took 2.8 cores just after a node was
+  lost. A trap limit of 0 cut that to 0.5, but costs a core all the time. With a node paused, the longest stale spell was 1.6 and
+  1.8 s at a limit of 0, and 1.7 and 1.8 s at 1. A first heap of 1,360 MB, touched ahead and with no preventive collections, gave 1.9
+  and 9.1 s.
+
+**The host still matters more than any setting.** With 300 to 460 s of steal, a sixth of the machine, five runs near `08ef13a`
+carried the load on 13 to 14 cores with a p99 of 240 to 680 ms, and a sixth fell behind.
