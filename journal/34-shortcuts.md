@@ -36,6 +36,7 @@ the runs too. The first two fell behind, so they sent fewer results and woke les
 | Before (`1192157`) | 2.22 | 1.72 | 579 | 700 |
 | Rows, fewer copies, plans used again (`7be41c8`) | 1.48 | 1.70 | | |
 | Writes from their bytes, and `Ask` (`b8bcc52`) | 1.31 | 1.48 | 214 | 208 |
+| First results in due frames (`42c56fb`), on `stadium`, which adds to `rush` | 1.23 | 1.37 | | |
 
 What garbage is left is mostly one array for each message that arrives, and each request's packed rows. A pool for the arrays
 was not built: a frame's bytes can be held by a late query or a one-shot answer, and one early release would give a wrong answer.
