@@ -22,7 +22,7 @@ At the full load an entry had about 19 rows, so a group never filled. On the bus
 Since `d642efd` a group has 128 rows from all the entries of a step, and the sweep goes in runs of 64 slots.
 Applying then took 1.3 cores of the cluster, against 1.7 in the run before, by each run's profile. That is 215 ns a row.
 
-The ledger's threads took 3.2 cores at first, and take 2.5 now. **The aim of 2 was missed.** Of what is left:
+The ledger's threads took 3.2 cores at first, and take 2.2 to 2.6 now. **The aim of 2 was missed.** Of what is left:
 
 | Part | Share |
 |---|---|
