@@ -26,7 +26,9 @@ Both changes went in together, so their shares are unknown. The first row gives 
 
 These are ranges of single seconds at one client, after the warm-up. The relay stayed. It costs about 15 more cores in all, and one process's failure now stalls its whole machine until the next view.
 
-## What still misses, and what to try next
+## What still missed
+
+[Relays across machines](54-relays.md) came after this.
 
 A write and its result cross eight hops, of 5 to 10 ms each here, and wait for a cut. On top of that the proof of freshness trails by two cuts, so at a pace of 64 ms it often passes its 430 ms limit while the true age is half that.
 

@@ -46,3 +46,9 @@ rim of a hotspot. It now goes by the more crowded side.
 
 Regions that split while the fleet was loading stayed small, since two halves merged only below half the limit. At 0.7 there
 were 36 before the crowd came, not 38, and 47 in a run of `awkward`, not 57. Seeds and load differed between those runs.
+
+## Hosts with nothing, and hosts that are new
+
+Thresholds on shares left 8 of 989 hosts without an object. A host that has none now takes a region from one that has two, or half of a large one (`d7dc966`). At the full load on 200 machines, all 180 region nodes were loaded, and the busiest thread did 2.2 times the mean.
+
+A node that joined under load got all its regions within a second, before it had compiled anything. Now it may have one, and twice as many every 2 s (`40122b3`). [04](04-many-machines.md) has what that changed.
