@@ -28,7 +28,7 @@ These are ranges of single seconds at one client, after the warm-up. The relay s
 
 ## What still missed
 
-[Relays across machines](54-relays.md) came after this.
+[Relays across machines](56-relays.md) came after this.
 
 A write and its result cross eight hops, of 5 to 10 ms each here, and wait for a cut. On top of that the proof of freshness trails by two cuts, so at a pace of 64 ms it often passes its 430 ms limit while the true age is half that.
 

@@ -61,3 +61,14 @@ The totals show no gain from huge pages, so they were left out. Compiling sooner
 - The bench counted regions on 981 of the 989 region nodes, and the busiest at 4.6 times the mean, against a goal of 3.
   By the balancer's weight, objects and ten times the queries, it was 1.6 times; by objects alone, 4.6 times.
 - 93% of the queries span borders, since a region holds about 56 objects.
+
+## With relays across machines, it got worse
+
+[The new relays](56-relays.md) apply here too. Other work kept four of the 32 cores busy in both runs (`b700a09`).
+
+| Warm-up | Freshness p50, p99 | Stale | Cores used | Messages/s | Busiest over mean | New regions in 20 s |
+|---|---|---|---|---|---|---|
+| 90 s | 283, 701 ms | 26% | 15.5 | 25,000 | 8.4 | 879 |
+| 150 s | 270, 714 ms | 23% | 13.5 | 25,000 | 6.2 | 540 |
+
+Messages fell by five sixths, but the p99 rose from 493 ms. Two causes are likely, and neither was tested. A relay is a region node at the lowest priority, so a result now queues for a core three times. And the map does not settle, perhaps because small regions empty and their hosts are given new ones.
