@@ -84,14 +84,14 @@ Each row below is one run, or two where it has two figures, on a host with under
 | `d0b0fac` | Default | 10.9, 10.8 | 55, 75 | 41, 46 | |
 | | Two hosts a node | 9.8 | 55 | 42 | No |
 | | One public thread a node, not two | 10.9 | 65 | 46 | No |
-| | `PerMethodTrapLimit=1` | 11.0 | 58 | 43 | Yes |
+| | `PerMethodTrapLimit=1` | 11.0 | 58 | 43 | No: it cures nothing |
 | | `PerMethodTrapLimit=0` | 11.8 | 66 | 46 | No |
 
 - The guess was that a cut just after the timetable's reports would save 3 ms. It saved nothing. The trial is in `dba44cb`.
 - Two hosts a node are a core cheaper on `rush`, but ten threads were 79% busy on `ahead`, with a p99 of 170 ms. A cluster that
   packs its regions onto fewer threads while they have room would get both. It is not built.
 - A fault takes branches that never ran, and the compiler then discards the hot loops: it took 2.8 cores just after a node was
-  lost. A trap limit of 0 cut that to 0.5, but costs a core all the time. With a node paused, the longest stale spell was 1.6 and
+  lost. A trap limit of 0 cut that to 0.5, but costs a core all the time. At a limit of 1 it took 4.6. With a node paused, the longest stale spell was 1.6 and
   1.8 s at a limit of 0, and 1.7 and 1.8 s at 1. A first heap of 1,360 MB, touched ahead and with no preventive collections, gave 1.9
   and 9.1 s.
 
