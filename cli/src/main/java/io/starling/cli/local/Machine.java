@@ -65,6 +65,7 @@ record Machine(int cores, long memoryMb) {
     /** Central nodes carry all the clients' traffic however many nodes there are, so they keep a larger share. */
     private int coresOf(boolean central, int nodes) {
         int least = central ? Math.min(4, cores / Layout.MOST_GATEWAYS) : 1;
-        return Math.max(1, Math.max(least, cores / nodes));
+        // With more than a core each, nodes get loads that a small node's collector cannot carry.
+        return Math.max(central && nodes < cores ? 2 : 1, Math.max(least, cores / nodes));
     }
 }
