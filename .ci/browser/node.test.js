@@ -73,6 +73,8 @@ test('ranks the nearest as a rider is dragged, with ids and tags as text', async
   // Seven in a row from west to east, across the middle of the map.
   const ids = [MARKUP, 'b', 'c', 'd', 'e', 'f', 'g'];
   await place(ids.map((id, index) => ({ id, lon: 151.2 + index / 100, lat: -33.9, tags: index ? [] : [MARKUP] })));
+  // The notice goes when the map has zoomed to them. The whole world's view may show all seven before that.
+  await shows(page, '#notice', /^$/);
   await shows(page, '#sample', /^7 in view/);
   await page.mouse.click(1270, 300);
   await shows(page, '#nearest .id', /^g\|f\|e\|d\|c$/);
