@@ -99,6 +99,7 @@ final class Views {
         centrals.clear();
         unconfirmed.clear();
         Relays relays = new Relays(state, consensus.voters());
+        boolean direct = patience.crowded(); // There, each hop through a relay would queue for a core again.
         String standby = standbyNotice(gateways);
         state.members().forEach((name, member) -> {
             boolean gateway = Gateways.serves(member);
@@ -108,7 +109,7 @@ final class Views {
                     shards,
                     gateway ? regions : regionsByOwner.getOrDefault(name, List.of()),
                     gateways,
-                    central ? relays.all() : relays.of(member),
+                    direct ? List.of() : central ? relays.all() : relays.of(member),
                     state.outage(),
                     member.getDuty() == NodeRecord.Duty.STANDBY ? standby : "",
                     member.getDrain() != NodeRecord.Drain.NONE,
