@@ -31,6 +31,9 @@ final class OneShot {
 
     List<Part> parts = List.of();
 
+    /** The parts before this index have each had a piece, so that a host's frame need not look at them all. */
+    int partsHeard;
+
     /** When it arrived, or a region last sent a piece of a large result. */
     long advancedNanos;
 
@@ -51,6 +54,12 @@ final class OneShot {
         if (parts.size() == 1) {
             Piece last = parts.get(0).at(Long.MAX_VALUE);
             return last != null && last.complete ? last.snapshot : 0;
+        }
+        while (partsHeard < parts.size() && !parts.get(partsHeard).pieces.isEmpty()) {
+            partsHeard++;
+        }
+        if (partsHeard < parts.size()) {
+            return 0;
         }
         long snapshot = Long.MAX_VALUE;
         for (Part part : parts) {

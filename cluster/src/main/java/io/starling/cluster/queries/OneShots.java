@@ -52,7 +52,7 @@ final class OneShots {
     }
 
     boolean awaitsBarrier() {
-        return !awaitingBarrier.isEmpty();
+        return !awaitingBarrier.isEmpty() || !awaitingMap.isEmpty();
     }
 
     void add(OneShot shot) {
@@ -76,13 +76,14 @@ final class OneShots {
         }
     }
 
-    void onNewMap() {
+    /** Starts the queries that wait for a map. Once a cut is enough, and each start may span every host. */
+    void restart() {
         List<OneShot> waiting = List.copyOf(awaitingMap);
         awaitingMap.clear();
         waiting.forEach(this::start);
     }
 
-    /** Ends the parts of each query that has one on a broken route. {@link #onNewMap} starts them again. */
+    /** Ends the parts of each query that has one on a broken route. {@link #restart} starts them again. */
     void abandonAll(Predicate<Route> broken) {
         for (OneShot shot : pending) {
             if (shot.parts.stream().anyMatch(part -> broken.test(part.route()))) {
@@ -209,6 +210,7 @@ final class OneShots {
             }
         }
         shot.parts = List.of();
+        shot.partsHeard = 0;
     }
 
     private void hold(OneShot shot, int bytes) {

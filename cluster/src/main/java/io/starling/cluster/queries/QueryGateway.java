@@ -123,6 +123,7 @@ public final class QueryGateway implements Actor, QueryPort {
         if (cutArrived) {
             cutArrived = false;
             streams.onBarrier();
+            oneShots.restart();
             oneShots.onBarrier();
         }
         if (!resting && streams.hasBulkWork() && !streams.turn()) {
@@ -149,7 +150,6 @@ public final class QueryGateway implements Actor, QueryPort {
         }
         if (change.opened() || change.closed()) {
             streams.onNewMap();
-            oneShots.onNewMap();
         }
     }
 
@@ -187,7 +187,6 @@ public final class QueryGateway implements Actor, QueryPort {
         }
         if (closed) {
             abandonAll(route -> route.state == Route.State.CLOSED);
-            oneShots.onNewMap();
         }
         oneShots.onFrame(link, frame);
         frontier.onFrame(link);
@@ -198,7 +197,6 @@ public final class QueryGateway implements Actor, QueryPort {
         meters.sessionResets.accept(1);
         abandonAll(route -> route.link.address.equals(link.address));
         link.reset();
-        oneShots.onNewMap();
     }
 
     private void abandonAll(Predicate<Route> broken) {
