@@ -71,4 +71,6 @@ The totals show no gain from huge pages, so they were left out. Compiling sooner
 | 90 s | 283, 701 ms | 26% | 15.5 | 25,000 | 8.4 | 879 |
 | 150 s | 270, 714 ms | 23% | 13.5 | 25,000 | 6.2 | 540 |
 
-Messages fell by five sixths, but the p99 rose from 493 ms. Two causes are likely, and neither was tested. A relay is a region node at the lowest priority, so a result now queues for a core three times. And the map does not settle, perhaps because small regions empty and their hosts are given new ones.
+Messages fell by five sixths, but the p99 rose from 493 ms. A relay is a region node at the lowest priority, so a result queued for a core three times. Without relays (`6cf4a09`), one run with all 32 cores had p50 245 and p99 509 ms, 8% stale, on 16.7 cores. So a crowd uses none.
+
+The map still does not settle: that run placed 797 regions in 20 s. Perhaps small regions empty, and their hosts are given new ones.
