@@ -47,6 +47,8 @@ Every gateway's query thread was fully busy, with `verify`'s one-shot queries, w
 had lost its session made the gateway start those queries again at all their hosts. That took about 200 ms a time, so more
 sessions lapsed. Each frame from a host also made it look through all the parts of each such query.
 
-A second run, otherwise alike, started waiting one-shot queries once a cut, and looked at a query's parts only when all had
-been heard from. The longest stale spell was 3.9 s after the machine's loss, and 2.8 s after the leader's, with no acks for
-1.8 s. No promise was broken. Over the whole run a quarter of the bench's query time was stale, much of it without any fault.
+Since fff17e3 a gateway starts waiting one-shot queries once a cut, and looks at a query's parts only when all have been
+heard from. In a like run with that change, the longest stale spell was 3.9 s after the machine's loss, and 2.8 s after the
+leader's, with no acks for 1.8 s. No promise was broken. Over the whole run a quarter of the bench's query time was stale,
+much of it without any fault. Five nodes with the change also kept every promise at the full load, while the leader was cut
+off (5.0 s stale) and paused (2.7 s), and one node lost power (1.3 s).
