@@ -185,6 +185,7 @@ final class Simulation {
 
     private void loseOneNode() {
         world.runFor(millis(1_500)); // A stalled actor or a slow sync may outlast its bout.
+        learnGateways();
         String victim = victim();
         var drill = new LossDrill(cluster, inputs, history, victim);
         await(() -> {}, drill::ready, drill::toString);
@@ -245,6 +246,13 @@ final class Simulation {
                                 .toList());
     }
 
+    /** An earlier status may list a gateway that had just restarted, and that has since come back on standby. */
+    private void learnGateways() {
+        if (cluster.large) {
+            await(cluster::askStatus, cluster::isWhole, () -> "the cluster is no longer whole: " + cluster.status());
+        }
+    }
+
     /** Every write ends, every stream is fresh, and every gateway shows all that was acknowledged. */
     private void proveProgress() {
         riders.forEach(Rider::readQuickly);
@@ -254,6 +262,7 @@ final class Simulation {
                 () -> riders.forEach(Rider::keepUp),
                 () -> riders.stream().allMatch(rider -> rider.freshSince(quietNanos)),
                 riders::toString);
+        learnGateways();
         for (Gateway gateway : cluster.servingGateways()) {
             awaitRead(onAnswer -> readers.query(gateway, Inputs.everything(), onAnswer));
         }
