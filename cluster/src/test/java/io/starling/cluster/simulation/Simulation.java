@@ -176,16 +176,13 @@ final class Simulation {
         }
         note("mend");
         if (faults.spoiledADisk()) {
-            // Until the cluster has missed the process that it knew, its status may rest on what that one said.
-            faults.mend();
-            world.runFor(millis(600));
+            outliveOldProcesses();
         }
         awaitWhole();
     }
 
     private void loseOneNode() {
         world.runFor(millis(1_500)); // A stalled actor or a slow sync may outlast its bout.
-        learnGateways();
         String victim = victim();
         var drill = new LossDrill(cluster, inputs, history, victim);
         await(() -> {}, drill::ready, drill::toString);
@@ -231,7 +228,16 @@ final class Simulation {
         return message;
     }
 
+    /** Until the cluster has missed a process that it knew, its status may rest on what that one said. */
+    private void outliveOldProcesses() {
+        faults.mend();
+        world.runFor(millis(600));
+    }
+
     private void awaitWhole() {
+        if (cluster.large) {
+            outliveOldProcesses(); // A listed gateway that has restarted may come back on standby.
+        }
         faults.mend();
         await(
                 () -> {
@@ -246,13 +252,6 @@ final class Simulation {
                                 .toList());
     }
 
-    /** An earlier status may list a gateway that had just restarted, and that has since come back on standby. */
-    private void learnGateways() {
-        if (cluster.large) {
-            await(cluster::askStatus, cluster::isWhole, () -> "the cluster is no longer whole: " + cluster.status());
-        }
-    }
-
     /** Every write ends, every stream is fresh, and every gateway shows all that was acknowledged. */
     private void proveProgress() {
         riders.forEach(Rider::readQuickly);
@@ -262,7 +261,6 @@ final class Simulation {
                 () -> riders.forEach(Rider::keepUp),
                 () -> riders.stream().allMatch(rider -> rider.freshSince(quietNanos)),
                 riders::toString);
-        learnGateways();
         for (Gateway gateway : cluster.servingGateways()) {
             awaitRead(onAnswer -> readers.query(gateway, Inputs.everything(), onAnswer));
         }
