@@ -235,11 +235,13 @@ final class Simulation {
     }
 
     private void awaitWhole() {
+        long endNanos = world.nanos() + RECOVERY_NANOS;
         if (cluster.large) {
             outliveOldProcesses(); // A listed gateway that has restarted may come back on standby.
         }
         faults.mend();
-        await(
+        awaitUntil(
+                endNanos,
                 () -> {
                     faults.mend();
                     cluster.askStatus();
@@ -250,6 +252,9 @@ final class Simulation {
                         + cluster.status().getShardsList().stream()
                                 .map(shard -> shard.getCopies())
                                 .toList());
+        if (cluster.large && cluster.servingGateways().size() < 3) {
+            throw new Violation(Promise.PROGRESS, "too few gateways are listed: " + cluster.status());
+        }
     }
 
     /** Every write ends, every stream is fresh, and every gateway shows all that was acknowledged. */
@@ -285,7 +290,10 @@ final class Simulation {
 
     /** Repeats the attempt every 100 ms until the goal is met. */
     private void await(Runnable attempt, BooleanSupplier goal, Supplier<String> complaint) {
-        long endNanos = world.nanos() + RECOVERY_NANOS;
+        awaitUntil(world.nanos() + RECOVERY_NANOS, attempt, goal, complaint);
+    }
+
+    private void awaitUntil(long endNanos, Runnable attempt, BooleanSupplier goal, Supplier<String> complaint) {
         while (world.nanos() < endNanos) {
             attempt.run();
             for (int slice = 0; slice < 10; slice++) {
