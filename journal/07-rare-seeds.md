@@ -53,3 +53,13 @@ some, and the simulation does so for that one kind of rollback. [The next entry]
 The last three rows gave no wrong answer and lost no write. Since then two copies on one machine count as one towards a commit,
 so a poor placement can no longer put an acknowledged write on a single machine while another of its copies is a member.
 Before that change, 20,000 more seeds had two failures, both of placement.
+
+## Ten seeds that were the test's fault
+
+At `e76eb3f`, ten of the 100,000 seeds from 8,000,000 waited for ever on one gateway of a 12-node cluster. The test had taken its
+list of gateways from a status that was older than the cluster's knowledge of a restart. The node then came back on standby, and
+rightly refused and named the others.
+
+Asking for the status again before each check (`757b496`) passed, but also excused gateways that had only been unlisted meanwhile.
+Now a large cluster's status is taken 600 ms after the mending, within the old deadline, and must list at least three gateways.
+What it no longer tries in those clusters is a new fault within those 600 ms.
