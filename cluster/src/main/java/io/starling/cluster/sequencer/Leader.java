@@ -40,6 +40,7 @@ final class Leader {
     private final Settlement settlement;
     private final SnapshotClock clock;
     private final Planner planner;
+    private final LateHosts lateHosts;
     private final Views views;
     private final ClusterMeters meters;
 
@@ -71,6 +72,7 @@ final class Leader {
         settlement = new Settlement(state, roster);
         clock = new SnapshotClock(state, roster, past.lastCut());
         planner = new Planner(state, roster, commits, consensus, settings, now);
+        lateHosts = new LateHosts(state, roster, planner.pace);
         views = new Views(env, state, roster, consensus);
         views.onReconfigured();
         proposedNanos = now - Pace.UNWATCHED_NANOS;
@@ -92,6 +94,9 @@ final class Leader {
                 || beat.getBarrier()
                 || commits.promises(beat.getLedger())
                 || (presence != null && !state.isMember(presence.record.getPeer()));
+        if (presence != null && beat.getHostsCount() > 0) {
+            lateHosts.onReport(presence);
+        }
         if (beat.hasNode()) {
             views.greet(node);
             if (presence != null && node.equals(settings.name())) {
@@ -140,7 +145,7 @@ final class Leader {
                     .setSnapshot(state.snapshot())
                     .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
-                    .setIndexed(planner.pace.indexed(state.snapshot()))
+                    .setIndexed(lateHosts.indexed())
                     .setFeedMicros(planner.feedNanos(env.nanos()) / 1000)
                     .build();
             views.publish(cut, own.settled, own.floor, own.asked);

@@ -17,11 +17,6 @@ final class Pace {
     /** A relay's messages for each cut grow with the root of the hosts. Past this many, the cuts slow down in step. */
     private static final double HOSTS_AT_QUICKEST = 96;
 
-    private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
-
-    /** One host in this many may be behind without holding back the writes, since balancing relieves it. */
-    private static final int HOSTS_PER_LAGGARD = 16;
-
     private static final double MOST_SLOWDOWN = 4;
 
     /** Each cut has a fixed cost, so busy hosts are done sooner with fewer and larger ones. */
@@ -33,8 +28,6 @@ final class Pace {
     private final long feedNanos;
     private double slowdown = 1;
     private long nanos = QUICKEST_NANOS;
-    private List<Presence> members = List.of();
-    private int laggards;
 
     /** Takes the time between the hosts' feeds, or 0 if they are fed at every cut. */
     Pace(long feedNanos) {
@@ -55,28 +48,11 @@ final class Pace {
         return feedNanos * (long) slowdown;
     }
 
-    /** The snapshot that the hosts have reached, if so many are late that only fewer writes can help. */
-    long indexed(long newest) {
-        return members.stream()
-                .flatMap(member -> member.hosts.values().stream())
-                .filter(host -> host.lagNanos() > BEHIND_NANOS + 4 * feedNanos())
-                .mapToLong(host -> host.report().getSnapshot())
-                .sorted()
-                .skip(laggards)
-                .findFirst()
-                .orElse(newest);
-    }
-
-    void review(List<Presence> members) {
-        List<Presence.Host> hosts = members.stream()
-                .flatMap(member -> member.hosts.values().stream())
-                .filter(host -> host.report().getSnapshot() != 0)
-                .toList();
+    void review(List<Presence.Host> hosts) {
         long late = hosts.stream()
                 .filter(host -> host.lagNanos() > 2 * (feedNanos == 0 ? nanos : feedNanos()))
                 .count();
-        this.members = members;
-        laggards = Math.max(0, hosts.size() - 1) / HOSTS_PER_LAGGARD;
+
         slowdown = 2 * late > hosts.size() ? Math.min(MOST_SLOWDOWN, slowdown * 1.2) : Math.max(1, slowdown * 0.9);
         double busy = hosts.stream()
                 .mapToDouble(host -> host.report().getBusy())

@@ -69,7 +69,7 @@ final class Planner {
         replicas = new Replicas(state, roster, commits, nowNanos);
         primaries = new Primaries(state, roster, commits, nowNanos);
         regions = new RegionLifecycle(state, loads);
-        stragglers = new Stragglers(state);
+        stragglers = new Stragglers(state, roster);
         gateways = new Gateways(state, roster, nowNanos);
         voters = new Voters(state, roster, consensus, settings.name());
         startNanos = nowNanos;
@@ -133,7 +133,7 @@ final class Planner {
 
     private void balance(Reconfiguration.Builder change, long nowNanos) {
         List<Presence> present = roster.present();
-        pace.review(present);
+        pace.review(roster.workingHosts());
         if (!roster.patience().crowded()) {
             stragglers.plan(present, consensus.voters(), pace.nanos(), change);
         }

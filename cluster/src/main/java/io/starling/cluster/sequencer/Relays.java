@@ -27,8 +27,13 @@ final class Relays {
     private final Map<Integer, Relay> byGroup = new TreeMap<>();
     private final List<Relay> all;
 
-    Relays(ClusterState state, List<String> voters) {
-        if (state.members().values().stream().mapToInt(NodeRecord::getHosts).sum() > MOST_DIRECT_HOSTS) {
+    Relays(ClusterState state, List<String> voters, Patience patience) {
+        // In a crowd, each hop through a relay would queue for a core again.
+        if (!patience.crowded()
+                && state.members().values().stream()
+                                .mapToInt(NodeRecord::getHosts)
+                                .sum()
+                        > MOST_DIRECT_HOSTS) {
             Set<String> central = state.centralNodes(voters);
             Map<Integer, List<NodeRecord>> groups = new TreeMap<>();
             state.members().values().stream()

@@ -122,6 +122,14 @@ final class Roster {
                 .toList();
     }
 
+    /** The members' region hosts that have a ready region. */
+    List<Presence.Host> workingHosts() {
+        return present().stream()
+                .flatMap(member -> member.hosts.values().stream())
+                .filter(host -> host.report().getSnapshot() != 0)
+                .toList();
+    }
+
     /** The members whose copies of the shard are up to date. */
     List<Presence> followers(ShardRecord shard) {
         return shard.getShard().getReplicasList().stream()

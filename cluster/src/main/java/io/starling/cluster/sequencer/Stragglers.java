@@ -34,14 +34,16 @@ final class Stragglers {
     private static final long ELECTION_MICROS = SECONDS.toMicros(4);
 
     private final ClusterState state;
+    private final Roster roster;
     private final long firstVersion;
     private final long firstSnapshot;
     private final Map<String, Integer> strikes = new HashMap<>();
     private final Map<Peer, Long> warmAt = new HashMap<>();
     private int leaderStrikes;
 
-    Stragglers(ClusterState state) {
+    Stragglers(ClusterState state, Roster roster) {
         this.state = state;
+        this.roster = roster;
         firstVersion = state.version();
         firstSnapshot = state.snapshot();
     }
@@ -51,7 +53,7 @@ final class Stragglers {
             return;
         }
         warmAt.keySet().removeIf(peer -> !state.isMember(peer));
-        Relays relays = new Relays(state, voters);
+        Relays relays = new Relays(state, voters, roster.patience());
         Set<String> central = state.centralNodes(voters);
         long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos()));
         // Whether a report falls just before or just after a cut is chance.

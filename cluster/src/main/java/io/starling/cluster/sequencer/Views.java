@@ -98,8 +98,7 @@ final class Views {
         resendNanos = (1 + patience.extraPeriods()) * RESEND_NANOS;
         centrals.clear();
         unconfirmed.clear();
-        Relays relays = new Relays(state, consensus.voters());
-        boolean direct = patience.crowded(); // There, each hop through a relay would queue for a core again.
+        Relays relays = new Relays(state, consensus.voters(), patience);
         String standby = standbyNotice(gateways);
         state.members().forEach((name, member) -> {
             boolean gateway = Gateways.serves(member);
@@ -109,7 +108,7 @@ final class Views {
                     shards,
                     gateway ? regions : regionsByOwner.getOrDefault(name, List.of()),
                     gateways,
-                    direct ? List.of() : central ? relays.all() : relays.of(member),
+                    central ? relays.all() : relays.of(member),
                     state.outage(),
                     member.getDuty() == NodeRecord.Duty.STANDBY ? standby : "",
                     member.getDrain() != NodeRecord.Drain.NONE,
