@@ -3,7 +3,7 @@ package io.starling.index;
 import io.starling.api.v1.Query;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * The objects whose reported place is in one box, and the standing queries over them. One thread uses it.
@@ -80,9 +80,12 @@ public final class RegionIndex {
         return queries.size();
     }
 
-    /** Returns a line that divides the cost fairly and crosses few queries, or null when none helps. It takes well under a millisecond. */
-    public @Nullable Split suggestSplit() {
-        return SplitFinder.find(fleet, queries);
+    /**
+     * Returns lines that divide the cost fairly and cross few queries, or none when none helps. One line takes well
+     * under a millisecond, and a few dozen about one.
+     */
+    public List<Split> suggestSplits(int mostLines) {
+        return SplitFinder.find(fleet, queries, mostLines);
     }
 
     /** The distinct tags, label sets and filters that it keeps. */

@@ -69,7 +69,7 @@ class RandomRegionTest {
     }
 
     private static void checkSplit(CheckedRegion region, Box box) {
-        Split split = region.index.suggestSplit();
+        Split split = region.index.suggestSplits(1).stream().findFirst().orElse(null);
         if (split != null) {
             assertThat(split.firstE7())
                     .isGreaterThan(split.byLongitude() ? box.west() : box.south())

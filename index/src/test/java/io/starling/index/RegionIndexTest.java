@@ -2,6 +2,7 @@ package io.starling.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.within;
 
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
@@ -10,6 +11,7 @@ import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -244,7 +246,7 @@ class RegionIndexTest {
         for (int key = 0; key < 5_000; key++) {
             put(key, LON + random.nextInt(10_000), LAT + random.nextInt(100_000));
         }
-        Split split = region.index.suggestSplit();
+        Split split = region.index.suggestSplits(1).get(0);
         assertThat(split.byLongitude()).isFalse();
         assertThat(split.firstE7()).isBetween(LAT + 35_000, LAT + 65_000);
     }
@@ -254,9 +256,28 @@ class RegionIndexTest {
         for (int key = 0; key < 5_000; key++) {
             putWithin(key, key < 1_250 ? 1_000 : 100_000);
         }
-        Split split = region.index.suggestSplit();
+        Split split = region.index.suggestSplits(1).get(0);
         assertThat(Math.abs(split.firstE7() - (split.byLongitude() ? LON : LAT)))
                 .isBetween(1_000, 60_000);
+    }
+
+    @Test
+    void manyLinesLeavePartsOfAboutTheSharesThatTheyState() {
+        for (int key = 0; key < 31_000; key++) {
+            put(key, LON + 10 * key, LAT);
+        }
+        List<Split> splits = region.index.suggestSplits(31);
+        assertThat(splits).hasSize(31);
+        List<int[]> parts = new ArrayList<>();
+        parts.add(new int[] {LON, LON + 310_000});
+        for (Split split : splits) {
+            int[] part = parts.get(split.part());
+            assertThat(split.lowerShare())
+                    .isCloseTo((double) (split.firstE7() - part[0]) / (part[1] - part[0]), within(0.05))
+                    .isBetween(0.3, 0.7);
+            parts.add(new int[] {part[0], split.firstE7()});
+            parts.add(new int[] {split.firstE7(), part[1]});
+        }
     }
 
     @Test
@@ -264,7 +285,7 @@ class RegionIndexTest {
         for (int key = 0; key < 5_000; key++) {
             putWithin(key, key < 100 ? 100_000 : 0);
         }
-        assertThat(region.index.suggestSplit()).isNull();
+        assertThat(region.index.suggestSplits(1)).isEmpty();
     }
 
     @Test

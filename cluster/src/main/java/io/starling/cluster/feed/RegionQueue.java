@@ -61,7 +61,10 @@ final class RegionQueue {
                 budget -= piece.contentsOf == 0 ? 0 : done;
                 finished = piece.at == piece.rows.to();
                 if (finished) {
-                    applied |= piece.contentsOf;
+                    if (piece.contentsOf != 0) {
+                        applied |= piece.contentsOf;
+                        sink.filled(Long.bitCount(applied));
+                    }
                     continue;
                 }
             }

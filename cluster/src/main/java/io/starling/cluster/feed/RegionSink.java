@@ -15,6 +15,9 @@ public interface RegionSink {
 
     void end();
 
+    /** The contents of this many shards have been put. */
+    default void filled(int shards) {}
+
     /** The region is exact at the snapshot that is about to be announced, and at each later one. */
     void ready();
 

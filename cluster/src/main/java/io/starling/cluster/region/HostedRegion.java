@@ -1,16 +1,18 @@
 package io.starling.cluster.region;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.RegionSink;
 import io.starling.cluster.wire.RegionReport;
+import io.starling.cluster.wire.SplitLine;
 import io.starling.index.PartialSink;
 import io.starling.index.RegionIndex;
 import io.starling.index.Split;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One region's index, with how far its feed has come and what it costs. */
 final class HostedRegion implements RegionSink {
@@ -18,6 +20,14 @@ final class HostedRegion implements RegionSink {
 
     /** Sampling a region for every report took a hundredth of its time. One that grows or shrinks is sampled sooner. */
     private static final long SPLIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Two rounds of this many lines make a thousand regions of one. */
+    private static final int MOST_LINES = 40;
+
+    private static final int LEAST_SIZE_PER_LINE = 32;
+
+    /** A smaller region is ready before lines could help it. */
+    private static final int LEAST_OBJECTS_TO_SPLIT_EARLY = 1_000;
 
     private enum State {
         LOADING,
@@ -39,7 +49,8 @@ final class HostedRegion implements RegionSink {
     private long workedNanos;
     private long measuredNanos;
     private double busy;
-    private @Nullable Split split;
+    private int expectedObjects = -1;
+    private List<Split> splits = List.of();
     private long splitNanos;
     private int sizeAtSplit;
 
@@ -70,6 +81,12 @@ final class HostedRegion implements RegionSink {
     @Override
     public void end() {
         workedNanos += env.nanos() - beganNanos;
+    }
+
+    /** Ids are spread over the shards by a hash, so each shard is a fair sample of the region. */
+    @Override
+    public void filled(int shards) {
+        expectedObjects = (int) Math.min(Integer.MAX_VALUE, (long) index.objects() * Shards.COUNT / shards);
     }
 
     @Override
@@ -139,17 +156,43 @@ final class HostedRegion implements RegionSink {
                 .setObjects(index.objects())
                 .setQueries(index.queries())
                 .setBusy((float) busy);
+        if (!isReady() && expectedObjects >= 0) {
+            report.setExpectedObjects(expectedObjects);
+        }
+        if (isReady() || index.objects() >= LEAST_OBJECTS_TO_SPLIT_EARLY) {
+            reviewSplits(now);
+        }
+        addSplits(report);
+        return report.build();
+    }
+
+    /** A region that has kept its size is near the limit at worst, so one line will do, and keeps its reports short. */
+    private void reviewSplits(long nowNanos) {
         int size = index.objects() + index.queries();
-        if (isReady() && (now - splitNanos > SPLIT_NANOS || 8L * Math.abs(size - sizeAtSplit) >= sizeAtSplit)) {
-            split = index.suggestSplit();
-            splitNanos = now;
+        boolean resized = 8L * Math.abs(size - sizeAtSplit) > sizeAtSplit;
+        if (resized || nowNanos - splitNanos > SPLIT_NANOS) {
+            boolean many = resized || !isReady();
+            splits = index.suggestSplits(many ? Math.min(MOST_LINES, 1 + size / LEAST_SIZE_PER_LINE) : 1);
+            splitNanos = nowNanos;
             sizeAtSplit = size;
         }
-        if (split != null && split.byLongitude()) {
-            report.setSplitLon(split.firstE7());
-        } else if (split != null) {
-            report.setSplitLat(split.firstE7());
+    }
+
+    private void addSplits(RegionReport.Builder report) {
+        if (splits.isEmpty()) {
+            return;
         }
-        return report.build();
+        if (splits.get(0).byLongitude()) {
+            report.setSplitLon(splits.get(0).firstE7());
+        } else {
+            report.setSplitLat(splits.get(0).firstE7());
+        }
+        for (Split split : splits) {
+            report.addLines(SplitLine.newBuilder()
+                    .setPart(split.part())
+                    .setByLongitude(split.byLongitude())
+                    .setFirst(split.firstE7())
+                    .setLowerShare((float) split.lowerShare()));
+        }
     }
 }

@@ -1,10 +1,12 @@
 package io.starling.cluster.sequencer;
 
+import static io.starling.cluster.sequencer.RegionSizes.LEAST_WEIGHT_TO_SPLIT;
+import static io.starling.cluster.sequencer.RegionSizes.MANY_HOSTS;
+
 import io.starling.cluster.env.Boxes;
 import io.starling.cluster.sequencer.RegionDraft.Host;
 import io.starling.cluster.sequencer.RegionDraft.Part;
 import io.starling.cluster.wire.RegionRecord;
-import io.starling.cluster.wire.RegionReport;
 import io.starling.model.geo.Box;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,30 +28,13 @@ import org.slf4j.LoggerFactory;
 /**
  * One round of splitting, mirroring, merging, moving and swapping regions.
  *
- * <p>Every threshold is a share of the cluster's whole cost, so the number of regions follows the number of hosts,
- * whatever the load. A region splits above the limit and merges well below it, which leaves room for drift.
+ * <p>A region splits above the limit and merges well below it, which leaves room for drift.
  */
 final class Balancer {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
-    /** Small regions even out the hosts and move quickly, but more queries cross their borders. */
-    private static final double REGIONS_PER_HOST = 2.5;
-
-    /** When most queries span several regions, as they do with look-ahead, each border repeats much of their work. */
-    private static final double REGIONS_PER_HOST_WHEN_OVERLAPPING = 1.4;
-
-    private static final double REGIONS_PER_HOST_WHEN_MANY = 1.1;
-
-    /** Regions end up between half the limit and all of it, so this still leaves one for each host. */
-    private static final double REGIONS_PER_HOST_WHEN_CROWDED = 0.8;
-
-    private static final int MANY_HOSTS = 64;
     private static final double MERGE_BELOW = 0.7;
 
-    /** Below this weight a region splits only so that every host has one. */
-    private static final double SMALL_WEIGHT = 3_000;
-
-    private static final double LEAST_WEIGHT_TO_SPLIT = 16;
     private static final int LEAST_OBJECTS_EACH = 16;
     private static final int LEAST_QUERIES_TO_MIRROR = 200;
     private static final int SAMPLES_TO_SPLIT = 1;
@@ -65,6 +50,7 @@ final class Balancer {
 
     private final RegionDraft draft;
     private final RegionLoads loads;
+    private final RegionSizes sizes;
     private final double hostShare;
     private final double limit;
 
@@ -74,14 +60,9 @@ final class Balancer {
     Balancer(RegionDraft draft, RegionLoads loads) {
         this.draft = draft;
         this.loads = loads;
-        int hosts = Math.max(1, draft.hosts.size());
-        hostShare = 1.0 / hosts;
-        double regionsPerHost =
-                REGIONS_PER_HOST + loads.overlap() * (REGIONS_PER_HOST_WHEN_OVERLAPPING - REGIONS_PER_HOST);
-        double whenMany = loads.crowded() ? REGIONS_PER_HOST_WHEN_CROWDED : REGIONS_PER_HOST_WHEN_MANY;
-        limit = Math.max(
-                hostShare / (hosts > MANY_HOSTS ? whenMany : regionsPerHost),
-                Math.min(0.9 * hostShare, SMALL_WEIGHT / Math.max(1, loads.totalWeight())));
+        sizes = new RegionSizes(draft.hosts.size(), loads);
+        hostShare = sizes.hostShare;
+        limit = sizes.limit;
         draft.standing.forEach(record -> cells.computeIfAbsent(record.getPath(), path -> new ArrayList<>())
                 .add(record));
     }
@@ -114,9 +95,10 @@ final class Balancer {
         if (!mayChange(cell, each > 1.5 * limit ? SAMPLES_TO_SPLIT : SAMPLES_TO_MOVE)) {
             return;
         }
-        List<Part> halves = halves(first, load.report);
-        if (each > limit && load.weight >= LEAST_WEIGHT_TO_SPLIT && mirrors == 1 && !halves.isEmpty()) {
-            replace(cell, halves, "Splitting");
+        boolean tooLarge = each > limit && load.weight >= LEAST_WEIGHT_TO_SPLIT && mirrors == 1;
+        List<Part> parts = tooLarge ? sizes.parts(first) : List.of();
+        if (!parts.isEmpty()) {
+            replace(cell, parts, "Splitting");
         } else if (each > 0.9 * hostShare
                 && load.report.getQueries() >= LEAST_QUERIES_TO_MIRROR
                 && mirrors < draft.hosts.size()) {
@@ -124,20 +106,6 @@ final class Balancer {
         } else if (mirrors > 1 && share(cell) / (mirrors - 1) < 0.5 * hostShare && mayChange(cell, SAMPLES_TO_MERGE)) {
             replace(cell, Collections.nCopies(mirrors - 1, Part.like(first, null)), "Dropping a mirror of");
         }
-    }
-
-    private static List<Part> halves(RegionRecord record, RegionReport report) {
-        Box box = Boxes.of(record.getRegion().getBounds());
-        boolean byLongitude = report.hasSplitLon();
-        int line = byLongitude ? report.getSplitLon() : report.getSplitLat();
-        boolean inside = byLongitude
-                ? line > box.west() && line <= box.east()
-                : report.hasSplitLat() && line > box.south() && line <= box.north();
-        return inside
-                ? List.of(
-                        new Part(record.getPath() + "0", Boxes.below(box, byLongitude, line), null),
-                        new Part(record.getPath() + "1", Boxes.from(box, byLongitude, line), null))
-                : List.of();
     }
 
     private void merge(List<RegionRecord> low) {
@@ -157,7 +125,7 @@ final class Balancer {
             Box box = Boxes.join(
                     Boxes.of(low.get(0).getRegion().getBounds()),
                     Boxes.of(high.get(0).getRegion().getBounds()));
-            replace(both, List.of(new Part(parent, box, null)), "Merging");
+            replace(both, List.of(new Part(parent, box, 1, null)), "Merging");
         }
     }
 
@@ -185,7 +153,7 @@ final class Balancer {
         for (RegionRecord record : givers) {
             // Smaller halves would be merged again.
             if (!idle.isEmpty() && loads.share(record) > MERGE_BELOW * limit && mayGive(record)) {
-                List<Part> halves = halves(record, loads.of(record).report);
+                List<Part> halves = sizes.halves(record);
                 if (!halves.isEmpty()) {
                     idle.remove();
                     replace(List.of(record), halves, "Splitting");

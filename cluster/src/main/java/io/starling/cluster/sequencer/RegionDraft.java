@@ -108,12 +108,13 @@ final class RegionDraft {
     }
 
     /**
-     * Starts one region for each part, on the lightest hosts. They take over together.
+     * Starts one region for each part, on the lightest hosts. If they replace others, they take over together.
      *
      * @param costOf the regions whose cost the parts share, which they replace if {@code replacing}
      */
     void start(List<Part> parts, List<RegionRecord> costOf, boolean replacing) {
-        List<Host> taken = new ArrayList<>();
+        Set<Host> taken = new HashSet<>();
+        double whole = parts.stream().mapToDouble(Part::fraction).sum();
         for (RegionRecord old : costOf) {
             hostOf(old).add(old, loads, -1);
             hostOf(old).changing++;
@@ -124,7 +125,7 @@ final class RegionDraft {
             taken.add(host);
             RegionRecord.Builder record = RegionRecord.newBuilder()
                     .setPath(part.path)
-                    .setGroup(group)
+                    .setGroup(replacing ? group : lastRegion + 1)
                     .setRegion(Region.newBuilder()
                             .setId(++lastRegion)
                             .setBounds(Boxes.toWire(part.box))
@@ -133,7 +134,7 @@ final class RegionDraft {
             if (replacing) {
                 costOf.forEach(old -> record.addReplaces(old.getRegion().getId()));
             }
-            loads.estimate(lastRegion, costOf, 1.0 / parts.size());
+            loads.estimate(lastRegion, costOf, part.fraction / whole);
             host.add(record.build(), loads, 1);
             host.changing++;
             changing++;
@@ -141,7 +142,7 @@ final class RegionDraft {
         }
     }
 
-    private Host lightest(List<Host> taken) {
+    private Host lightest(Set<Host> taken) {
         // A host that is loading other regions counts as heavier, so that a lost node's work is rebuilt in parallel.
         double loadingShare = 0.2 / hosts.size();
         return Collections.min(
@@ -169,10 +170,15 @@ final class RegionDraft {
         return 3 * free.size() >= fit.size() ? free : fit;
     }
 
-    /** A region to be, on the given host or else on the lightest. */
-    record Part(String path, Box box, @Nullable Host host) {
+    /**
+     * A region to be, on the given host or else on the lightest.
+     *
+     * @param fraction its cost, in proportion to that of the parts that start with it
+     */
+    record Part(
+            String path, Box box, double fraction, @Nullable Host host) {
         static Part like(RegionRecord record, @Nullable Host host) {
-            return new Part(record.getPath(), Boxes.of(record.getRegion().getBounds()), host);
+            return new Part(record.getPath(), Boxes.of(record.getRegion().getBounds()), 1, host);
         }
     }
 

@@ -20,6 +20,9 @@ final class RegionLoads {
     private static final double MOST_TRUST = 0.9;
     private static final double SMOOTHING = 0.2;
 
+    /** A guess from one shard in 64 is too rough below this. */
+    private static final int LEAST_EXPECTED_OBJECTS = 10_000;
+
     // Shares of the standing queries that span a border. Splits add to them, so a small number must count for little.
     private static final double USUAL_ON_BORDERS = 0.3;
     private static final double MOST_ON_BORDERS = 0.55;
@@ -34,6 +37,7 @@ final class RegionLoads {
     private double totalWeight;
     private double totalObjects;
     private double trust;
+    private boolean wholeKnown;
 
     RegionLoads(ClusterState state, Roster roster) {
         this.state = state;
@@ -70,11 +74,13 @@ final class RegionLoads {
         totalBusy = 0;
         totalWeight = 0;
         totalObjects = 0;
+        wholeKnown = true;
         for (RegionRecord record : regions) {
             Load load = of(record);
             totalBusy += load.busy;
             totalWeight += load.weight;
             totalObjects += load.objects;
+            wholeKnown &= load.known;
         }
         double clarity = (totalBusy / Math.max(1, hosts) - NOISY_BUSY) / (CLEAR_BUSY - NOISY_BUSY);
         trust = crowded() ? 0 : Math.max(0, Math.min(MOST_TRUST, clarity));
@@ -97,6 +103,11 @@ final class RegionLoads {
         return Math.max(0, Math.min(1, excess));
     }
 
+    /** False while the size of some region is unknown, so that the others' shares are too high. */
+    boolean wholeKnown() {
+        return wholeKnown;
+    }
+
     boolean crowded() {
         return roster.patience().crowded();
     }
@@ -113,6 +124,7 @@ final class RegionLoads {
     void estimate(long region, Collection<RegionRecord> forerunners, double part) {
         Load load = new Load();
         for (RegionRecord forerunner : forerunners) {
+            load.known |= of(forerunner).known;
             load.busy += part * of(forerunner).busy;
             load.weight += part * of(forerunner).weight;
             load.objects += part * of(forerunner).objects;
@@ -143,16 +155,22 @@ final class RegionLoads {
 
         private Region.Phase phase = Region.Phase.UNRECOGNIZED;
         private boolean mature;
+        private boolean known;
 
         private void take(RegionReport next, long heardNanos) {
             report = next;
             reportNanos = heardNanos;
+            known |= next.getReady() || next.hasExpectedObjects();
             if (mature) {
                 samples++;
                 // The first reports still count the time that loading took.
                 busy += (next.getBusy() - busy) * (busy == 0 ? 1 : samples > 2 ? SMOOTHING : 0);
                 objects = next.getObjects();
                 weight = next.getObjects() + OBJECTS_PER_QUERY * next.getQueries();
+            } else if (next.getReady() || next.getExpectedObjects() >= LEAST_EXPECTED_OBJECTS) {
+                double more = Math.max(0, Math.max(next.getObjects(), next.getExpectedObjects()) - objects);
+                objects += more;
+                weight += more;
             }
         }
     }
