@@ -94,10 +94,28 @@ final class Cluster {
         }
     }
 
+    /** A cluster as its user runs it: in three zones, and with the same command line on the first node of each machine. */
+    Cluster(World world, int machines, int nodesEach) {
+        this.world = world;
+        this.random = world.random().split();
+        large = true;
+        sharesMachines = nodesEach > 1;
+        feedMicros = 0;
+        seeds.addAll(List.of("n0", "n1", "n2"));
+        for (int node = 0; node < machines * nodesEach; node++) {
+            join(node < machines, node % machines, "z" + node % machines % 3, 1);
+        }
+    }
+
     String join() {
-        String name = "n" + settings.size();
         boolean gateway = settings.isEmpty() || random.nextInt(5) < (large ? 4 : 2);
         int machine = sharesMachines && settings.size() >= 3 ? random.nextInt(5) : settings.size();
+        String zone = sharesMachines ? "z" + machine % 3 : "";
+        return join(gateway, machine, zone, large ? random.nextInt(2, 5) : random.nextInt(1, 3));
+    }
+
+    private String join(boolean gateway, int machine, String zone, int hosts) {
+        String name = "n" + settings.size();
         settings.put(
                 name,
                 new NodeSettings(
@@ -105,8 +123,8 @@ final class Cluster {
                         seeds,
                         gateway ? name + "-api" : "",
                         "m" + machine,
-                        sharesMachines ? "z" + machine % 3 : "",
-                        large ? random.nextInt(2, 5) : random.nextInt(1, 3),
+                        zone,
+                        hosts,
                         EnumSet.allOf(NodeSettings.Role.class),
                         feedMicros));
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
@@ -136,6 +154,13 @@ final class Cluster {
 
     String machineOf(String name) {
         return settings.get(name).machine();
+    }
+
+    List<String> inZoneOf(String name) {
+        return names().stream()
+                .filter(other ->
+                        settings.get(other).zone().equals(settings.get(name).zone()))
+                .toList();
     }
 
     List<String> onMachineOf(String name) {

@@ -7,27 +7,28 @@ import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Violation.Promise;
 import java.util.List;
 
-/** Loses one node of a whole cluster without a word, and bounds how long the other gateways' queries stay stale. */
+/** Bounds how long the other gateways' queries stay stale when a whole cluster loses some nodes without a word. */
 final class LossDrill {
-    private static final int QUERIES = 3;
 
-    private final Cluster cluster;
+    private static final long BETWEEN_PROGRESS_NANOS = millis(100);
+
     private final World world;
-    private final String victim;
+    private final List<String> victims;
     private final List<WatchSession> sessions;
     private final long startNanos;
 
-    LossDrill(Cluster cluster, Inputs inputs, History history, String victim) {
-        this.cluster = cluster;
+    /** Each gateway gets a query for the whole fleet, and so many others. */
+    LossDrill(Cluster cluster, Inputs inputs, History history, List<String> victims, int others) {
+
         this.world = cluster.world;
-        this.victim = victim;
+        this.victims = victims;
         startNanos = world.nanos();
         sessions = cluster.servingGateways().stream()
-                .filter(gateway -> !gateway.machine.name().equals(victim))
+                .filter(gateway -> !victims.contains(gateway.machine.name()))
                 .map(gateway -> new WatchSession(gateway, world, history))
                 .toList();
         for (WatchSession session : sessions) {
-            for (int i = 0; i < QUERIES; i++) {
+            for (int i = 0; i <= others; i++) {
                 session.watch(Watch.newBuilder()
                         .setName("q" + i)
                         .setVersion(1)
@@ -42,22 +43,34 @@ final class LossDrill {
         return sessions.stream().allMatch(session -> session.freshSince(startNanos));
     }
 
-    /** Watches from the loss until a while after every query is fresh again. */
-    void watch() {
-        long limitNanos = millis(cluster.names().size() == 3 ? 3_000 : 1_000);
-        long endNanos = world.nanos() + millis(1_500);
-        while (world.nanos() < endNanos || sessions.stream().anyMatch(session -> session.staleNanos() > millis(100))) {
+    /** Watches for so long, and then until every query is fresh again. Returns the longest stale spell. */
+    long watch(long leastNanos, long limitNanos) {
+        long longestNanos = 0;
+        long endNanos = world.nanos() + leastNanos;
+        while (world.nanos() < endNanos
+                || sessions.stream().anyMatch(session -> session.staleNanos() > BETWEEN_PROGRESS_NANOS)) {
             world.runFor(millis(10));
             for (WatchSession session : sessions) {
+                longestNanos = Math.max(longestNanos, session.staleNanos());
                 if (session.staleNanos() > limitNanos) {
                     throw new Violation(
                             Promise.PROGRESS,
                             "after the loss of %s, stale for over %d ms at %d ms: %s"
-                                    .formatted(victim, limitNanos / 1_000_000, world.nanos() / 1_000_000, session));
+                                    .formatted(victims, limitNanos / 1_000_000, world.nanos() / 1_000_000, session));
                 }
             }
         }
         sessions.forEach(WatchSession::close);
+        return longestNanos;
+    }
+
+    /** Watches for so long, in which no query may be called stale even once. */
+    void requireFresh(long nanos) {
+        sessions.forEach(session -> session.staleMarks = 0);
+        watch(nanos, BETWEEN_PROGRESS_NANOS);
+        if (sessions.stream().anyMatch(session -> session.staleMarks > 0)) {
+            throw new Violation(Promise.PROGRESS, "some queries were stale, because of " + victims);
+        }
     }
 
     @Override

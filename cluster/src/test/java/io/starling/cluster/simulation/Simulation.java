@@ -184,10 +184,10 @@ final class Simulation {
     private void loseOneNode() {
         world.runFor(millis(1_500)); // A stalled actor or a slow sync may outlast its bout.
         String victim = victim();
-        var drill = new LossDrill(cluster, inputs, history, victim);
+        var drill = new LossDrill(cluster, inputs, history, List.of(victim), 2);
         await(() -> {}, drill::ready, drill::toString);
         faults.lose(victim);
-        drill.watch();
+        drill.watch(millis(1_500), millis(cluster.names().size() == 3 ? 3_000 : 1_000));
         note("mend");
         awaitWhole();
     }

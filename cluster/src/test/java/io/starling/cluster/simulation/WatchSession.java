@@ -61,6 +61,10 @@ final class WatchSession implements QueryPort.Subscriber {
 
     final Gateway gateway;
     boolean slow;
+
+    /** How many progress messages have called some query stale. */
+    int staleMarks;
+
     private final World world;
     private final History history;
     private final ArrayDeque<Held> unreceipted = new ArrayDeque<>();
@@ -206,6 +210,7 @@ final class WatchSession implements QueryPort.Subscriber {
                 }
             }
         });
+        staleMarks += next.getStale() || next.getExceptCount() > 0 ? 1 : 0;
         if (!next.getStale()) {
             calledFresh("a progress", snapshot);
             freshNanos = next.getExceptCount() == 0 ? world.nanos() : freshNanos;
