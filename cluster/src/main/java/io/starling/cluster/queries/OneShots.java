@@ -51,7 +51,8 @@ final class OneShots {
         return pending.isEmpty();
     }
 
-    boolean awaitsBarrier() {
+    /** Whether a query waits for the next cut: as its barrier, or to be started again. */
+    boolean awaitsCut() {
         return !awaitingBarrier.isEmpty() || !awaitingMap.isEmpty();
     }
 

@@ -131,7 +131,7 @@ public final class QueryGateway implements Actor, QueryPort {
             env.schedule(REST_NANOS, () -> resting = false);
         }
         hosts.flush(beat, freshness.newestSnapshot());
-        if (!barrierAsked && (streams.awaitsBarrier() || oneShots.awaitsBarrier())) {
+        if (!barrierAsked && (streams.awaitsBarrier() || oneShots.awaitsCut())) {
             barrierAsked = true;
             tellAgent(Report.newBuilder().setBarrier(true));
         }

@@ -13,7 +13,9 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.model.geo.Degrees;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +127,35 @@ final class QueryGatewayTest {
         rig.world.node("h3").resume();
         assertThat(rig.world.runUntil(subscriber::allFresh, millis(100))).isTrue();
         assertThat(subscriber.longestSilenceNanos).isLessThan(millis(100));
+    }
+
+    /** Otherwise each lost session costs a start at every host, and a gateway that is busy with those loses more. */
+    @Test
+    void lostSessionsRestartAWideOneShotOnlyOnceACut() {
+        Rig rig = new Rig(13, OBJECTS);
+        rig.world.node("h3").pause();
+        ask(
+                rig,
+                Query.newBuilder()
+                        .setWithin(Town.square(0, 0, Town.STEPS * Town.STEP_E7))
+                        .build());
+        rig.world.runFor(millis(50));
+
+        List<String> installedAt = new ArrayList<>();
+        Set<String> toLoseAFrame = new HashSet<>(Rig.HOSTS);
+        rig.cutsReachGateway = false;
+        rig.world.network().tap((from, to, message) -> {
+            message.getRegion().getOrders().getInstallsList().forEach(install -> installedAt.add(to.node()));
+            return message.getRegion().hasFrame() && toLoseAFrame.remove(from.node()) ? null : message;
+        });
+        rig.world.runFor(millis(150));
+        assertThat(installedAt).isEmpty();
+
+        rig.cutsReachGateway = true;
+        rig.world.node("h3").resume();
+        assertThat(rig.world.runUntil(() -> !outcomes.isEmpty(), millis(1000))).isTrue();
+        assertThat(outcomes).containsExactly("answered");
+        assertThat(installedAt).as("it was started again").containsAll(Rig.HOSTS);
     }
 
     @Test
