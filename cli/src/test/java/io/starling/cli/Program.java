@@ -43,6 +43,7 @@ final class Program {
                 .redirectErrorStream(true)
                 .redirectOutput(outputOf(started.size()).toFile());
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        builder.environment().put("XDG_STATE_HOME", folder.resolve("state").toString());
         Process process = builder.start();
         started.add(process);
         return process;

@@ -32,7 +32,7 @@ final class Forks {
                         < committed.getRoster().getIndex();
     }
 
-    private static boolean isAlone(String node, Roster roster) {
+    static boolean isAlone(String node, Roster roster) {
         return Rosters.voterNames(roster).equals(List.of(node));
     }
 }

@@ -51,6 +51,7 @@ public final class RaftConsensus implements Consensus {
     private final boolean mayVote;
     private final Machine machine;
     private final RaftFile file;
+    private final GrowthNote growth;
     private final long startedNanos;
     private final Map<String, Long> emptySeeds = new TreeMap<>();
     private @Nullable Recovery recovery;
@@ -74,6 +75,7 @@ public final class RaftConsensus implements Consensus {
         this.mayVote = mayVote;
         this.machine = machine;
         this.file = new RaftFile(env.disk());
+        this.growth = new GrowthNote(env.notes());
         this.startedNanos = env.nanos();
         if (group() != 0 && seat().getId() != 0) {
             recover();
@@ -309,7 +311,7 @@ public final class RaftConsensus implements Consensus {
         if (alone && Rosters.behind(file.last(), newest)) {
             // The library would lead at once, from a log that the group has outgrown.
             standBy(standing().build());
-        } else if ((!alone || (hasListened() && comparison.heardFromAll(seeds))) && comparison.conclude()) {
+        } else if ((!alone || mayLeadAlone(comparison)) && comparison.conclude()) {
             int term = Math.max(comparison.term(), file.vote().getTerm());
             if (term > file.vote().getTerm() || !file.vote().hasVotedFor()) {
                 file.saveVote(
@@ -317,6 +319,19 @@ public final class RaftConsensus implements Consensus {
             }
             start(newest, false);
         }
+    }
+
+    private boolean mayLeadAlone(Recovery comparison) {
+        if (!hasListened() || !comparison.heardFromAll(seeds)) {
+            return false;
+        }
+        boolean outgrown = growth.isNewerThan(group(), file.last().getRoster());
+        if (outgrown) {
+            warnOnce("This node's disk is from when it was the only voter, and its cluster has grown since. It waits"
+                    + " for the others to call. If they are gone for good, delete " + growth.place(group())
+                    + " to go on alone from this disk.");
+        }
+        return !outgrown;
     }
 
     private void start(Claim floor, boolean campaign) {
@@ -349,7 +364,7 @@ public final class RaftConsensus implements Consensus {
         if (member != null) {
             member.tick();
             announce();
-            warnIfOnlySeed(member);
+            noteGrowth(member);
         }
         if (recovery != null) {
             Set<String> asked = new TreeSet<>(seeds);
@@ -430,13 +445,17 @@ public final class RaftConsensus implements Consensus {
         return Rosters.seat(self, file.identity().getSeat());
     }
 
-    private void warnIfOnlySeed(RaftMember seated) {
-        if (!warned
-                && seeds.stream().allMatch(self::equals)
-                && Rosters.voterNames(file.identity().getFounders()).equals(List.of(self))
+    private void noteGrowth(RaftMember seated) {
+        if (seated.isAlone()) {
+            growth.onAlone();
+        } else if (!growth.isCurrent()
+                && Forks.isAlone(self, file.identity().getFounders())
                 && seated.voters().size() > 1) {
-            warnOnce("This node was once the whole cluster, and still has no other seed. Give it three --seeds for its"
-                    + " next start. Without them it could lead alone if its disk were rolled back to that time.");
+            growth.write(group(), file.last().getRoster());
+            if (seeds.stream().allMatch(self::equals)) {
+                warnOnce("This node was once the whole cluster, and has no other seed. Keep " + growth.place(group())
+                        + " when you roll its data folder back, or give it three --seeds for its next start.");
+            }
         }
     }
 

@@ -44,6 +44,8 @@ public interface Env {
     /** The actor's own folder. */
     Disk disk();
 
+    Notes notes();
+
     /** Returns a new lane, for blocking disk work that must not hold up the actor. */
     Lane newLane(String name);
 

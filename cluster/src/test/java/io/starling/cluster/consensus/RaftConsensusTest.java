@@ -188,7 +188,27 @@ class RaftConsensusTest {
         assertThat(group.settlesWithin(3_000)).isTrue();
     }
 
-    /** Nothing can keep it from leading alone while it is cut off. It must not then take the others with it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aVoterThatIsRolledBackToWhenItWasAloneWaitsWithoutOtherSeedsToo(long seed) {
+        Group group = running(seed, 1);
+        Runnable rollBack = group.world.node("a").backUp();
+        group.wanted = seed % 2 == 0 ? THREE : List.of("b", "c", "d");
+        assertThat(group.settlesWithin(2_000)).isTrue();
+        rollBack.run();
+        group.world.network().isolate(List.of("a"));
+        group.seedless.add("a");
+        group.start("a");
+
+        group.world.runFor(millis(2_000));
+
+        assertThat(group.replicas.get("a").leading).isFalse();
+        group.world.network().heal();
+        group.wanted = THREE;
+        assertThat(group.settlesWithin(3_000)).isTrue();
+    }
+
+    /** With its note lost too, nothing can keep it from leading alone. It must not then take the others with it. */
     @ParameterizedTest
     @MethodSource("seeds")
     void aVoterThatLedAloneFromAnOldDiskStopsWhenItHearsOfTheOthers(long seed) {
@@ -198,6 +218,7 @@ class RaftConsensusTest {
         group.wanted = THREE;
         assertThat(group.settlesWithin(2_000)).isTrue();
         rollBack.run();
+        node.notes.lose();
         group.world.network().isolate(List.of("a"));
         var fork = new Group(seed, List.of("a"));
         node.boot().spawn(Address.SEQUENCER, env -> fork.new Replica(env));

@@ -6,6 +6,7 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.env.Notes;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -152,6 +153,11 @@ final class SimEnv implements Env {
     @Override
     public Disk disk() {
         return node.disk(self.slot());
+    }
+
+    @Override
+    public Notes notes() {
+        return node.notes;
     }
 
     @Override

@@ -57,6 +57,8 @@ public final class SimNode implements Platform {
 
     final World world;
     private final String name;
+    public final SimNotes notes = new SimNotes();
+
     private Map<Integer, SimDisk> disks = new TreeMap<>();
     private @Nullable Incarnation process;
     private boolean diskFull;

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.starling.cluster.env.Disk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,14 +34,15 @@ public final class DataFolder implements AutoCloseable {
 
     /** Opens the folder, and claims it for this node if it is new. */
     public static DataFolder open(Path folder, String cluster, String node) throws IOException {
-        Disk top = new FileDisk(folder);
+        FileDisk top = new FileDisk(folder);
         FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
         try {
             awaitLock(lock, folder);
             if (Files.exists(folder.resolve(IDENTITY_FILE))) {
                 checkIdentity(folder, cluster, node);
             } else {
-                writeIdentity(top, cluster, node);
+                String identity = "format=" + FORMAT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
+                top.replace(IDENTITY_FILE, identity.getBytes(ISO_8859_1));
             }
             return new DataFolder(folder, lock);
         } catch (IOException | RuntimeException e) {
@@ -68,17 +68,6 @@ public final class DataFolder implements AutoCloseable {
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         }
-    }
-
-    private static void writeIdentity(Disk top, String cluster, String node) {
-        String draft = IDENTITY_FILE + ".new";
-        String text = "format=" + FORMAT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
-        try (Disk.File file = top.open(draft)) {
-            file.truncate(0);
-            file.write(0, ByteBuffer.wrap(text.getBytes(ISO_8859_1)));
-            file.sync();
-        }
-        top.rename(draft, IDENTITY_FILE);
     }
 
     private static void checkIdentity(Path folder, String cluster, String node) throws IOException {

@@ -75,6 +75,17 @@ public final class FileDisk implements Disk {
         });
     }
 
+    /** Gives a small file this content, durably and all at once. */
+    void replace(String name, byte[] content) {
+        String draft = name + ".new";
+        try (File file = open(draft)) {
+            file.truncate(0);
+            file.write(0, ByteBuffer.wrap(content));
+            file.sync();
+        }
+        rename(draft, name);
+    }
+
     @Override
     public void delete(String name) {
         run("delete", folder.resolve(name), () -> {

@@ -7,7 +7,9 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.env.Notes;
 import io.starling.cluster.wire.Envelope;
+import io.starling.server.disk.NoteFiles;
 import io.starling.server.transport.Endpoint;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -168,6 +170,11 @@ final class ActorEnv implements Env {
             disk = platform.diskOf.apply(name);
         }
         return disk;
+    }
+
+    @Override
+    public Notes notes() {
+        return NoteFiles.ofUser();
     }
 
     /** The lane has a thread only while it has had work lately. Its queue is bounded by the actor, which awaits its jobs. */

@@ -1,12 +1,9 @@
 package io.starling.server.api;
 
 import io.starling.cluster.env.Actor;
-import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.Platform;
-import io.starling.cluster.wire.Envelope;
 import java.util.Comparator;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +11,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 
 /**
  * Real threads and disks under a clock that stands still while any of them is behind. On the real clock, a node
@@ -88,11 +84,9 @@ final class PatientPlatform implements Platform, AutoCloseable {
         };
     }
 
-    private final class PatientEnv implements Env {
-        private final Env env;
-
+    private final class PatientEnv extends ForwardingEnv {
         PatientEnv(Env env) {
-            this.env = env;
+            super(env);
         }
 
         @Override
@@ -107,7 +101,7 @@ final class PatientPlatform implements Platform, AutoCloseable {
 
         @Override
         public void execute(Runnable task) {
-            env.execute(awaited(task));
+            super.execute(awaited(task));
         }
 
         @Override
@@ -117,43 +111,13 @@ final class PatientPlatform implements Platform, AutoCloseable {
 
         @Override
         public Lane newLane(String name) {
-            Lane lane = env.newLane(name);
+            Lane lane = super.newLane(name);
             return (job, then) -> lane.submit(job, awaited(then));
         }
 
         @Override
         public float busy() {
             return 0;
-        }
-
-        @Override
-        public Address self() {
-            return env.self();
-        }
-
-        @Override
-        public long incarnation() {
-            return env.incarnation();
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return env.random();
-        }
-
-        @Override
-        public void send(Address to, Envelope message) {
-            env.send(to, message);
-        }
-
-        @Override
-        public Disk disk() {
-            return env.disk();
-        }
-
-        @Override
-        public Meters meters() {
-            return env.meters();
         }
     }
 }

@@ -1,0 +1,78 @@
+package io.starling.cluster.env;
+
+import io.starling.cluster.wire.Envelope;
+import java.util.random.RandomGenerator;
+
+/** Passes every call on to another {@link Env}, so that a subclass states only what it changes. */
+public abstract class ForwardingEnv implements Env {
+    private final Env env;
+
+    protected ForwardingEnv(Env env) {
+        this.env = env;
+    }
+
+    @Override
+    public void send(Address to, Envelope message) {
+        env.send(to, message);
+    }
+
+    @Override
+    public Address self() {
+        return env.self();
+    }
+
+    @Override
+    public long incarnation() {
+        return env.incarnation();
+    }
+
+    @Override
+    public long nanos() {
+        return env.nanos();
+    }
+
+    @Override
+    public long wallMicros() {
+        return env.wallMicros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return env.random();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        env.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        env.schedule(delayNanos, task);
+    }
+
+    @Override
+    public float busy() {
+        return env.busy();
+    }
+
+    @Override
+    public Disk disk() {
+        return env.disk();
+    }
+
+    @Override
+    public Notes notes() {
+        return env.notes();
+    }
+
+    @Override
+    public Lane newLane(String name) {
+        return env.newLane(name);
+    }
+
+    @Override
+    public Meters meters() {
+        return env.meters();
+    }
+}

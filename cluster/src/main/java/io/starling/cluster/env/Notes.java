@@ -1,0 +1,17 @@
+package io.starling.cluster.env;
+
+import java.util.OptionalLong;
+
+/**
+ * A few numbers that a machine keeps apart from its data folder, so that they stay when the folder is rolled back. A
+ * machine may have no place for them, so a missing note proves nothing.
+ */
+public interface Notes {
+    OptionalLong read(String name);
+
+    /** The note is durable on return, if the machine has a place for it. */
+    void write(String name, long number);
+
+    /** Where an operator finds the note. */
+    String place(String name);
+}

@@ -1,0 +1,52 @@
+package io.starling.server.disk;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.starling.cluster.env.Notes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import org.slf4j.LoggerFactory;
+
+/** One small file for each note. The folder is made only when the first is written. */
+public record NoteFiles(Path folder) implements Notes {
+    /** In the user's folder for state, as the XDG Base Directory Specification places it. */
+    public static NoteFiles ofUser() {
+        Path state = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
+        if (!state.isAbsolute()) {
+            // Java calls the home of an unknown user "?", which must not become a folder beside the data.
+            state = Path.of("/").resolve(System.getProperty("user.home")).resolve(".local/state");
+        }
+        return new NoteFiles(state.resolve("starling"));
+    }
+
+    @Override
+    public OptionalLong read(String name) {
+        Path file = folder.resolve(name);
+        try {
+            return Files.exists(file)
+                    ? OptionalLong.of(
+                            Long.parseLong(Files.readString(file, US_ASCII).strip()))
+                    : OptionalLong.empty();
+        } catch (IOException | NumberFormatException e) {
+            throw new IllegalStateException("Cannot read the number in " + file + ": " + e, e);
+        }
+    }
+
+    @Override
+    public void write(String name, long number) {
+        try {
+            new FileDisk(folder).replace(name, (number + "\n").getBytes(US_ASCII));
+        } catch (UncheckedIOException e) {
+            LoggerFactory.getLogger(NoteFiles.class)
+                    .warn("{}. Set XDG_STATE_HOME to a lasting folder outside the data folder.", e.getMessage());
+        }
+    }
+
+    @Override
+    public String place(String name) {
+        return folder.resolve(name).toString();
+    }
+}
