@@ -10,6 +10,9 @@ import java.util.Iterator;
  * order, and those of a circle or an area in no order.
  */
 public interface Answers extends Iterator<ByteString> {
+    /** About what it keeps in memory until it is dropped. */
+    long heldBytes();
+
     /** Parts that follow each other are one message. */
     default ByteString joined() {
         ByteString whole = next();

@@ -54,6 +54,7 @@ final class AnswerParts implements Answers {
     private final int k;
     private final ByteString head;
     private int given;
+    private long heldBytes;
 
     /** Every part has a piece up to the snapshot. {@code k} is 0 for a circle or an area. */
     AnswerParts(List<OneShot.Part> parts, int k, long snapshot, boolean stale) {
@@ -64,10 +65,16 @@ final class AnswerParts implements Answers {
             for (OneShot.Piece piece : part.pieces()) {
                 if (piece.snapshot() <= snapshot) {
                     changes.addFirst(piece.change());
+                    heldBytes += piece.change().size();
                 }
             }
             regions.add(changes);
         }
+    }
+
+    @Override
+    public long heldBytes() {
+        return heldBytes;
     }
 
     @Override

@@ -22,7 +22,8 @@ final class Dialer {
 
     /**
      * The kernel breaks a connection whose data has gone unacknowledged for this long. Left alone, it would double its
-     * wait between tries up to two minutes, and sit out that wait after a partition has healed.
+     * wait between tries up to two minutes, and sit out that wait after a partition has healed. Linux applies the
+     * same limit to a peer that is alive but has let its socket fill, so that one loses its backlog too.
      */
     private static final int UNACKNOWLEDGED_TIMEOUT_MS = 1500;
 

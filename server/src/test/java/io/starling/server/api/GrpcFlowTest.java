@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.UnknownFieldSet;
+import io.grpc.CallOptions;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.Circle;
+import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Question;
@@ -19,6 +23,7 @@ import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.QueryPort;
+import io.starling.model.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -198,5 +203,76 @@ class GrpcFlowTest {
                 assertThat(call.read().getOutcomesCount()).isEqualTo(10_000);
             }
         }
+    }
+
+    @Test
+    void anAnswerThatNobodyReadsCountsAgainstTheMemory() throws Exception {
+        answerWithManyMembers();
+        cluster.answerHeldBytes = 3 << 20;
+        try (var served = new Served(cluster.ports(), Access.open(), null, 4 << 20, 100)) {
+            var stub = StarlingGrpc.newBlockingV2Stub(served.grpc());
+            assertThat(stub.query(question(1, 1000).getQuery()).read()).isNotNull();
+            assertThatThrownBy(() -> stub.query(question(2, 1000).getQuery()).read())
+                    .hasMessageContainingAll("RESOURCE_EXHAUSTED", "limit of 4194304 bytes");
+        }
+    }
+
+    @Test
+    void aFailedCallHoldsNoMemoryThoughItsClientNeverReads() throws Exception {
+        try (var served = new Served(cluster.ports(), Access.open(), null, 1 << 20, 100)) {
+            var stub = StarlingGrpc.newBlockingV2Stub(served.grpc());
+            var stuck = stub.watch();
+            QueryPort.Subscriber gateway = cluster.subscribers.take();
+            var frame = WatchFrame.newBuilder().addReceipts(Receipt.newBuilder().setName("x".repeat(3 << 20)));
+            for (int i = 0; i < 10; i++) {
+                gateway.frame(frame.build().toByteString());
+            }
+
+            var call = stub.write();
+            call.write(WriteRequest.newBuilder()
+                    .addAllWrites(Collections.nCopies(
+                            5_000, Write.newBuilder().setId("x".repeat(60)).build()))
+                    .build());
+            assertThat(call.read().getOutcomesCount()).isEqualTo(5_000);
+            stuck.cancel("done", null);
+        }
+    }
+
+    @Test
+    void aSecondRequestFailsACallThatTakesOne() throws Exception {
+        answerWithManyMembers();
+        try (var served = new Served(cluster.ports())) {
+            var asStream = StarlingGrpc.getQueryMethod().toBuilder()
+                    .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                    .build();
+            var call = ClientCalls.blockingBidiStreamingCall(served.grpc(), asStream, CallOptions.DEFAULT);
+            call.write(question(1, 1000).getQuery());
+            call.write(question(2, 1000).getQuery());
+            assertThatThrownBy(() -> {
+                        while (call.read() != null) {}
+                    })
+                    .hasMessageContainingAll("INVALID_ARGUMENT", "second");
+        }
+    }
+
+    @Test
+    void aCompressedMessageHasTheSameLimit() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var stub = StarlingGrpc.newBlockingStub(served.grpc()).withCompression("gzip");
+            assertThat(stub.get(GetRequest.newBuilder().setId("x").build()).hasObject())
+                    .isFalse();
+            assertThatThrownBy(() -> stub.get(GetRequest.newBuilder()
+                            .setId("x".repeat(Limits.MESSAGE_BYTES))
+                            .build()))
+                    .hasMessageStartingWith("RESOURCE_EXHAUSTED");
+        }
+    }
+
+    /** More than the windows and buffers between the two ends take. */
+    private void answerWithManyMembers() {
+        cluster.answer = Answer.newBuilder()
+                .addAllMembers(Collections.nCopies(
+                        400_000, Member.newBuilder().setId("x".repeat(60)).build()))
+                .build();
     }
 }

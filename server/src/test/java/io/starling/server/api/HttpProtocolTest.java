@@ -133,6 +133,31 @@ class HttpProtocolTest {
     }
 
     @Test
+    void headHasNoBodyHoweverLargeItWouldBe() throws Exception {
+        cluster.nodeName = "x".repeat(200_000);
+        int length = served.get("/v1/status").body().length();
+        assertThat(served.raw("HEAD /v1/status HTTP/1.1\r\n\r\n"))
+                .hasSizeLessThan(1000)
+                .contains("content-length: " + length)
+                .endsWith("\r\n\r\n");
+    }
+
+    @Test
+    void anAnswerThatNobodyReadsCountsAgainstTheMemory() throws Exception {
+        cluster.answer = Answer.newBuilder()
+                .addAllMembers(Collections.nCopies(
+                        400_000, Member.newBuilder().setId("x".repeat(60)).build()))
+                .build();
+        cluster.answerHeldBytes = 3 << 20;
+        try (Socket stuck = served.connect()) {
+            stuck.getOutputStream().write(rawPost("/v1/query", NEAREST).getBytes(UTF_8));
+            assertThat(stuck.getInputStream().read()).isPositive();
+            cluster.answer = Answer.getDefaultInstance();
+            assertThat(served.post("/v1/query", NEAREST).body()).contains("limit of 4194304 bytes");
+        }
+    }
+
+    @Test
     void aWaitingClientIsInvitedOrRefusedBeforeItSendsItsBody() throws Exception {
         String head = "POST /v1/query HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: ";
         try (Socket socket = served.connect()) {

@@ -36,6 +36,8 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final CountDownLatch streamClosed = new CountDownLatch(1);
     volatile Executor acknowledger = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
+    volatile long answerHeldBytes;
+    volatile String nodeName = "n:1";
     volatile Optional<String> outage = Optional.empty();
 
     Ports ports() {
@@ -78,9 +80,14 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         outage.ifPresentOrElse(reply::unavailable, () -> reply.done(inParts(answer)));
     }
 
-    private static Answers inParts(Answer whole) {
+    private Answers inParts(Answer whole) {
         return new Answers() {
             private int given = -1;
+
+            @Override
+            public long heldBytes() {
+                return answerHeldBytes;
+            }
 
             @Override
             public boolean hasNext() {
@@ -124,7 +131,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     @Override
     public void status(Reply<ClusterStatus> reply) {
         reply.done(ClusterStatus.newBuilder()
-                .addNodes(NodeStatus.newBuilder().setName("n:1"))
+                .addNodes(NodeStatus.newBuilder().setName(nodeName))
                 .build());
     }
 

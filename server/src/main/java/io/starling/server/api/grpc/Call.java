@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
@@ -87,9 +88,10 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
         sendWaiting();
     }
 
-    /** Ends the call at once. */
+    /** Ends the call at once. gRPC completes it only when the client has read all, so its memory is given back here. */
     final synchronized void fail(Status status, String reason) {
         waiting.clear();
+        memory.close();
         lastWord = status.withDescription(reason);
         sendWaiting();
     }
@@ -142,6 +144,8 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
             work.run();
         } catch (BadInput bad) {
             fail(Status.INVALID_ARGUMENT, bad.getMessage());
+        } catch (StatusRuntimeException refusal) {
+            fail(refusal.getStatus(), String.valueOf(refusal.getStatus().getDescription()));
         }
     }
 

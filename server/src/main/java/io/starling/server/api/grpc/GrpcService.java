@@ -124,8 +124,12 @@ public final class GrpcService {
             Guarded.Reader<T> reader,
             Role role,
             BiFunction<ServerCall<?, ByteString>, Set<Role>, Call<T>> start) {
-        MethodDescriptor<Supplier<T>, ByteString> encoded =
-                method.toBuilder(new Guarded<>(method, reader), new Encoded()).build();
+        // The type does not show on the wire. gRPC keeps a single request back until the client's side closes, where
+        // nothing would count its bytes, so every method is served as a stream.
+        MethodDescriptor<Supplier<T>, ByteString> encoded = method.toBuilder(
+                        new Guarded<>(method, reader), new Encoded())
+                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                .build();
         return ServerMethodDefinition.create(encoded, (call, headers) -> {
             Set<Role> roles = authority.rolesOf(headers.get(AUTHORIZATION));
             if (!roles.contains(role)) {

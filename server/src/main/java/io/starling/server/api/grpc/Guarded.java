@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.starling.api.Cursor;
 import io.starling.model.BadInput;
@@ -57,6 +58,13 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
             T message = reader.read(checked);
             return () -> message;
         } catch (IOException | Cursor.Broken | StatusRuntimeException broken) {
+            if (broken instanceof StatusRuntimeException tooLarge
+                    && tooLarge.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                // The size of a compressed message shows only while it is read.
+                return () -> {
+                    throw tooLarge;
+                };
+            }
             Throwable cause = broken.getCause() == null ? broken : broken.getCause();
             return failing("the message is no valid " + type.getName() + ": " + cause.getMessage());
         }

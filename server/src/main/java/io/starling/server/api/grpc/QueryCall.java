@@ -2,6 +2,7 @@ package io.starling.server.api.grpc;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ServerCall;
+import io.grpc.Status;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
@@ -28,7 +29,13 @@ final class QueryCall extends SingleCall<Query> {
     void answer(Query query) {
         QueryRules.check(query);
         Executor assembler = QueryRules.isSmall(query) ? Runnable::run : workers;
-        queries.query(query, reply(answer -> assembler.execute(() -> sendSome(answer))));
+        queries.query(query, reply(answer -> {
+            if (memory.addAnswer(answer.heldBytes())) {
+                assembler.execute(() -> sendSome(answer));
+            } else {
+                fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
+            }
+        }));
     }
 
     @Override

@@ -19,7 +19,11 @@ abstract class SingleCall<T> extends Call<T> {
 
     @Override
     final void take(T request) {
+        if (asked) {
+            throw new BadInput("the call takes one request, and got a second");
+        }
         asked = true;
+        requestNext(); // gRPC would keep a whole window of further messages, uncounted, until the call ends.
         answer(request);
     }
 

@@ -4,6 +4,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The bytes that all callers together may make a node hold. Safe for any thread. */
 public final class Budget {
+    private static final int SMALL_ANSWER_BYTES = 16 << 10;
+
     private final String what;
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
@@ -41,6 +43,11 @@ public final class Budget {
             }
             heldBytes += bytes;
             return usedBytes.addAndGet(bytes) <= limitBytes || bytes <= 0;
+        }
+
+        /** Counts an answer that may wait for a slow reader. A small one fits even when others have used up the room. */
+        public boolean addAnswer(long bytes) {
+            return bytes <= SMALL_ANSWER_BYTES || take(bytes);
         }
 
         public void give(long bytes) {

@@ -32,6 +32,7 @@ final class Response {
     private volatile boolean started;
     private volatile boolean ended;
     private boolean awaitsContinue;
+    private long withheldBytes;
 
     /** @param sent runs on the event loop once the last byte has left */
     Response(Channel channel, HttpRequest request, Runnable sent) {
@@ -97,6 +98,10 @@ final class Response {
 
     /** For a caller that must never wait. Netty may take back the room that {@link #hasRoom} has just reported. */
     void sendNow(byte[] piece) {
+        if (isBodiless()) {
+            withheldBytes += piece.length;
+            return;
+        }
         if (!started) {
             boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
             HttpUtil.setTransferEncodingChunked(head, chunked);
@@ -109,12 +114,11 @@ final class Response {
     void end(byte[] piece) {
         ended = true;
         if (!started) {
-            HttpUtil.setContentLength(head, piece.length);
+            HttpUtil.setContentLength(head, withheldBytes + piece.length);
             sendHead(true);
         }
-        boolean bodiless = request.method().equals(HttpMethod.HEAD);
-        channel.writeAndFlush(
-                        new DefaultLastHttpContent(bodiless ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(piece)))
+        channel.writeAndFlush(new DefaultLastHttpContent(
+                        isBodiless() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(piece)))
                 .addListener(unused -> sent.run());
     }
 
@@ -135,6 +139,11 @@ final class Response {
                 throw new InterruptedIOException();
             }
         }
+    }
+
+    /** Netty's encoder does not see the request, so it would send a body for HEAD too. */
+    private boolean isBodiless() {
+        return request.method().equals(HttpMethod.HEAD);
     }
 
     private void sendHead(boolean delimited) {

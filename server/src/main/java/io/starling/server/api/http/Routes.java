@@ -138,10 +138,12 @@ final class Routes {
     private void query(Exchange exchange) {
         exchange.read(new WholeBody(exchange, json -> {
             Query query = QueryReader.parse(json);
-            ports.queries()
-                    .query(
-                            query,
-                            exchange.reply(parts -> exchange.answer(output -> output.results.answer(query, parts))));
+            ports.queries().query(query, exchange.reply(parts -> {
+                if (!exchange.memory.addAnswer(parts.heldBytes())) {
+                    throw Refusal.unavailable(exchange.memory.refusal());
+                }
+                exchange.answer(output -> output.results.answer(query, parts));
+            }));
         }));
     }
 
