@@ -54,7 +54,7 @@ final class HeldResult {
     }
 
     /** Applies the change at which the reader was opened. */
-    void apply(ChangeReader change, ReadyMembers ready, long snapshot, boolean stale) throws IOException {
+    void apply(ChangeReader change, ReadyMembers ready, long snapshot, boolean stale) {
         this.snapshot = snapshot;
         this.stale = stale;
         while (change.next()) {

@@ -39,6 +39,7 @@ final class WatchLines {
     private final LineOutput output;
     private final Budget.Account memory;
     private final ChangeReader change = new ChangeReader();
+    private final ReadyMembers ready = new ReadyMembers();
     private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
     private final Map<String, Integer> numbers = new HashMap<>();
     private final Map<Integer, HeldResult> results = new HashMap<>();
@@ -69,7 +70,9 @@ final class WatchLines {
             for (Receipt receipt : frame.receipts) {
                 onReceipt(receipt);
             }
-            onResults(frame);
+            for (Frame.Item result : frame.results) {
+                onResult(result, frame);
+            }
             if (i == lastProgress) {
                 tellResults();
                 tellProgress(Objects.requireNonNull(frame.progress));
@@ -126,17 +129,7 @@ final class WatchLines {
         }
     }
 
-    private void onResults(Frame frame) throws IOException {
-        if (!frame.results.isEmpty()) {
-            try (ReadyMembers ready = new ReadyMembers()) {
-                for (Frame.Item result : frame.results) {
-                    onResult(result, frame, ready);
-                }
-            }
-        }
-    }
-
-    private void onResult(Frame.Item result, Frame frame, ReadyMembers ready) throws IOException {
+    private void onResult(Frame.Item result, Frame frame) throws IOException {
         HeldResult held = results.get(result.number());
         if (held == null) {
             return; // The reader has dropped it, and the gateway had not heard yet.

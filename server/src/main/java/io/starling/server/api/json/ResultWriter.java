@@ -18,6 +18,7 @@ import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,14 @@ import org.jspecify.annotations.Nullable;
 /** Writes the public messages as JSON Lines. Numbers are plain decimals, never with an exponent. */
 public final class ResultWriter {
     private static final long E7 = 10_000_000;
+    private static final int PIECE_BYTES = 16 << 10;
 
     private final JsonGenerator json;
     private final MemberFields fields = new MemberFields();
-    private final char[] digits = new char[24];
+    private final MemberJson members = new MemberJson();
+    private boolean firstMember;
 
+    /** Takes a generator made by {@link Json}. */
     public ResultWriter(JsonGenerator json) {
         this.json = json;
     }
@@ -54,12 +58,12 @@ public final class ResultWriter {
         }
         json.writeStartObject();
         snapshot(snapshot, stale);
-        json.writeArrayFieldStart("objects");
+        startMembers("objects");
         membersOf(part, snapshot, !query.hasWithin());
         while (parts.hasNext()) {
             membersOf(Bytes.of(parts.next()), snapshot, !query.hasWithin());
         }
-        json.writeEndArray();
+        endMembers();
         endLine();
     }
 
@@ -86,60 +90,55 @@ public final class ResultWriter {
     }
 
     /** Writes an array of members. They are {@code measured} when the query has a centre to count distances from. */
-    public void members(String field, List<Member> members, long snapshot, boolean measured) throws IOException {
-        json.writeArrayFieldStart(field);
-        for (Member member : members) {
+    public void members(String field, List<Member> list, long snapshot, boolean measured) throws IOException {
+        startMembers(field);
+        for (Member member : list) {
             member(fields.read(member.toByteArray(), 0, member.getSerializedSize()), snapshot, measured);
         }
-        json.writeEndArray();
+        endMembers();
     }
 
     /** The same, from what {@link ReadyMembers} has made. */
-    public void readyMembers(String field, Iterable<byte[]> members, long snapshot) throws IOException {
-        json.writeArrayFieldStart(field);
-        json.flush();
-        ReadyMembers.write(members, snapshot, (OutputStream) json.getOutputTarget());
-        json.writeEndArray();
-    }
-
-    static long ageMs(long reported, long snapshot) {
-        return (snapshot - reported) / 1000;
+    public void readyMembers(String field, Iterable<byte[]> ready, long snapshot) throws IOException {
+        startMembers(field);
+        for (byte[] member : ready) {
+            nextMember();
+            ReadyMembers.write(member, snapshot, members);
+        }
+        endMembers();
     }
 
     private void member(MemberFields member, long snapshot, boolean measured) throws IOException {
-        json.writeStartObject();
-        timelessFields(member, measured);
-        json.writeNumberField("ageMs", ageMs(member.reported, snapshot));
-        json.writeEndObject();
+        nextMember();
+        members.start(member, measured);
+        members.end(member.reported, snapshot);
     }
 
-    void timelessFields(MemberFields member, boolean measured) throws IOException {
-        json.writeFieldName("id");
-        json.writeUTF8String(member.bytes(), member.idStart, member.idEnd - member.idStart);
-        if (member.epoch != 0) {
-            json.writeNumberField("epoch", member.epoch);
-        }
-        json.writeNumberField("seq", member.seq);
-        decimalField("lon", member.lonE7);
-        decimalField("lat", member.latE7);
-        if (measured) {
-            decimalField("meters", Math.round(member.meters * 1e4) * 1000);
-        }
-        labels("tags", member, Member.TAGS_FIELD_NUMBER);
-        if (member.marked) {
-            labels("marks", member, Member.MARKS_FIELD_NUMBER);
-        }
-        json.writeNumberField("speedClass", member.speedClass);
+    private void startMembers(String field) throws IOException {
+        json.writeArrayFieldStart(field);
+        firstMember = true;
     }
 
-    private void labels(String name, MemberFields member, int number) throws IOException {
-        json.writeArrayFieldStart(name);
-        for (Fields label = member.labels(); label.next(); ) {
-            if (label.number() == number) {
-                json.writeUTF8String(label.bytes(), label.start(), label.end() - label.start());
-            }
+    private void nextMember() throws IOException {
+        if (members.size >= PIECE_BYTES) {
+            sendMembers();
         }
+        if (!firstMember) {
+            members.add(',');
+        }
+        firstMember = false;
+    }
+
+    private void endMembers() throws IOException {
+        sendMembers();
         json.writeEndArray();
+    }
+
+    /** They go past the generator, which takes the array for an empty one. */
+    private void sendMembers() throws IOException {
+        json.flush();
+        ((OutputStream) json.getOutputTarget()).write(members.bytes, 0, members.size);
+        members.size = 0;
     }
 
     public void texts(String field, List<String> texts) throws IOException {
@@ -172,7 +171,7 @@ public final class ResultWriter {
         }
         texts("tags", object.getTagsList());
         texts("marks", object.getMarksList());
-        json.writeNumberField("ageMs", ageMs(object.getReported(), reply.getSnapshot()));
+        json.writeNumberField("ageMs", MemberJson.ageMs(object.getReported(), reply.getSnapshot()));
         if (object.getExpires() != 0) {
             json.writeNumberField("expires", object.getExpires());
         }
@@ -263,23 +262,8 @@ public final class ResultWriter {
         decimal(e7);
     }
 
-    /** Writes one to seven decimals, straight from the integer, so that no rounding can creep in. */
     private void decimal(long e7) throws IOException {
-        long rest = Math.abs(e7);
-        int decimals = 7;
-        for (; decimals > 1 && rest % 10 == 0; decimals--) {
-            rest /= 10;
-        }
-        int start = digits.length;
-        for (int place = 0; place <= decimals || rest > 0; place++, rest /= 10) {
-            if (place == decimals) {
-                digits[--start] = '.';
-            }
-            digits[--start] = (char) ('0' + rest % 10);
-        }
-        if (e7 < 0) {
-            digits[--start] = '-';
-        }
-        json.writeRawValue(digits, start, digits.length - start);
+        byte[] digits = new byte[MemberJson.MOST_NUMBER_BYTES];
+        json.writeRawValue(new String(digits, 0, MemberJson.decimal(e7, digits, 0), StandardCharsets.US_ASCII));
     }
 }
