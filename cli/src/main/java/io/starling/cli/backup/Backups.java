@@ -2,11 +2,14 @@ package io.starling.cli.backup;
 
 import io.grpc.Status;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cli.trace.Tally;
 import io.starling.client.StarlingClient;
 import io.starling.client.StarlingException;
+import io.starling.client.Writes;
 import io.starling.model.BadInput;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -16,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /** Copies a cluster to a backup file and back. */
@@ -69,28 +74,58 @@ public final class Backups {
         }
     }
 
-    /** Writes back a file that has been checked, and returns the outcomes in words. */
+    /**
+     * Writes back a file that has been checked, and returns the outcomes in words. An object with a newer report may
+     * have lost its marks or have had them dropped, and only the operator can tell: that is {@code addMarks}.
+     */
     public static String restore(
-            StarlingClient client, Path file, BackupFile.Summary checked, Consumer<String> progress)
+            StarlingClient client, Path file, BackupFile.Summary checked, boolean addMarks, Consumer<String> progress)
             throws IOException {
         var tally = new Tally(client);
-        var keys = new Tally(client);
+        var others = new Tally(client);
+        Queue<StoredObject> passedOver = new ConcurrentLinkedQueue<>();
         BackupFile.read(file, part -> {
-            write(tally, part.getObjectsList());
-            write(keys, part.getKeysList());
+            write(tally, part.getObjectsList(), passedOver::add);
+            write(others, part.getKeysList(), key -> {});
             progress.accept("Restored " + tally.settled() + " of " + checked.objects() + " objects");
         });
         String outcomes = tally.finish();
-        keys.finish();
-        return outcomes;
+        if (addMarks) {
+            passedOver.forEach(object -> others.write(List.of(marking(object, checked)), index -> name(object)));
+        }
+        others.finish();
+        if (passedOver.isEmpty()) {
+            return outcomes;
+        }
+        return outcomes + ". Of the superseded, " + passedOver.size() + " have marks in the file, such as "
+                + BadInput.quote(passedOver.element().getId())
+                + (addMarks
+                        ? ". Those were added."
+                        : ". Those were left out; to add them, run it again with --add-marks.");
     }
 
-    private static void write(Tally tally, List<StoredObject> stored) {
-        if (!stored.isEmpty()) {
-            tally.write(
-                    stored.stream().map(Backups::restoring).toList(),
-                    index -> "Object " + BadInput.quote(stored.get(index).getId()));
+    private static void write(Tally tally, List<StoredObject> stored, Consumer<StoredObject> supersededWithMarks) {
+        if (stored.isEmpty()) {
+            return;
         }
+        tally.write(stored.stream().map(Backups::restoring).toList(), index -> name(stored.get(index)), results -> {
+            for (int index = 0; index < results.size(); index++) {
+                if (results.outcome(index) == Outcome.SUPERSEDED
+                        && stored.get(index).getMarksCount() > 0) {
+                    supersededWithMarks.accept(stored.get(index));
+                }
+            }
+        });
+    }
+
+    private static String name(StoredObject stored) {
+        return "Object " + BadInput.quote(stored.getId());
+    }
+
+    private static Write marking(StoredObject stored, BackupFile.Summary backup) {
+        return Writes.mark(
+                stored.getId(),
+                Mark.newBuilder().addAllAdd(stored.getMarksList()).setKey("restore-" + backup.snapshot()));
     }
 
     private static Write restoring(StoredObject stored) {

@@ -26,13 +26,16 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--check", description = "Only check the file. This needs no cluster.")
     boolean checkOnly;
 
+    @Option(names = "--add-marks", description = "Give an object with a newer report its marks from the file, too.")
+    boolean addMarks;
+
     @Override
     public Integer call() throws IOException {
         BackupFile.Summary summary = BackupFile.read(file, part -> {});
         System.out.println(file + " is whole: " + summary.objects() + " objects at snapshot " + summary.snapshot());
         if (!checkOnly) {
             try (var client = server.connect()) {
-                System.out.println("Restored: " + Backups.restore(client, file, summary, Output.progress()));
+                System.out.println("Restored: " + Backups.restore(client, file, summary, addMarks, Output.progress()));
             }
         }
         return 0;

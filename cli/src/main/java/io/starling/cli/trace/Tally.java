@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +30,17 @@ public final class Tally {
 
     /** Sends writes. For a message, {@code origin} says where the one at an index came from. */
     public void write(List<Write> writes, IntFunction<String> origin) {
+        write(writes, origin, results -> {});
+    }
+
+    /** The same, and {@code settled} has seen the outcomes by the time that {@link #finish} returns. */
+    public void write(List<Write> writes, IntFunction<String> origin, Consumer<WriteResults> settled) {
         int weight = Math.min(writes.size(), MAX_UNSETTLED);
         room.acquireUninterruptibly(weight);
         throwIfFailed();
         client.write(writes, results -> {
             count(results, origin);
+            settled.accept(results);
             room.release(weight);
         });
     }

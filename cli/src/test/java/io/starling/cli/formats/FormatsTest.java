@@ -72,9 +72,39 @@ class FormatsTest {
         assertThat(read.getKeysList()).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected.getKeysList());
 
         try (var node = new FixtureNode(data)) {
-            Backups.restore(node.client, release.resolve(BACKUP), summary, progress -> {});
+            Backups.restore(node.client, release.resolve(BACKUP), summary, false, progress -> {});
             assertThat(timeless(node.export())).containsExactlyInAnyOrderElementsOf(timeless(expected));
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void marksThatANewerReportKeepsOutAreNamedAndCanBeAdded(Path release) throws Exception {
+        Path file = release.resolve(BACKUP);
+        BackupFile.Summary summary = BackupFile.read(file, part -> {});
+        StoredObject marked = contents(release).getObjectsList().stream()
+                .filter(object -> isPresent(object) && object.getMarksCount() > 0)
+                .findFirst()
+                .orElseThrow();
+        try (var node = new FixtureNode(data)) {
+            node.client
+                    .write(Writes.update(marked.getId(), 1, 0, 0)
+                            .setEpoch(marked.getEpoch() + 1)
+                            .build())
+                    .join();
+            assertThat(Backups.restore(node.client, file, summary, false, progress -> {}))
+                    .contains("1 have marks", "--add-marks");
+            assertThat(marksOf(marked, node)).isEmpty();
+            Backups.restore(node.client, file, summary, true, progress -> {});
+            assertThat(marksOf(marked, node)).isEqualTo(marked.getMarksList());
+        }
+    }
+
+    private static List<String> marksOf(StoredObject object, FixtureNode node) throws InterruptedException {
+        return node.export().getObjectsList().stream()
+                .filter(stored -> stored.getId().equals(object.getId()))
+                .flatMap(stored -> stored.getMarksList().stream())
+                .toList();
     }
 
     /** What does not depend on today's date: a restore may forget what has long been gone, and dates nothing ahead. */
