@@ -15,6 +15,8 @@ final class Placement {
     /** A gateway that stops waits 3 s for its streams. Leaving it no faster than this spares the others a rush. */
     private static final int TICKS_TO_LEAVE = 120;
 
+    /** The other streams stay fresh for little longer, since a gateway that is lost holds up the whole cluster. */
+    private static final int TICKS_TO_FLEE = 5;
     /** A stream that has been fresh for this long can take more, and one that has been stale as long has too much. */
     private static final long STEADY_NANOS = 1_000 * Loop.MILLI;
 
@@ -68,7 +70,9 @@ final class Placement {
         boolean steady = lightest.hasBeenFreshFor(STEADY_NANOS, now);
         for (WatchStream stream : streams) {
             int load = stream.registrations.size();
-            if (!wanted.contains(stream.gateway) || (steady && stream.hasBeenStaleFor(STEADY_NANOS, now))) {
+            if (stream.hasFallenSilent()) {
+                moveSome(stream, targets, LEAST_LEAVING_PER_TICK + load / TICKS_TO_FLEE);
+            } else if (!wanted.contains(stream.gateway) || (steady && stream.hasBeenStaleFor(STEADY_NANOS, now))) {
                 stream.leavingPerTick = Math.max(stream.leavingPerTick, LEAST_LEAVING_PER_TICK + load / TICKS_TO_LEAVE);
                 moveSome(stream, targets, stream.leavingPerTick);
             } else {

@@ -27,6 +27,9 @@ final class Registration {
     /** The gateway listed it in {@code except}. */
     boolean excepted;
 
+    /** While it is excepted: how long the last progress that spoke for it keeps it fresh. */
+    private long heldFreshUntilNanos;
+
     private boolean whole;
     private long exactAt;
 
@@ -60,8 +63,16 @@ final class Registration {
     }
 
     /** Keeps what progress has said so far, since the next will not speak for this query. */
-    void holdProgress() {
+    private void holdProgress() {
         exactAt = through();
+    }
+
+    /** Call before the progress that lists it in {@code except} counts for anything. */
+    void onExcepted() {
+        holdProgress();
+        if (!excepted) {
+            heldFreshUntilNanos = stream.freshUntilNanos();
+        }
     }
 
     boolean isWhole() {
@@ -73,7 +84,11 @@ final class Registration {
         return covered ? Math.max(exactAt, stream.progressSnapshot) : exactAt;
     }
 
+    long heldFreshUntilNanos() {
+        return heldFreshUntilNanos;
+    }
+
     long freshUntilNanos() {
-        return excepted ? 0 : stream.freshUntilNanos();
+        return excepted ? Math.min(heldFreshUntilNanos, stream.freshUntilNanos()) : stream.freshUntilNanos();
     }
 }

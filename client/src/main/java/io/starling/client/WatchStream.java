@@ -61,6 +61,8 @@ final class WatchStream extends Link {
 
     /** When it last turned stale or fresh. */
     private long turnedNanos;
+    /** When the next of the excepted queries turns stale. */
+    private long exceptionDueNanos = Long.MAX_VALUE;
 
     WatchStream(Watcher watcher, Results results, int id, String gateway) {
         super(watcher.loop, gateway, StarlingGrpc.getWatchMethod());
@@ -77,6 +79,11 @@ final class WatchStream extends Link {
 
     boolean speaks(long now) {
         return wasHeard() && now - heardNanos() < QUIET_NANOS;
+    }
+
+    /** Whether it broke off while all was well, as a lost machine does and an overloaded one does not. */
+    boolean hasFallenSilent() {
+        return !wasBehindWhenLastHeard && loop.awakeNanosSince(heardNanos()) >= QUIET_NANOS;
     }
 
     boolean isFresh(long now) {
@@ -142,6 +149,10 @@ final class WatchStream extends Link {
     }
 
     void tick() {
+        if (loop.now() >= exceptionDueNanos) {
+            setExcepted(excepted, true);
+            results.tell();
+        }
         if (noteStaleness()) {
             results.tell();
             report();
@@ -251,7 +262,7 @@ final class WatchStream extends Link {
         for (int i = 0; i < progress.getExceptCount(); i++) {
             Registration registration = numbered(progress.getExcept(i));
             if (registration != null) {
-                registration.holdProgress();
+                registration.onExcepted();
                 listed.add(registration);
             }
         }
@@ -265,8 +276,13 @@ final class WatchStream extends Link {
     }
 
     private void setExcepted(List<Registration> which, boolean value) {
+        long now = loop.now();
+        exceptionDueNanos = Long.MAX_VALUE;
         for (Registration registration : which) {
             registration.excepted = value;
+            if (value && registration.heldFreshUntilNanos() > now) {
+                exceptionDueNanos = Math.min(exceptionDueNanos, registration.heldFreshUntilNanos());
+            }
             results.recheck(registration.query);
         }
     }

@@ -114,7 +114,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         piece.getResultsBuilder(0).setMore(true);
         streamOf(home).send(piece);
         except.add(NUMBER);
-        pass(100);
+        pass(500);
 
         expect("stale");
         assertThat(ids()).containsExactly("a", "b");
@@ -125,6 +125,24 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         pass(50);
         expect("+[c, d] ~[] -[a]", "fresh");
         assertThat(query.exactThrough()).isEqualTo(snapshot);
+    }
+
+    @Test
+    void anExceptedQueryStaysFreshOnlyAsLongAsItsLastProgressVouches() {
+        except.add(NUMBER);
+        pass(400);
+        except.clear();
+        pass(50);
+        expect();
+
+        long last = snapshot;
+        except.add(NUMBER);
+        pass(400);
+        time.advance(100);
+        expect("stale");
+        pass(200);
+        assertThat(query.isStale()).isTrue();
+        assertThat(query.exactThrough()).isEqualTo(last);
     }
 
     @Test
@@ -150,14 +168,17 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     void leavesASilentGatewayAndNeverGoesBackInTime() {
         long last = snapshot;
         home.silent = true;
-        pass(400);
+        pass(250);
+        assertThat(streamOf(spare).watches).isEmpty();
+        pass(150);
+        assertThat(streamOf(spare).watches).hasSize(1);
         assertThat(query.isStale()).isFalse();
         pass(100);
         expect("stale");
-        assertThat(streamOf(spare).watches).isEmpty();
-
         pass(150);
+        assertThat(home.streamsOpened).hasValue(2);
         assertThat(streamOf(spare).watches).hasSize(1);
+
         except.add(NUMBER);
         streamOf(spare).send(accepted(1, last - 1, reset("old")));
         pass(50);
@@ -167,6 +188,16 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         streamOf(spare).send(frame(snapshot, Change.newBuilder().addLeft('o').addEntered(member("b"))));
         pass(50);
         expect("+[] ~[] -[a]", "fresh");
+    }
+
+    @Test
+    void staysFreshIfAnotherGatewayAnswersSoonAfterItsOwnFellSilent() {
+        home.silent = true;
+        pass(350);
+        streamOf(spare).send(accepted(1, snapshot, reset("a", "c")));
+        pass(1000);
+
+        expect("+[c] ~[] -[b]");
     }
 
     @Test
