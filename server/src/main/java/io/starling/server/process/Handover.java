@@ -10,10 +10,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Drains a node that is about to stop, so that a planned restart leaves no query stale. */
 final class Handover {
-    private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Leaves room within the 15 s that the files in deploy/ give a node to stop. */
+    private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(11);
+
+    /** It gives up sooner if no region has left for this long. */
+    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Clients that move their watches by themselves have done so by then. Others never will. */
     private static final long STREAMS_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -23,15 +28,19 @@ final class Handover {
 
     private final AdminPort admin;
     private final String node;
+    private final LongSupplier clock;
 
-    Handover(AdminPort admin, String node) {
+    Handover(AdminPort admin, String node, LongSupplier clock) {
         this.admin = admin;
         this.node = node;
+        this.clock = clock;
     }
 
     /** Blocks, and returns how it ended, for the log. */
     String run() {
-        long startNanos = System.nanoTime();
+        long startNanos = clock.getAsLong();
+        long progressNanos = startNanos;
+        long fewestRegions = Long.MAX_VALUE;
         DrainRequest request =
                 DrainRequest.newBuilder().setNode(node).setBrief(true).build();
         Optional<ClusterStatus> status = ask(reply -> admin.drain(request, reply));
@@ -42,15 +51,23 @@ final class Handover {
             if (self.isEmpty() || status.get().getNodesList().stream().allMatch(NodeStatus::getDraining)) {
                 return "there is nobody to hand work to";
             }
-            long waitedNanos = System.nanoTime() - startNanos;
+            long nowNanos = clock.getAsLong();
+            long regions = status.get().getRegionsList().stream()
+                    .filter(region -> region.getOwner().equals(node))
+                    .count();
+            if (regions < fewestRegions) {
+                fewestRegions = regions;
+                progressNanos = nowNanos;
+            }
+            long waitedNanos = nowNanos - startNanos;
             boolean streamsGone = self.get().getGateway().getStreams() == 0 || waitedNanos > STREAMS_LIMIT_NANOS;
-            if (self.get().getDrained() && streamsGone) {
+            boolean done = self.get().getDrained() && streamsGone;
+            if (done || nowNanos - progressNanos > STUCK_NANOS || waitedNanos > LIMIT_NANOS) {
                 // Or every result would be stale until the leader has given up waiting for this gateway's writes.
                 ask(reply -> admin.drain(request.toBuilder().setLast(true).build(), reply));
-                return "the work was handed over in " + TimeUnit.NANOSECONDS.toMillis(waitedNanos) + " ms";
-            }
-            if (waitedNanos > LIMIT_NANOS) {
-                return "the handover took too long, so the other nodes will take the rest as after a crash";
+                return done
+                        ? "the work was handed over in " + TimeUnit.NANOSECONDS.toMillis(waitedNanos) + " ms"
+                        : "the handover took too long, so the other nodes will take the rest as after a crash";
             }
             LockSupport.parkNanos(POLL_NANOS);
             status = ask(admin::status);

@@ -64,7 +64,7 @@ public final class NodeProcess {
 
     /** Hands the node's work to the others if they can take it, and stops. It takes a few seconds at most. */
     public void stop() throws IOException {
-        LOG.info("Stopping: {}.", new Handover(node.admin(), settings.name()).run());
+        LOG.info("Stopping: {}.", new Handover(node.admin(), settings.name(), System::nanoTime).run());
         publicPorts.ifPresent(PublicPorts::close);
         platform.close();
         folder.close();

@@ -1,0 +1,56 @@
+package io.starling.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.RegionStatus;
+import io.starling.cluster.port.AdminPort;
+import io.starling.cluster.port.Reply;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cluster in which a second passes with each status. */
+class HandoverTest implements AdminPort {
+    private int seconds;
+    private int regions;
+    private int leavingPerSecond;
+    private boolean saidLast;
+
+    @ParameterizedTest
+    @CsvSource({"8, 1, 8, was handed over", "8, 0, 6, took too long", "50, 1, 12, took too long"})
+    void goesOnWhileRegionsLeave(int owned, int pace, int expectedSeconds, String ending) {
+        regions = owned;
+        leavingPerSecond = pace;
+
+        assertThat(new Handover(this, "a", () -> TimeUnit.SECONDS.toNanos(seconds)).run())
+                .contains(ending);
+        assertThat(seconds).isEqualTo(expectedSeconds);
+        assertThat(saidLast).isTrue();
+    }
+
+    @Override
+    public void status(Reply<ClusterStatus> reply) {
+        seconds++;
+        regions -= leavingPerSecond;
+        reply.done(status());
+    }
+
+    @Override
+    public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
+        saidLast = request.getLast();
+        reply.done(status());
+    }
+
+    private ClusterStatus status() {
+        var status = ClusterStatus.newBuilder()
+                .addNodes(NodeStatus.newBuilder().setName("a").setDraining(true).setDrained(regions == 0))
+                .addNodes(NodeStatus.newBuilder().setName("b"));
+        for (int i = 0; i < regions; i++) {
+            status.addRegions(RegionStatus.newBuilder().setOwner("a"));
+        }
+        return status.build();
+    }
+}
