@@ -104,8 +104,9 @@ final class GatewaySession {
         return due(waitingOneShots, snapshot) || due(waitingStanding, snapshot);
     }
 
-    /** Starts up to {@code most} of the parts that wait for nothing later than the snapshot, one-shots first. */
-    void install(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
+    /** Starts up to {@code most} of the parts that wait for nothing later than the snapshot, one-shots first. Returns how many. */
+    int install(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
+        int before = installed;
         for (int i = 0; i < most && hasDueInstalls(snapshot); i++) {
             Install install = (due(waitingOneShots, snapshot) ? waitingOneShots : waitingStanding)
                     .removeFirst()
@@ -127,6 +128,7 @@ final class GatewaySession {
             handles.computeIfAbsent(region, GatewaySession::noHandles).put(install.getPart(), handle);
             installed++;
         }
+        return installed - before;
     }
 
     void add(long snapshot, long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int size) {

@@ -21,6 +21,12 @@ final class PartServer implements PartialSink {
     /** Keeps a turn to a few milliseconds, so that a flood of new queries does not delay the next snapshot. */
     private static final int INSTALLS_PER_TURN = 400;
 
+    /** A region that is loading may be a lost one, whose queries have further to go than any that wait here. */
+    private static final int INSTALLS_WHILE_LOADING = 60;
+    /** A new host's code is not compiled yet, so its turns start small and grow with the parts that it has started. */
+    private static final int FIRST_INSTALLS_PER_TURN = 16;
+
+    private static final int INSTALLS_TO_GROW = 16;
     /** Paces a large first result to what a subscriber can read. */
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -30,6 +36,7 @@ final class PartServer implements PartialSink {
     private final List<@Nullable GatewaySession> bySlot = new ArrayList<>();
     private List<Peer> gateways = List.of();
     private long snapshot;
+    private long installed;
     private boolean gatherScheduled;
     private boolean gatherDue;
 
@@ -125,8 +132,13 @@ final class PartServer implements PartialSink {
     }
 
     private void install() {
+        int limit = INSTALLS_PER_TURN;
+        for (HostedRegion region : regions.values()) {
+            limit = region.isReady() ? limit : INSTALLS_WHILE_LOADING;
+        }
+        int most = (int) Math.min(limit, FIRST_INSTALLS_PER_TURN + installed / INSTALLS_TO_GROW);
         for (GatewaySession session : sessions.values()) {
-            session.install(snapshot, 1 + INSTALLS_PER_TURN / sessions.size(), regions);
+            installed += session.install(snapshot, 1 + most / sessions.size(), regions);
         }
     }
 
