@@ -128,7 +128,7 @@ final class ClusterState {
 
     /** Whether the member should hand over what it leads or owns. */
     boolean isResting(NodeRecord member) {
-        return member.getDrain() != NodeRecord.Drain.NONE || member.getSlowUntil() > snapshot;
+        return member.getDrain() != NodeRecord.Drain.NONE || member.getSlowUntil() > snapshot || member.getWaiting();
     }
 
     /** The voters, gateways and ledger nodes, which all the others wait for. */

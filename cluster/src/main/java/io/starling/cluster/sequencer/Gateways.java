@@ -51,7 +51,7 @@ final class Gateways {
         return !node.getApi().isEmpty() && node.getDuty() != Duty.STANDBY;
     }
 
-    /** Lets the newcomers to a cluster that has enough gateways start on standby. */
+    /** Lets a new process start on standby if it waits for its turn, or if the cluster has enough gateways. */
     void admit(Reconfiguration.Builder change) {
         if (change.getJoinedCount() == 0) {
             return;
@@ -59,14 +59,20 @@ final class Gateways {
         int able = able().size();
         for (NodeRecord.Builder node : change.getJoinedBuilderList()) {
             boolean newcomer = !state.members().containsKey(node.getPeer().getNode());
-            if (newcomer && !node.getApi().isEmpty() && ++able > ALL_UP_TO && node.getHosts() > 0) {
+            // One that returns after a silence is on probation, and may still have its clients.
+            boolean cold = node.getWaiting() && node.getSlowUntil() == 0;
+            if (newcomer && !node.getApi().isEmpty() && ((++able > ALL_UP_TO && node.getHosts() > 0) || cold)) {
                 node.setDuty(Duty.STANDBY);
             }
         }
     }
 
     void plan(Reconfiguration.Builder change, List<String> voters, long nowNanos) {
-        List<NodeRecord> able = able();
+        Map<Peer, NodeRecord> changed = new HashMap<>();
+        change.getJoinedList().forEach(node -> changed.put(node.getPeer(), node));
+        List<NodeRecord> able = able().stream()
+                .map(node -> changed.getOrDefault(node.getPeer(), node))
+                .toList();
         List<NodeRecord> pinned = able.stream().filter(Gateways::isPinned).toList();
         List<String> wanted;
         if (able.size() <= ALL_UP_TO) {
@@ -78,7 +84,11 @@ final class Gateways {
             wanted = pick(able, voters);
         }
         listedNanos.keySet().removeIf(peer -> !state.isMember(peer));
+        boolean served = listed().stream().anyMatch(node -> node.getDrain() == NodeRecord.Drain.NONE);
         for (NodeRecord node : able) {
+            if (served && node.getWaiting() && node.getDuty() == Duty.STANDBY) {
+                continue;
+            }
             Duty duty = wanted.contains(Spread.name(node))
                     ? Duty.LISTED
                     : able.size() > ALL_UP_TO && mayStandBy(node, nowNanos) ? Duty.STANDBY : Duty.UNLISTED;

@@ -66,8 +66,8 @@ final class Planner {
         this.consensus = consensus;
         pace = new Pace(MICROSECONDS.toNanos(settings.feedMicros()));
         loads = new RegionLoads(state, roster);
-        replicas = new Replicas(state, roster, commits, nowNanos);
-        primaries = new Primaries(state, roster, commits, nowNanos);
+        replicas = new Replicas(state, roster, commits, loads.newcomers, nowNanos);
+        primaries = new Primaries(state, roster, commits, loads.newcomers, nowNanos);
         regions = new RegionLifecycle(state, loads);
         stragglers = new Stragglers(state, roster);
         gateways = new Gateways(state, roster, nowNanos);
@@ -89,6 +89,7 @@ final class Planner {
         Reconfiguration.Builder change = Reconfiguration.newBuilder();
         roster.plan(change, nowNanos);
         lossNanos = change.getRemovedCount() > 0 ? nowNanos : lossNanos;
+        loads.newcomers.admit(change);
         gateways.admit(change);
         Relays.admit(state, change);
         // In a large cluster changes are gathered, since each sends every gateway the whole map.
@@ -137,8 +138,9 @@ final class Planner {
         if (!roster.patience().crowded()) {
             stragglers.plan(present, consensus.voters(), pace.nanos(), change);
         }
+        loads.newcomers.plan(present, change);
         gateways.plan(change, consensus.voters(), nowNanos);
-        voters.steer(nowNanos);
+        voters.steer(loads.newcomers, nowNanos);
         if (change.getShardsCount() == 0) {
             primaries.balance(change, replicas.plan(change, nowNanos), nowNanos);
         }
@@ -156,10 +158,12 @@ final class Planner {
     }
 
     private boolean isCatchingUp(List<Presence> present, long nowNanos) {
-        return nowNanos - lossNanos < CATCH_UP_NANOS
-                && present.stream()
-                        .flatMap(presence -> presence.hosts.values().stream())
-                        .anyMatch(host -> host.lagNanos() > LATE_NANOS + 2 * pace.feedNanos());
+        return nowNanos - lossNanos < CATCH_UP_NANOS && present.stream().anyMatch(this::isLate);
+    }
+
+    private boolean isLate(Presence member) {
+        return member.vitals.getGateway().getLateQueries() > 0
+                || member.hosts.values().stream().anyMatch(host -> host.lagNanos() > LATE_NANOS + 2 * pace.feedNanos());
     }
 
     private void reviewOutage(Reconfiguration.Builder change, long nowNanos) {

@@ -37,18 +37,24 @@ final class Primaries {
 
     /** Evening out can wait until a restarted node has compiled its code as a backup, and then goes shard by shard. */
     private static final long WARM_NANOS = SECONDS.toNanos(8);
+    /** A change of primary makes every host subscribe again, which can wait until a failover has been got over. */
+    private static final long RECOVERY_NANOS = SECONDS.toNanos(3);
 
     private final ClusterState state;
     private final Roster roster;
     private final Commits commits;
+    private final Newcomers newcomers;
     private final List<Watch> watches = new ArrayList<>();
     private final Map<String, Integer> ledByNode = new HashMap<>();
     private final Map<String, Long> stalledNanos = new HashMap<>();
+    private long failoverNanos;
 
-    Primaries(ClusterState state, Roster roster, Commits commits, long nowNanos) {
+    Primaries(ClusterState state, Roster roster, Commits commits, Newcomers newcomers, long nowNanos) {
         this.state = state;
         this.roster = roster;
         this.commits = commits;
+        this.newcomers = newcomers;
+        failoverNanos = nowNanos;
         state.shards().forEach(shard -> watches.add(new Watch(nowNanos)));
     }
 
@@ -67,6 +73,7 @@ final class Primaries {
                     .filter(node -> !node.getPeer().equals(primary))
                     .min(preference(shard, nowNanos));
             if (next.isPresent()) {
+                failoverNanos = nowNanos;
                 if (!gone) {
                     stalledNanos.put(primary.getNode(), nowNanos);
                 }
@@ -97,11 +104,14 @@ final class Primaries {
             if (next.isEmpty()) {
                 continue;
             }
-            if (state.isResting(primary) || unwanted.contains(Spread.name(primary))) {
+            boolean replaced = unwanted.contains(Spread.name(primary))
+                    && !newcomers.includes(next.get().getPeer());
+            if (state.isResting(primary) || replaced) {
                 promote(shard, next.get(), Spread.name(primary) + " hands it over", change);
             } else if (!evened
                     && led(primary) > led(next.get()) + 1
-                    && hasFollowed(next.get(), shard, WARM_NANOS, nowNanos)) {
+                    && hasFollowed(next.get(), shard, WARM_NANOS, nowNanos)
+                    && (shard.getCut().getLength() == 0 || nowNanos - failoverNanos > RECOVERY_NANOS)) {
                 evened = shard.getCut().getLength() > 0;
                 promote(shard, next.get(), Spread.name(primary) + " had more than its share", change);
             }
@@ -124,6 +134,7 @@ final class Primaries {
     private Comparator<NodeRecord> preference(ShardRecord shard, long nowNanos) {
         return Comparator.<NodeRecord, Boolean>comparing(node -> unfit(node, nowNanos))
                 .thenComparing(node -> !hasFollowed(node, shard, SEASONED_NANOS, nowNanos))
+                .thenComparing(node -> newcomers.includes(node.getPeer()))
                 .thenComparingInt(this::led);
     }
 

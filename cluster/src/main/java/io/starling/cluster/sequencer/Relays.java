@@ -41,6 +41,7 @@ final class Relays {
                     // A node that was ever slow goes last, and one that has just joined displaces none of its size.
                     .sorted(Comparator.comparing(NodeRecord::getDrain)
                             .thenComparingLong(NodeRecord::getSlowUntil)
+                            .thenComparing(NodeRecord::getWaiting)
                             .thenComparing(node -> central.contains(Spread.name(node)))
                             .thenComparingInt(node -> -node.getHosts())
                             .thenComparingLong(NodeRecord::getAdmission))

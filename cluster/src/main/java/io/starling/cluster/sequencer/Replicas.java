@@ -30,6 +30,7 @@ final class Replicas {
     private final ClusterState state;
     private final Roster roster;
     private final Commits commits;
+    private final Newcomers newcomers;
     private final LedgerNodes ledgerNodes;
     private final Map<String, Integer> copiesByNode = new HashMap<>();
 
@@ -39,10 +40,11 @@ final class Replicas {
     /** The shards that are taking a new copy. */
     private int copying;
 
-    Replicas(ClusterState state, Roster roster, Commits commits, long nowNanos) {
+    Replicas(ClusterState state, Roster roster, Commits commits, Newcomers newcomers, long nowNanos) {
         this.state = state;
         this.roster = roster;
         this.commits = commits;
+        this.newcomers = newcomers;
         ledgerNodes = new LedgerNodes(state, roster, nowNanos);
     }
 
@@ -119,6 +121,9 @@ final class Replicas {
 
     private void add(ShardRecord shard, String node, List<String> wanted, Reconfiguration.Builder change) {
         int live = liveCopies(shard);
+        if (live >= COPIES && newcomers.areArriving() && !isBeingDrained(shard)) {
+            return; // Where the copies belong changes with each newcomer, and they have enough to do.
+        }
         int limit = live < 2 ? Shards.COUNT : live < COPIES ? REPAIRS_AT_ONCE : MOVES_AT_ONCE;
         if ((copying < limit || shard.getCut().getLength() == 0) && mayAdd(node, shard, wanted)) {
             LOG.debug("Adding a copy of shard {} on {}", shard.getNumber(), node);
@@ -166,6 +171,12 @@ final class Replicas {
     private boolean catchingUp(String node, ShardRecord shard) {
         Presence presence = roster.of(node);
         return presence != null && !presence.follows(shard);
+    }
+
+    private boolean isBeingDrained(ShardRecord shard) {
+        return shard.getShard().getReplicasList().stream()
+                .map(state.members()::get)
+                .anyMatch(node -> node != null && node.getDrain() == NodeRecord.Drain.FULL);
     }
 
     private int liveCopies(ShardRecord shard) {

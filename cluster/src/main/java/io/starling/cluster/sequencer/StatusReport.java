@@ -156,6 +156,9 @@ final class StatusReport {
         if (member.getSlowUntil() > state.snapshot()) {
             problems.add("Node " + name + " has been slow or silent, so it gets no work for now.");
         }
+        if (member.getWaiting() && (member.getSlowUntil() == 0 || member.getDuty() == NodeRecord.Duty.STANDBY)) {
+            problems.add("Node " + name + " has joined under load, and waits for its turn to take work.");
+        }
         Presence presence = roster.of(name);
         if (presence != null) {
             addReports(presence, status);

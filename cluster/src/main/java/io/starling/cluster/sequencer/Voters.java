@@ -30,13 +30,15 @@ final class Voters {
         this.self = self;
     }
 
-    void steer(long nowNanos) {
+    void steer(Newcomers newcomers, long nowNanos) {
         List<String> voters = consensus.voters();
         NodeRecord own = state.members().get(self);
         Optional<String> successor = voters.stream()
-                .filter(voter -> state.members().containsKey(voter)
-                        && !state.isResting(state.members().get(voter)))
-                .min(Comparator.comparingLong(voter -> roster.silentNanos(voter, nowNanos)));
+                .map(state.members()::get)
+                .filter(voter -> voter != null && !state.isResting(voter))
+                .min(Comparator.<NodeRecord, Boolean>comparing(voter -> newcomers.includes(voter.getPeer()))
+                        .thenComparingLong(voter -> roster.silentNanos(Spread.name(voter), nowNanos)))
+                .map(Spread::name);
         if (own != null && state.isResting(own) && successor.isPresent()) {
             consensus.handOver(successor.get());
         } else {

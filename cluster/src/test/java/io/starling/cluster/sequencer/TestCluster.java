@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.ClusterStatus;
@@ -12,6 +13,7 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
@@ -119,6 +121,22 @@ final class TestCluster {
         List<Long> seqs = new ArrayList<>();
         answers.get(0).getMembersList().forEach(member -> seqs.add(member.getSeq()));
         return seqs;
+    }
+
+    /** Opens a stream with no queries, whose frames nobody reads. */
+    void subscribe(int node) {
+        nodes.get(name(node)).ports().orElseThrow().queries().open(new QueryPort.Subscriber() {
+            @Override
+            public void frame(ByteString frame) {}
+
+            @Override
+            public long backlogBytes() {
+                return 0;
+            }
+
+            @Override
+            public void ended(String reason) {}
+        });
     }
 
     Optional<String> refusal(String node) {
