@@ -48,10 +48,23 @@ cache misses when they were read again. These are later runs, on two nodes and f
 | Encoded, in one array (`b8bcc52`) | 405 | 148 | 207 | 189 |
 | Encoded, with its JSON made on arrival (`944993e`, kept) | 393, then 300 | 101, then 142 | 197, then 146 | 121, then 116 |
 
-A reader that only counts bytes got the line after 349 to 422 ms with the first, and 284 to 369 ms with the second. **The
-gap stays at two to four times.** The line is 24 MB, and cannot begin before the result is whole, since a member may still
-leave. Each member is also an object that the collector copies. Pages of members in the order of their arrival would
-remove that and the misses, and were not built.
+A reader that only counts bytes got the line after 349 to 422 ms with the first, and 284 to 369 ms with the second. The
+line is 24 MB, and cannot begin before the result is whole, since a member may still leave.
+
+The next guess was the collector and the cache misses, to be mended by pages of members. A profile on a quiet machine said
+otherwise: making the JSON was 60% of the worker's time, mostly the generator's names and state, the table of keys 20%,
+and writing the line 13%. The gateway sends the next piece only when the last is done, so the 60% was on the way.
+Members now go into a byte array without the generator. Pages were not built.
+
+One node on 8 cores and the caller on 4 others; the median of 7 watches of all 200,000, in each of two runs:
+
+| Members are written | HTTP's first byte, ms | Its last byte | The line as a Java string | gRPC, ms |
+|---|---|---|---|---|
+| By the generator (`88ed794`) | 94, 94 | 133, 138 | 145, 156 | 69, 69 |
+| Into an array (kept) | 71, 73 | 112, 104 | 126, 127 | 66, 63 |
+
+**The line now starts within 10 ms of gRPC's last frame, and ends at 1.7 times its time.** The rest is 24 MB through the socket and the
+caller's HTTP library. Half of the earlier gap came from the busy machine.
 
 ## Cost
 - **HTTP writes.** A `curl` of 1,000,000 updates (168 MB) took 2.1 to 3.0 s over three runs. In the first, the workers and
