@@ -16,6 +16,7 @@ record Machine(int cores, long memoryMb) {
     private static final int PACKED_NODES_PER_CORE = 12;
     private static final int LEAST_CROWD = 32;
     private static final int CROWD_LEDGER_NODES = 3;
+    private static final int ENOUGH_CENTRAL_CORES = 4;
     private static final long LEAST_HEAP_MB = 768;
 
     /** Room for a fifth of the full load. A heap that must grow to it collects all the while. Idle, it is not touched. */
@@ -62,10 +63,13 @@ record Machine(int cores, long memoryMb) {
         return new Launch(options, environment, crowd && !central);
     }
 
-    /** Central nodes carry all the clients' traffic however many nodes there are, so they keep a larger share. */
+    /**
+     * Central nodes carry all the clients' traffic however many nodes there are, so the gateways divide the cores among
+     * themselves. That is rounded up, since with over a core each they get loads that a small node cannot carry.
+     */
     private int coresOf(boolean central, int nodes) {
-        int least = central ? Math.min(4, cores / Layout.MOST_GATEWAYS) : 1;
-        // With more than a core each, nodes get loads that a small node's collector cannot carry.
-        return Math.max(central && nodes < cores ? 2 : 1, Math.max(least, cores / nodes));
+        int gateways = Math.min(nodes, Layout.MOST_GATEWAYS);
+        int least = central ? Math.min(ENOUGH_CENTRAL_CORES, (cores + gateways - 1) / gateways) : 1;
+        return Math.max(least, cores / nodes);
     }
 }
