@@ -10,6 +10,7 @@ import io.starling.bench.city.Plan;
 import io.starling.bench.city.Scenario;
 import io.starling.bench.oracle.Verdict;
 import io.starling.bench.record.Measurements;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
@@ -122,10 +123,10 @@ public final class Figures {
         List<RegionStatus> serving = status.getRegionsList().stream()
                 .filter(region -> region.getPhase().equals("serving"))
                 .toList();
-        var busy = nodes.stream()
-                .flatMap(node -> node.getHostsList().stream())
-                .mapToDouble(HostStatus::getBusy)
-                .summaryStatistics();
+        List<HostStatus> hosts =
+                nodes.stream().flatMap(node -> node.getHostsList().stream()).toList();
+        var busy = hosts.stream().mapToDouble(HostStatus::getBusy).summaryStatistics();
+        var cpu = hosts.stream().mapToDouble(HostStatus::getCpu).summaryStatistics();
         json.put("count", serving.size())
                 .put("nodes", nodes.size())
                 .put(
@@ -143,7 +144,8 @@ public final class Figures {
                 .put("crossingsPerSecond", all.get(Count.CROSSINGS) / seconds)
                 .put("placed", all.get(Count.NEW_REGIONS))
                 .put("meanHostBusy", round(busy.getAverage()))
-                .put("busiestHostOverMean", busy.getAverage() > 0 ? round(busy.getMax() / busy.getAverage()) : 0)
+                .put("busiestHostOverMean", mostOverMean(busy))
+                .put("busiestHostCpuOverMean", mostOverMean(cpu))
                 .put("paceMs", status.getPaceMicros() / 1000.0);
         if (nodes.size() > 20) {
             return; // The list would bury the other figures.
@@ -164,6 +166,10 @@ public final class Figures {
                                     .mapToDouble(HostStatus::getBusy)
                                     .sum()));
         }
+    }
+
+    private static double mostOverMean(DoubleSummaryStatistics values) {
+        return values.getAverage() > 0 ? round(values.getMax() / values.getAverage()) : 0;
     }
 
     private void putOverload(ObjectNode json) {

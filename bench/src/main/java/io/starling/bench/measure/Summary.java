@@ -19,7 +19,7 @@ public final class Summary {
             Stale         share {/staleShare}, longest {/longestStaleMs} ms; longest gap in acks {/longestAckGapMs} ms
             Servers       {/serverCores} cores, {/serverResidentMb} MB, {/messagesPerSecond} messages/s
             Regions       {/regions/count} on {/regions/loadedNodes} of {/regions/nodes} nodes, \
-            busiest thread {/regions/busiestHostOverMean} times the mean, {/regions/placed} newly placed
+            busiest thread {/regions/busiestHostCpuOverMean} times the mean CPU ({/regions/busiestHostOverMean} with its waits), {/regions/placed} newly placed
             Borders       {/regions/crossingsPerSecond} crossings/s, {/regions/borderQueries} queries on them
             Client        {/clientCores} cores, {/clientLibraryCores} of them in the library; \
             at most {/longestGeneratorLagMs} ms behind

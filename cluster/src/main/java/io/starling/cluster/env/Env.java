@@ -41,6 +41,11 @@ public interface Env {
     /** The share of the last second or so that the actor's thread worked. */
     float busy();
 
+    /** The share of a core that the thread used in the last few seconds. Unlike {@link #busy} it counts no waits. */
+    default float cpu() {
+        return busy();
+    }
+
     /** The actor's own folder. */
     Disk disk();
 

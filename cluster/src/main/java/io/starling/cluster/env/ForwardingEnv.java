@@ -57,6 +57,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public float cpu() {
+        return env.cpu();
+    }
+
+    @Override
     public Disk disk() {
         return env.disk();
     }

@@ -122,7 +122,7 @@ public final class RegionHost implements Actor {
 
     private void report() {
         reportDue = false;
-        HostReport.Builder report = HostReport.newBuilder().setBusy(env.busy());
+        HostReport.Builder report = HostReport.newBuilder().setBusy(env.busy()).setCpu(env.cpu());
         long objects = 0;
         long parts = 0;
         for (HostedRegion region : regions.values()) {

@@ -182,6 +182,7 @@ final class StatusReport {
             long behindMs = host == null ? 0 : NANOSECONDS.toMillis(host.lagNanos());
             status.addHosts(HostStatus.newBuilder()
                     .setBusy(host == null ? 0 : host.report().getBusy())
+                    .setCpu(host == null ? 0 : host.report().getCpu())
                     .setBehindMs((int) behindMs));
             if (behindMs > LATE_MS) {
                 problems.add("Region host " + number + " of " + status.getName() + " is " + behindMs + " ms behind.");

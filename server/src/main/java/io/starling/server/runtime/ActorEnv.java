@@ -165,6 +165,11 @@ final class ActorEnv implements Env {
     }
 
     @Override
+    public float cpu() {
+        return loop.cpu.share();
+    }
+
+    @Override
     public Disk disk() {
         if (disk == null) {
             disk = platform.diskOf.apply(name);

@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 final class ActorLoop extends SingleThreadIoEventLoop {
     private static final double BUSY_MEMORY_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(700);
 
+    final ThreadCpu cpu = new ThreadCpu();
+
     private final List<ActorEnv> actors = new ArrayList<>();
     private boolean working;
     private long workStartNanos;
