@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -175,7 +176,7 @@ final class Roster {
 
     /** How long ago the leader was last in touch with a majority. Only meaningful while {@link #hearsMajority}. */
     long majorityAgeNanos(long nowNanos) {
-        List<String> counted = counted();
+        List<String> counted = counted(nowNanos);
         return counted.stream()
                 .filter(heard::containsKey)
                 .mapToLong(member -> nowNanos - Objects.requireNonNull(heard.get(member)).contactNanos)
@@ -200,7 +201,7 @@ final class Roster {
     private boolean mostAreHeard(long nowNanos) {
         long windowNanos = timeoutNanos();
         int count = 0;
-        List<String> counted = counted();
+        List<String> counted = counted(nowNanos);
         for (String member : counted) {
             Presence presence = heard.get(member);
             count += presence != null && nowNanos - presence.heardNanos <= windowNanos ? 1 : 0;
@@ -208,12 +209,16 @@ final class Roster {
         return counted.isEmpty() || 2 * count > counted.size();
     }
 
-    /** The members of which a majority is needed. */
-    private List<String> counted() {
-        return state.members().values().stream()
+    /** The nodes of which a majority is needed. Those that wait count too, since only a majority can admit them. */
+    private List<String> counted(long nowNanos) {
+        Stream<String> members = state.members().values().stream()
                 .filter(member -> !member.getLeaving())
-                .map(Spread::name)
-                .toList();
+                .map(Spread::name);
+        Stream<String> waiting = heard.entrySet().stream()
+                .filter(node -> !state.members().containsKey(node.getKey())
+                        && nowNanos - node.getValue().heardNanos < timeoutNanos())
+                .map(Map.Entry::getKey);
+        return Stream.concat(members, waiting).toList();
     }
 
     /** Admits new processes, removes silent ones, and records drains. */

@@ -134,6 +134,24 @@ class SequencerTest {
     }
 
     @Test
+    void aRemovedNodeThatReturnsMakesAMajorityWithTheOneThatIsLeft() {
+        var cluster = new TestCluster(3);
+        cluster.world.node(name(2)).pause();
+        cluster.await(s -> s.getNodesCount() == 2);
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
+        cluster.world.node(name(1)).crash();
+        cluster.world.runFor(World.millis(1_500));
+        assertThat(cluster.refusal(name(0))).isPresent();
+
+        cluster.world.node(name(2)).resume();
+
+        cluster.await(s -> cluster.refusal(name(0)).isEmpty());
+        cluster.world.runFor(World.millis(2_000));
+        assertThat(cluster.seqsNear(10)).hasSize(10);
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
     void aDrainedNodeHoldsNothing() {
         var cluster = new TestCluster(5);
         cluster.place(500, 10);
