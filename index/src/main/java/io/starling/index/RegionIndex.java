@@ -80,6 +80,11 @@ public final class RegionIndex {
         return queries.size();
     }
 
+    /** Those of its queries whose centre lies outside its box. */
+    public int guestQueries() {
+        return queries.guests();
+    }
+
     /**
      * Returns lines that divide the cost fairly and cross few queries, or none when none helps. One line takes well
      * under a millisecond, and a few dozen about one.

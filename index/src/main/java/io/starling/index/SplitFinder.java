@@ -1,6 +1,5 @@
 package io.starling.index;
 
-import io.starling.model.geo.Box;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -78,11 +77,10 @@ final class SplitFinder {
                 whole.add(table.place(slot), step);
             }
         }
-        Box box = fleet.grids.box;
         step = queries.handles() / samples + 1;
         for (int handle = 0; handle < queries.handles(); handle += step) {
             StandingQuery query = queries.find(handle);
-            if (query != null && box.contains(query.lonE7, query.latE7)) {
+            if (query != null && !queries.isGuest(query)) {
                 whole.add(Packed.of(query.lonE7, query.latE7), (int) (step * query.weight()));
             }
         }

@@ -24,6 +24,7 @@ final class StandingQueries {
     private @Nullable StandingQuery[] byHandle = {};
     private final IntArrayList freeHandles = new IntArrayList();
     private int size;
+    private int guests;
 
     /** Riders move by ending one query and starting another. Reuse keeps those from ageing on the heap. */
     private final List<NearestQuery> spares = new ArrayList<>();
@@ -48,6 +49,14 @@ final class StandingQueries {
 
     int size() {
         return size;
+    }
+
+    int guests() {
+        return guests;
+    }
+
+    boolean isGuest(StandingQuery query) {
+        return !fleet.grids.box.contains(query.lonE7, query.latE7);
     }
 
     void keepQuiet(int handle) {
@@ -90,6 +99,7 @@ final class StandingQueries {
         query.tag = tag;
         gathering.add(handle);
         size++;
+        guests += isGuest(query) ? 1 : 0;
         if (query.aheadSeconds > 0) {
             fleet.gridChoice.onLookAheadStarted(filter);
         }
@@ -105,6 +115,7 @@ final class StandingQueries {
         byHandle[handle] = null;
         freeHandles.add(handle);
         size--;
+        guests -= isGuest(query) ? 1 : 0;
         ungathered -= query.unfinished ? 1 : 0;
         if (query.aheadSeconds > 0) {
             fleet.gridChoice.onLookAheadEnded();

@@ -281,6 +281,17 @@ class RegionIndexTest {
     }
 
     @Test
+    void aQueryThatIsCentredOutsideTheBoxIsAGuest() {
+        var east = new CheckedRegion(new Box(LON + 1, LAT - 1_000, LON + 1_000, LAT + 1_000));
+        long guest = east.watch(nearest(1), ANYWHERE, false);
+        region.watch(nearest(1), ANYWHERE, false);
+        assertThat(east.index.guestQueries()).isOne();
+        assertThat(region.index.guestQueries()).isZero();
+        east.unwatch(guest);
+        assertThat(east.index.guestQueries()).isZero();
+    }
+
+    @Test
     void noSplitHelpsAPile() {
         for (int key = 0; key < 5_000; key++) {
             putWithin(key, key < 100 ? 100_000 : 0);

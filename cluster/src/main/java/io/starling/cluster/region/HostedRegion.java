@@ -155,6 +155,7 @@ final class HostedRegion implements RegionSink {
                 .setLost(isLost())
                 .setObjects(index.objects())
                 .setQueries(index.queries())
+                .setGuestQueries(index.guestQueries())
                 .setBusy((float) busy);
         if (!isReady() && expectedObjects >= 0) {
             report.setExpectedObjects(expectedObjects);

@@ -33,8 +33,6 @@ import org.slf4j.LoggerFactory;
 final class Balancer {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
-    private static final double MERGE_BELOW = 0.7;
-
     private static final int LEAST_OBJECTS_EACH = 16;
     private static final int LEAST_QUERIES_TO_MIRROR = 200;
     private static final int SAMPLES_TO_SPLIT = 1;
@@ -73,15 +71,17 @@ final class Balancer {
         }
         List<List<RegionRecord>> dearestFirst = new ArrayList<>(cells.values());
         dearestFirst.sort(Comparator.comparingDouble(cell -> -share(cell)));
-        dearestFirst.forEach(this::evacuate);
+        // A split also gets a region off its host, and one that is too large might not load anywhere whole.
         dearestFirst.forEach(this::divide);
+        dearestFirst.forEach(this::evacuate);
         dearestFirst.forEach(this::merge);
         supply(dearestFirst);
         level();
     }
 
     private void evacuate(List<RegionRecord> cell) {
-        if (cell.stream().map(draft::hostOf).anyMatch(host -> !host.fit && host.changing < CHANGES_PER_HOST)) {
+        if (cells.containsKey(cell.get(0).getPath())
+                && cell.stream().map(draft::hostOf).anyMatch(host -> !host.fit && host.changing < CHANGES_PER_HOST)) {
             replace(cell, Collections.nCopies(cell.size(), Part.like(cell.get(0), null)), "Moving away");
         }
     }
@@ -99,7 +99,7 @@ final class Balancer {
         List<Part> parts = tooLarge ? sizes.parts(first) : List.of();
         if (!parts.isEmpty()) {
             replace(cell, parts, "Splitting");
-        } else if (each > 0.9 * hostShare
+        } else if (each > Math.max(limit, 0.9 * hostShare)
                 && load.report.getQueries() >= LEAST_QUERIES_TO_MIRROR
                 && mirrors < draft.hosts.size()) {
             replace(cell, Collections.nCopies(mirrors + 1, Part.like(first, null)), "Mirroring");
@@ -121,7 +121,7 @@ final class Balancer {
         List<RegionRecord> both = Stream.concat(low.stream(), high.stream()).toList();
         double weight =
                 both.stream().mapToDouble(record -> loads.of(record).weight).sum();
-        if (share(both) < MERGE_BELOW * limit || weight < LEAST_WEIGHT_TO_SPLIT / 2) {
+        if (share(both) < sizes.least || weight < LEAST_WEIGHT_TO_SPLIT / 2) {
             Box box = Boxes.join(
                     Boxes.of(low.get(0).getRegion().getBounds()),
                     Boxes.of(high.get(0).getRegion().getBounds()));
@@ -143,16 +143,17 @@ final class Balancer {
         List<RegionRecord> givers = dearestFirst.stream()
                 .filter(cell -> cell.size() == 1 && loads.of(cell.get(0)).objects >= LEAST_OBJECTS_EACH / 4.0)
                 .map(cell -> cell.get(0))
-                .sorted(Comparator.comparingDouble(record -> -draft.hostOf(record).share))
                 .toList();
-        for (RegionRecord record : givers) {
+        for (RegionRecord record : givers.stream()
+                .sorted(Comparator.comparingDouble(record -> -draft.hostOf(record).share))
+                .toList()) {
             if (!idle.isEmpty() && draft.hostOf(record).peopled > 1 && mayGive(record)) {
                 replace(List.of(record), List.of(Part.like(record, idle.remove())), "Moving");
             }
         }
         for (RegionRecord record : givers) {
             // Smaller halves would be merged again.
-            if (!idle.isEmpty() && loads.share(record) > MERGE_BELOW * limit && mayGive(record)) {
+            if (!idle.isEmpty() && loads.share(record) > sizes.least && mayGive(record)) {
                 List<Part> halves = sizes.halves(record);
                 if (!halves.isEmpty()) {
                     idle.remove();
@@ -179,7 +180,7 @@ final class Balancer {
                 .filter(host -> host.changing == 0 && !host.isFull())
                 .sorted(Comparator.comparingDouble(host -> host.share))
                 .toList();
-        double tolerance = draft.hosts.size() > MANY_HOSTS ? 1.6 : 1.2;
+        double tolerance = draft.hosts.size() > MANY_HOSTS ? Math.max(1.6, limit / hostShare) : 1.2;
         int light = 0;
         for (int heavy = byShare.size() - 1; heavy > light && hasRoom(); heavy--) {
             Host from = byShare.get(heavy);

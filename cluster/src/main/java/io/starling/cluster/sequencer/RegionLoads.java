@@ -147,7 +147,10 @@ final class RegionLoads {
         double busy;
         double objects;
 
-        /** Objects, with each query counted as several. */
+        /**
+         * Objects, with each query counted as several. A query counts only at its centre: both halves of a small region
+         * keep most of its guests, so with those a split would leave two regions nearly as heavy as the one.
+         */
         double weight;
 
         /** The reports taken since the region became mature. */
@@ -166,7 +169,8 @@ final class RegionLoads {
                 // The first reports still count the time that loading took.
                 busy += (next.getBusy() - busy) * (busy == 0 ? 1 : samples > 2 ? SMOOTHING : 0);
                 objects = next.getObjects();
-                weight = next.getObjects() + OBJECTS_PER_QUERY * next.getQueries();
+                weight =
+                        next.getObjects() + OBJECTS_PER_QUERY * Math.max(0, next.getQueries() - next.getGuestQueries());
             } else if (next.getReady() || next.getExpectedObjects() >= LEAST_EXPECTED_OBJECTS) {
                 double more = Math.max(0, Math.max(next.getObjects(), next.getExpectedObjects()) - objects);
                 objects += more;

@@ -27,14 +27,22 @@ final class RegionSizes {
 
     private static final double REGIONS_PER_HOST_WHEN_MANY = 1.1;
 
-    /** Regions end up between half the limit and all of it, so this still leaves one for each host. */
-    private static final double REGIONS_PER_HOST_WHEN_CROWDED = 0.8;
+    /**
+     * A crowded host's work is mostly waking up, whatever it holds, and counts of a few dozen are noisy. So the limit is
+     * far off, and it is the hosts with nothing that get the regions split, until each has one.
+     */
+    private static final double REGIONS_PER_HOST_WHEN_CROWDED = 0.5;
+
+    private static final double MERGE_BELOW = 0.7;
 
     /** Below this weight a region splits only so that every host has one. */
     private static final double SMALL_WEIGHT = 3_000;
 
     final double hostShare;
     final double limit;
+
+    /** Two halves merge below this. It is less than a host's share, or their merging would leave a host with nothing. */
+    final double least;
 
     private final RegionLoads loads;
 
@@ -47,6 +55,7 @@ final class RegionSizes {
         limit = Math.max(
                 hostShare / (hosts > MANY_HOSTS ? whenMany : regionsPerHost),
                 Math.min(0.9 * hostShare, SMALL_WEIGHT / Math.max(1, loads.totalWeight())));
+        least = MERGE_BELOW * Math.min(limit, hostShare);
     }
 
     /** Two parts, or none if no line helps. */
