@@ -9,10 +9,14 @@ import io.starling.cluster.wire.Roster;
  */
 final class GrowthNote {
     private final Notes notes;
+    private final Warnings warnings;
+    private final boolean soleSeed;
     private boolean current;
 
-    GrowthNote(Notes notes) {
+    GrowthNote(Notes notes, Warnings warnings, boolean soleSeed) {
         this.notes = notes;
+        this.warnings = warnings;
+        this.soleSeed = soleSeed;
     }
 
     /** Whether the note has been written since the node started or was last alone. */
@@ -24,6 +28,10 @@ final class GrowthNote {
     void write(long group, Roster grown) {
         notes.write(name(group), grown.getIndex());
         current = true;
+        if (soleSeed) {
+            warnings.once("This node was once the whole cluster, and has no other seed. Keep " + place(group)
+                    + " when you roll its data folder back, or give it three --seeds for its next start.");
+        }
     }
 
     /** A group of two is down to one voter while it replaces the other's disk, and then grows again. */
@@ -31,11 +39,18 @@ final class GrowthNote {
         current = false;
     }
 
-    boolean isNewerThan(long group, Roster own) {
-        return notes.read(name(group)).orElse(0) > own.getIndex();
+    /** Whether the disk's roster is from before the note, which it then tells the operator. */
+    boolean outdates(long group, Roster own) {
+        boolean outdated = notes.read(name(group)).orElse(0) > own.getIndex();
+        if (outdated) {
+            warnings.once("This node's disk is from when it was the only voter, and its cluster has grown since. It"
+                    + " waits for the others to call. If they are gone for good, delete " + place(group)
+                    + " to go on alone from this disk.");
+        }
+        return outdated;
     }
 
-    String place(long group) {
+    private String place(long group) {
         return notes.place(name(group));
     }
 

@@ -16,14 +16,11 @@ import io.starling.cluster.wire.Seat;
 import io.starling.cluster.wire.Standing;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides this node's place in the Raft group. A node is in one of four states:
@@ -53,12 +50,12 @@ public final class RaftConsensus implements Consensus {
     private final RaftFile file;
     private final GrowthNote growth;
     private final long startedNanos;
-    private final Map<String, Long> emptySeeds = new TreeMap<>();
+    private final Founders founders;
+    private final Warnings warnings = new Warnings();
     private @Nullable Recovery recovery;
     private @Nullable RaftMember member;
     private @Nullable String announcedLeader;
     private boolean ticking;
-    private boolean warned;
 
     /** An id that this process made up and has not used, so that no forgotten vote can bear it. Else 0. */
     private long freshId;
@@ -75,7 +72,8 @@ public final class RaftConsensus implements Consensus {
         this.mayVote = mayVote;
         this.machine = machine;
         this.file = new RaftFile(env.disk());
-        this.growth = new GrowthNote(env.notes());
+        this.growth = new GrowthNote(env.notes(), warnings, seeds.stream().allMatch(self::equals));
+        this.founders = new Founders(self, this.seeds, warnings);
         this.startedNanos = env.nanos();
         if (group() != 0 && seat().getId() != 0) {
             recover();
@@ -86,10 +84,8 @@ public final class RaftConsensus implements Consensus {
             }
             keepTicking();
         } else if (group() == 0 && seeds.isEmpty()) {
-            LoggerFactory.getLogger(RaftConsensus.class)
-                    .warn(
-                            "This node is the only seed and its folder is empty,"
-                                    + " so it waits for its cluster to call. To make a new cluster instead, start it once with --found.");
+            warnings.once("This node is the only seed and its folder is empty, so it waits for its cluster to call."
+                    + " To make a new cluster instead, start it once with --found.");
         }
     }
 
@@ -167,7 +163,7 @@ public final class RaftConsensus implements Consensus {
                     from,
                     from);
             if (claim().getIndex() > 0 || !heard.hasSettled()) {
-                warnOnce("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
+                warnings.once("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
                 return;
             }
             standBy(heard); // Our own founding came to nothing.
@@ -188,8 +184,8 @@ public final class RaftConsensus implements Consensus {
         boolean answersProbe = heard.getEcho() == env.incarnation();
         if (heard.getGroup() != 0) {
             onGroup(from, heard);
-        } else if (founding() && answersProbe) {
-            onEmptySeed(from, heard);
+        } else if (founding() && answersProbe && founders.add(from, heard)) {
+            tryToFound();
         }
         if (recovery != null) {
             recovery.onStanding(from, heard, answersProbe);
@@ -237,26 +233,14 @@ public final class RaftConsensus implements Consensus {
         }
     }
 
-    private void onEmptySeed(String from, Standing heard) {
-        if (!heard.getSeedsList().equals(seeds)) {
-            warnOnce("No cluster can be founded: node " + from + " has the seeds " + heard.getSeedsList()
-                    + " and this node has " + seeds + ". Give every seed the same list.");
-            return;
-        }
-        emptySeeds.put(from, heard.getSeat());
-        tryToFound();
-    }
-
     private void tryToFound() {
-        emptySeeds.put(self, seat().getId());
-        if (!self.equals(seeds.get(0)) || !emptySeeds.keySet().containsAll(seeds) || !hasListened()) {
+        Optional<Roster> roster = founders.roster(seat());
+        if (roster.isEmpty() || !hasListened()) {
             return;
         }
-        var founders = Roster.newBuilder();
-        emptySeeds.forEach((node, id) -> founders.addVoters(Rosters.seat(node, id)));
         Standing group = Standing.newBuilder()
                 .setGroup(env.random().nextLong() | 1)
-                .setFounders(founders)
+                .setFounders(roster.get())
                 .build();
         sitDown(group, seat().getId(), true);
     }
@@ -322,16 +306,9 @@ public final class RaftConsensus implements Consensus {
     }
 
     private boolean mayLeadAlone(Recovery comparison) {
-        if (!hasListened() || !comparison.heardFromAll(seeds)) {
-            return false;
-        }
-        boolean outgrown = growth.isNewerThan(group(), file.last().getRoster());
-        if (outgrown) {
-            warnOnce("This node's disk is from when it was the only voter, and its cluster has grown since. It waits"
-                    + " for the others to call. If they are gone for good, delete " + growth.place(group())
-                    + " to go on alone from this disk.");
-        }
-        return !outgrown;
+        return hasListened()
+                && comparison.heardFromAll(seeds)
+                && !growth.outdates(group(), file.last().getRoster());
     }
 
     private void start(Claim floor, boolean campaign) {
@@ -452,17 +429,6 @@ public final class RaftConsensus implements Consensus {
                 && Forks.isAlone(self, file.identity().getFounders())
                 && seated.voters().size() > 1) {
             growth.write(group(), file.last().getRoster());
-            if (seeds.stream().allMatch(self::equals)) {
-                warnOnce("This node was once the whole cluster, and has no other seed. Keep " + growth.place(group())
-                        + " when you roll its data folder back, or give it three --seeds for its next start.");
-            }
-        }
-    }
-
-    private void warnOnce(String warning) {
-        if (!warned) {
-            warned = true;
-            LoggerFactory.getLogger(RaftConsensus.class).warn(warning);
         }
     }
 }

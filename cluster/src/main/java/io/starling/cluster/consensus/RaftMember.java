@@ -9,10 +9,8 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
-import io.microraft.report.RaftGroupMembers;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.starling.cluster.consensus.RaftCodec.Endpoint;
@@ -46,10 +44,8 @@ final class RaftMember implements RaftThread.Owner {
             .setRaftNodeReportPublishPeriodSecs(1_000_000)
             .build();
 
-    private static final long SILENT_LIBRARY_MILLIS = 400L * RaftThread.SPEED;
     private static final long ELECTION_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
     private static final int MAX_JITTER_DOUBLINGS = 5;
-    private static final int CURRENT_WITHIN_ENTRIES = 8;
 
     private final Consensus.Machine machine;
     private final Runnable announce;
@@ -58,6 +54,7 @@ final class RaftMember implements RaftThread.Owner {
     private final RaftLink link;
     private final RaftNodeImpl node;
     private final RaftState state;
+    private final Peers peers;
 
     /** Exists while the machine has been told that it leads. */
     private @Nullable Steering steering;
@@ -89,6 +86,7 @@ final class RaftMember implements RaftThread.Owner {
                 .setStateMachine(callbacks)
                 .build();
         this.state = node.state();
+        this.peers = new Peers(self, state, thread);
     }
 
     void stretchTimers(int times) {
@@ -142,8 +140,8 @@ final class RaftMember implements RaftThread.Owner {
     void handOver(String name) {
         thread.submit(() -> {
             if (steering != null && node.getStatus() == RaftNodeStatus.ACTIVE && !name.equals(self.getNode())) {
-                roster().getVotersList().stream()
-                        .filter(voter -> voter.getNode().equals(name) && health(voter) == Health.CURRENT)
+                peers.roster().getVotersList().stream()
+                        .filter(voter -> voter.getNode().equals(name) && peers.health(voter) == Health.CURRENT)
                         .findFirst()
                         .ifPresent(this::beginHandOver);
             }
@@ -157,7 +155,7 @@ final class RaftMember implements RaftThread.Owner {
 
     /** An offer that answers an older roster says nothing of the seat that its node may have taken since. */
     void onOffer(Seat offer, long rosterIndex) {
-        if (steering != null && rosterIndex == roster().getIndex()) {
+        if (steering != null && rosterIndex == peers.roster().getIndex()) {
             steering.onOffer(offer);
             tick();
         }
@@ -166,11 +164,7 @@ final class RaftMember implements RaftThread.Owner {
     /** The node has restarted or lost its seat, so what it once acknowledged may be gone. */
     void doubt(String name) {
         if (leads()) {
-            state.leaderState().getFollowerStates().forEach((member, follower) -> {
-                if (((Endpoint) member).node().equals(name)) {
-                    follower.matchIndex(0);
-                }
-            });
+            peers.forgetAcknowledgements(name);
         }
     }
 
@@ -180,10 +174,7 @@ final class RaftMember implements RaftThread.Owner {
         }
         Set<String> lagging = new TreeSet<>(steering.wanted());
         lagging.addAll(voters());
-        roster().getVotersList().stream()
-                .filter(voter -> state.committedGroupMembers().isVotingMember(RaftCodec.endpoint(voter)))
-                .filter(voter -> health(voter) == Health.CURRENT)
-                .forEach(voter -> lagging.remove(voter.getNode()));
+        peers.currentVoters().forEach(lagging::remove);
         return List.copyOf(lagging);
     }
 
@@ -231,7 +222,7 @@ final class RaftMember implements RaftThread.Owner {
         return Optional.of(Claim.newBuilder()
                 .setTerm(state.term())
                 .setIndex(state.commitIndex())
-                .setRoster(roster())
+                .setRoster(peers.roster())
                 .build());
     }
 
@@ -241,8 +232,8 @@ final class RaftMember implements RaftThread.Owner {
         if (steering != null) {
             nodes.addAll(steering.wanted());
         }
-        for (Seat seat : Rosters.everyone(roster())) {
-            if (seat.equals(self) || (leads() && health(seat) == Health.CURRENT)) {
+        for (Seat seat : Rosters.everyone(peers.roster())) {
+            if (seat.equals(self) || (leads() && peers.health(seat) == Health.CURRENT)) {
                 nodes.remove(seat.getNode());
             } else {
                 nodes.add(seat.getNode());
@@ -252,29 +243,11 @@ final class RaftMember implements RaftThread.Owner {
         return nodes;
     }
 
-    private Roster roster() {
-        RaftGroupMembers members = state.effectiveGroupMembers();
-        return RaftCodec.roster(members.getLogIndex(), members.getMembers(), members.getVotingMembers());
-    }
-
-    private Health health(Seat seat) {
-        if (seat.equals(self)) {
-            return Health.CURRENT;
-        }
-        FollowerState follower = state.leaderState().getFollowerState(RaftCodec.endpoint(seat));
-        if (thread.millis() - follower.responseTimestamp() > SILENT_LIBRARY_MILLIS) {
-            return Health.SILENT;
-        }
-        return follower.matchIndex() >= Math.max(1, state.commitIndex() - CURRENT_WITHIN_ENTRIES)
-                ? Health.CURRENT
-                : Health.CATCHING_UP;
-    }
-
     private void steer() {
         if (steering == null || node.getStatus() != RaftNodeStatus.ACTIVE) {
             return;
         }
-        Roster roster = roster();
+        Roster roster = peers.roster();
         Optional<Steering.Step> step = steering.next(roster);
         Optional<Seat> heir = steering.successor(roster);
         if (heir.isPresent()) {
@@ -330,7 +303,7 @@ final class RaftMember implements RaftThread.Owner {
         if (!leads() || ledTerm != state.term()) {
             stopLeading();
         } else if (steering == null) {
-            steering = new Steering(self, voters(), this::health);
+            steering = new Steering(self, voters(), peers::health);
             machine.onLeading(true);
         }
     }
