@@ -5,7 +5,6 @@ import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.region.PartialEntries;
-import io.starling.model.geo.Footprint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +24,6 @@ final class Publisher {
     private static final int MOST_HELD_MEMBERS = 8192;
     private static final int KEPT_CHANGE_BYTES = 1 << 20;
     private static final long RESEND_NANOS_PER_MEMBER = TimeUnit.MICROSECONDS.toNanos(5);
-    private static final long NARROWING_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Env env;
     private final Plans plans;
@@ -34,6 +32,7 @@ final class Publisher {
     private final Pieces pieces;
     private final NetChange netChange;
     private final Prefetcher prefetcher;
+    private final Certifier certifier;
     private final ChangeReader reader = new ChangeReader();
     private final ProtoBuffer change = new ProtoBuffer();
 
@@ -50,6 +49,7 @@ final class Publisher {
         pieces = plans.pieces;
         netChange = new NetChange(pieces);
         prefetcher = new Prefetcher(plans.parts, pieces);
+        certifier = new Certifier(env, plans);
     }
 
     /**
@@ -166,7 +166,7 @@ final class Publisher {
         boolean aligned = plan.aligned(frontier);
         if (plan.stream.slow()) {
             plans.abandon(plan);
-        } else if (aligned && plan.complete() && (plan.k == 0 || certify(plan))) {
+        } else if (aligned && plan.complete() && (plan.k == 0 || certifier.certify(plan))) {
             send(plan, false);
         } else if (aligned && plan.k == 0 && (plan.members() > MOST_HELD_MEMBERS || plan.published)) {
             send(plan, true); // Too large to hold until it is whole.
@@ -194,53 +194,6 @@ final class Publisher {
         } else if (plan.current) {
             plan.current = false;
             plan.stream.markLate(plan.query);
-        }
-    }
-
-    /** Also asks for a better plan when this one is tight or wasteful, and ends a new one that has failed. */
-    private boolean certify(Plan plan) {
-        NearestMerge merge = plan.merge;
-        int count = merge == null ? plan.parts[0].count : Math.min(plan.k, merge.size());
-        double lastMeters = merge == null ? plan.parts[0].lastMeters : count == 0 ? 0 : merge.meters(count - 1);
-        if (count == plan.k && lastMeters >= plan.leastMeters && lastMeters <= plan.mostMeters) {
-            return true;
-        }
-        StandingQuery query = plan.query;
-        Search search = query.search;
-        double needed = search.neededMeters(count, lastMeters);
-        if (merge == null && needed > Reach.tightAbove(search, plan.reachMeters)) {
-            extendReach(plan, needed);
-        }
-        boolean certified = needed <= plan.reachMeters;
-        if (certified && !plan.published) {
-            query.blindPlans = 0;
-            plans.reach.remember(search, needed);
-        }
-        plan.mostMeters = Reach.tightAbove(search, plan.reachMeters);
-        boolean wasteful = merge != null && Reach.farTooWide(search, plan.reachMeters, needed);
-        plan.leastMeters = merge == null ? 0 : wasteful ? Double.POSITIVE_INFINITY : needed / 2;
-        boolean improvable =
-                needed > plan.mostMeters || (wasteful && env.nanos() - plan.madeNanos > NARROWING_AGE_NANOS);
-        if (!certified && !plan.published) {
-            plans.end(plan);
-        }
-        if (improvable && (query.next == null || !plan.published) && query.stream.wantPlan(query)) {
-            query.reachMeters = count == plan.k
-                    ? Reach.ample(search, needed)
-                    : Reach.widened(search, plan.reachMeters, ++query.blindPlans);
-        }
-        return certified;
-    }
-
-    /** A plan's only part searches its whole region, so the plan reaches as far as the nearest border. */
-    private static void extendReach(Plan plan, double neededMeters) {
-        Search search = plan.query.search;
-        Footprint footprint = search.footprint();
-        double ample = Reach.ample(search, neededMeters);
-        if (Search.within(plan.parts[0].route.box, footprint, ample)) {
-            plan.reachMeters = Math.max(plan.reachMeters, ample);
-        } else if (neededMeters > plan.reachMeters && Search.within(plan.parts[0].route.box, footprint, neededMeters)) {
-            plan.reachMeters = neededMeters;
         }
     }
 
