@@ -9,7 +9,6 @@ import io.starling.api.v1.ShardStatus;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -179,20 +178,7 @@ final class StatusReport {
         List<T> all = items.toList();
         List<List<String>> rows = new ArrayList<>(List.of(List.of(headings.split("\\|"))));
         all.stream().limit(mostRows).map(toRow).forEach(rows::add);
-        int[] widths = new int[rows.get(0).size()];
-        for (List<String> row : rows) {
-            Arrays.setAll(
-                    widths, column -> Math.max(widths[column], row.get(column).length()));
-        }
-        text.append('\n');
-        for (List<String> row : rows) {
-            var line = new StringBuilder();
-            for (int column = 0; column < widths.length; column++) {
-                line.append(row.get(column))
-                        .append(" ".repeat(widths[column] + 2 - row.get(column).length()));
-            }
-            text.append(line.toString().stripTrailing()).append('\n');
-        }
+        text.append('\n').append(Columns.align(rows));
         more(all.size(), what);
     }
 
