@@ -1,6 +1,5 @@
 package io.starling.cli.remote;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Doubles;
 import io.starling.api.v1.Query;
 import io.starling.cli.trace.InputFile;
@@ -98,10 +97,11 @@ final class QueryOptions {
             double[] values = numbers(circle, "--circle LON,LAT,METERS", 3);
             return Queries.circle(values[0], values[1], values[2]);
         }
-        byte[] text = within != null
-                ? Bytes.concat(utf8("{\"within\":"), InputFile.read(within).content(), utf8("}"))
-                : utf8(Objects.requireNonNull(json));
-        return QueryReader.parse(text).toBuilder();
+        if (within != null) {
+            return Query.newBuilder()
+                    .setWithin(QueryReader.parseArea(InputFile.read(within).content()));
+        }
+        return QueryReader.parse(Objects.requireNonNull(json).getBytes(StandardCharsets.UTF_8)).toBuilder();
     }
 
     private static double[] numbers(String text, String form, int count) {
@@ -112,9 +112,5 @@ final class QueryOptions {
             throw BadInput.of("%s takes %d numbers with commas between, not %s", form, count, BadInput.quote(text));
         }
         return Doubles.toArray(numbers);
-    }
-
-    private static byte[] utf8(String text) {
-        return text.getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.server.api.json;
 
+import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Nearest;
@@ -28,6 +29,11 @@ public final class QueryReader {
         Query query = builder.build();
         QueryRules.check(query);
         return query;
+    }
+
+    /** Reads a GeoJSON document, whose area the caller must check as part of a query. */
+    public static Area parseArea(byte[] geoJson) {
+        return JsonInput.parse(geoJson, 0, geoJson.length, GeoJsonReader::read);
     }
 
     /** Reads the value of one of {@link #NAMES}. */

@@ -110,6 +110,15 @@ class ReadersTest {
     }
 
     @Test
+    void aGeoJsonFileIsReadOnItsOwn() {
+        assertThat(QueryReader.parseArea(bytes(POLYGON)))
+                .isEqualTo(within(POLYGON).getWithin());
+        assertThatThrownBy(() -> QueryReader.parseArea(bytes("`"))).hasMessageContaining("at byte 1:");
+        assertThatThrownBy(() -> QueryReader.parseArea(bytes(POLYGON + ",'sampleOneIn':2")))
+                .isInstanceOf(BadInput.class);
+    }
+
+    @Test
     void limitsAreNamed() {
         assertThatThrownBy(() -> within("{'coordinates':[[" + "[0,0],".repeat(Limits.CORNERS + 1)))
                 .hasMessageContaining("limit of 250000 corners");
