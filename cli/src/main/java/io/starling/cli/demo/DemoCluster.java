@@ -16,11 +16,13 @@ final class DemoCluster implements AutoCloseable {
 
     private final Path folder;
     private final LocalCluster cluster;
+    private final Sweeper sweeper;
     private boolean closed;
 
-    private DemoCluster(Path folder, LocalCluster cluster) {
+    private DemoCluster(Path folder, LocalCluster cluster) throws IOException {
         this.folder = folder;
         this.cluster = cluster;
+        sweeper = new Sweeper(LocalCluster.launcher(), folder);
     }
 
     static DemoCluster create(int nodes, int port) throws IOException {
@@ -73,5 +75,6 @@ final class DemoCluster implements AutoCloseable {
             throw new IOException("Interrupted. `starling down --dir " + folder + "` stops the nodes.", e);
         }
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+        sweeper.close();
     }
 }

@@ -51,6 +51,11 @@ public final class LocalCluster {
         return new LocalCluster(Files.createDirectories(folder).toRealPath(), layout);
     }
 
+    /** The script that runs this program. */
+    public static String launcher() {
+        return LocalNode.launcher();
+    }
+
     /** The addresses for clients, by node. */
     public List<String> gateways() {
         return layout.gateways();
