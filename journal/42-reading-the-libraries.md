@@ -20,7 +20,17 @@ slow readers of large answers could have filled the heap. It now counts against 
 ## What held
 Jackson's limits on depth, names and numbers give errors that name the byte, and huge exponents and 400,000 distinct names do
 no harm. Its faults with surrogates were mended before 2.23. The Raft store meets MicroRaft's contract, and the data
-folder syncs its directory after each creation, rename and deletion.
+folder syncs its directory after each creation, rename and deletion. So does `backup`. A failed sync stops the node and
+is never retried, since Linux may have dropped the pages by then. Where MicroRaft itself had to be amended is in
+[its own entry](05-raft-library.md).
+
+Geometry uses no library, so a running node was compared with two. The places crowded at the poles, the 180th meridian,
+antipodes and on a lattice of 1e-7 degrees.
+
+| Against | Compared | Differences |
+|---|---|---|
+| GeographicLib 2.1, on the same sphere | 150,000 distances and their order, about half with 120 s of look-ahead | 0.05 mm at most, which is JSON's rounding |
+| GEOS 3.14, `covers` | 1,000 polygons, a third with a hole, and 32,660 members | None |
 
 ## What stays
 gRPC's own buffers for a call are outside the heap and the budget: a window coming in, and 512 KiB and a message going out.
