@@ -39,5 +39,6 @@ Rarer faults are in [the next entry](07-rare-seeds.md).
 - It called an acknowledgement from a cut-off node a violation, although the write had committed before the cut and only
   a stalled thread had held the reply. It now judges by when a request arrived.
 - Two of three voters' clocks jumped 15 minutes or more ahead, snapshot time followed, and a mark's retry applied again
-  because its key had expired. That is not fixed. It is now a stated assumption, and the simulation stays within it.
+  because its key had expired. A running cluster no longer follows a jump. After a restart it is
+  [an assumption](44-the-length-of-an-outage.md), and the simulation stays within it.
 - Real loads merged almost no region in a run of a few seconds, so a quarter of the seeds distort the reported loads.

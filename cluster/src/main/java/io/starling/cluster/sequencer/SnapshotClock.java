@@ -6,6 +6,7 @@ import io.starling.cluster.env.Snapshots;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that no
@@ -56,9 +57,20 @@ final class SnapshotClock {
             // Of two middle clocks the earlier is taken, since only a clock that is ahead can expire anything.
             long error = offsets[(offsets.length - 1) / 2] + NANOSECONDS.toMicros(nowNanos) - time;
             long slew = (long) (elapsedMicros * MOST_SLEW);
-            time += last == null && error > 0 ? error : Math.max(-slew, Math.min(slew, error));
+            time += last == null && error > 0 ? takeOutage(error) : Math.max(-slew, Math.min(slew, error));
         }
         return Snapshots.next(state.snapshot(), time);
+    }
+
+    /** Clocks that went ahead during an outage look like a longer outage, and only the operator can know better. */
+    private long takeOutage(long micros) {
+        if (state.snapshot() != 0) {
+            LoggerFactory.getLogger(SnapshotClock.class)
+                    .info(
+                            "By the voters' clocks the cluster was down for {} s, which count towards expiry",
+                            micros / 1_000_000);
+        }
+        return micros;
     }
 
     private long[] offsets(List<String> voters) {
