@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
         description = {
             "Records light traffic through every gateway, and checks it against the promises.",
             "It uses ids and tags of its own, so it can run beside other traffic, and through any fault.",
+            "Your own queries see its 120 objects, unless their filters leave them out.",
             "Given one server, it finds the other gateways. Given several, it speaks to those directly."
         })
 public final class VerifyCommand implements Callable<Integer> {
