@@ -9,7 +9,6 @@ import java.util.List;
 
 /** Bounds how long the other gateways' queries stay stale when a whole cluster loses some nodes without a word. */
 final class LossDrill {
-
     private static final long BETWEEN_PROGRESS_NANOS = millis(100);
 
     private final World world;
@@ -19,7 +18,6 @@ final class LossDrill {
 
     /** Each gateway gets a query for the whole fleet, and so many others. */
     LossDrill(Cluster cluster, Inputs inputs, History history, List<String> victims, int others) {
-
         this.world = cluster.world;
         this.victims = victims;
         startNanos = world.nanos();
@@ -41,6 +39,10 @@ final class LossDrill {
 
     boolean ready() {
         return sessions.stream().allMatch(session -> session.freshSince(startNanos));
+    }
+
+    int gateways() {
+        return sessions.size();
     }
 
     /** Watches for so long, and then until every query is fresh again. Returns the longest stale spell. */

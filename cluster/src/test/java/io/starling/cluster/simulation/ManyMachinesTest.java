@@ -25,6 +25,9 @@ class ManyMachinesTest {
     private static final int NODES_EACH = Integer.getInteger("nodesEach", 1);
     private static final long LOSS_NANOS = millis(NODES_EACH == 1 ? 1_000 : 2_000);
     private static final long ZONE_NANOS = millis(5_000);
+    private static final long RETURN_NANOS = millis(12_000);
+    /** A zone's nodes rest, and then take work in turns. */
+    private static final long ZONE_RETURN_NANOS = millis(40_000);
 
     private final World world = new World(Long.getLong("seed", 1));
     private final TreeSet<String> relays = new TreeSet<>();
@@ -91,7 +94,14 @@ class ManyMachinesTest {
         awaitStatus();
         LossDrill homecoming = startDrill(victims, 0);
         world.network().heal();
-        homecoming.requireFresh(millis(12_000));
+        homecoming.requireFresh(victims.size() > NODES_EACH ? ZONE_RETURN_NANOS : RETURN_NANOS);
+        awaitStatus();
+        assertThat(cluster.status().getNodesCount())
+                .as("nodes after the return")
+                .isEqualTo(MACHINES * NODES_EACH);
+        assertThat(cluster.status().getProblemsList())
+                .as("what the return has yet to mend")
+                .isEmpty();
         System.out.printf("Without %s, stale for %d ms%n", role, staleNanos / 1_000_000);
     }
 
@@ -102,10 +112,14 @@ class ManyMachinesTest {
         LossDrill drill = startDrill(relay, 0);
         cluster.drain(DrainRequest.newBuilder().setNode(relay.get(0)));
         drill.requireFresh(millis(2_000));
+        relays.clear();
+        world.runFor(millis(200));
+        assertThat(relays).as("relays after the drain").isNotEmpty().doesNotContainAnyElementsOf(relay);
     }
 
     private LossDrill startDrill(List<String> victims, int queries) {
         var drill = new LossDrill(cluster, inputs, history, victims, queries);
+        assertThat(drill.gateways()).as("gateways that are watched").isPositive();
         await(drill::ready);
         return drill;
     }
