@@ -137,9 +137,10 @@ public final class FeedReader {
 
     /** Applies what has arrived. Between calls, every ready region holds exactly the last announced snapshot. */
     public void advance() {
-        if (regionsChanged) {
+        if (regionsChanged && !waitsForFeed()) {
             reconcile();
         }
+        long before = position;
         long complete = Long.MAX_VALUE;
         for (long snapshot : through) {
             complete = Math.min(complete, snapshot);
@@ -154,6 +155,9 @@ public final class FeedReader {
                 moveTo(snapshot);
             }
         }
+        if (regionsChanged && position > before) {
+            reconcile();
+        }
         long contentsBytes = CONTENTS_BYTES_PER_STEP + CONTENTS_BYTES_PER_CHANGE_BYTE * (queuedBytes - queuedBytes());
         for (RegionQueue region : regions.values()) {
             if (!region.ready && !region.applyThrough(position, contentsBytes)) {
@@ -161,6 +165,14 @@ public final class FeedReader {
                 return;
             }
         }
+    }
+
+    /**
+     * A new session passes over a snapshot that was on its way, and the gateways then wait for the next that all hosts
+     * hold. Where snapshots are far apart, a host that serves therefore changes its sessions just after one.
+     */
+    private boolean waitsForFeed() {
+        return periods > 1 && regions.values().stream().anyMatch(region -> region.ready);
     }
 
     private long queuedBytes() {

@@ -15,6 +15,7 @@ import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,8 @@ class FeedTest {
 
     private final Map<Long, List<Row>> truth = new HashMap<>();
     private final Map<Long, Held> regions = new TreeMap<>();
+    private final List<Long> fed = new ArrayList<>();
+    private final List<Long> reached = new ArrayList<>();
     private World world;
     private SplittableRandom random;
     private FakeShards shards;
@@ -37,6 +40,7 @@ class FeedTest {
     private long snapshot = 1_000_000;
     private long announced;
     private long lastId;
+    private long feedMicros;
     private int checked;
     private int changesPerCut = 20;
 
@@ -117,6 +121,25 @@ class FeedTest {
         assertThat(regions.values()).singleElement().matches(region -> region.lost);
     }
 
+    @Test
+    void aHostThatIsFedSeldomMissesNoFeedWhenItsRegionsChange() {
+        feedMicros = 200_000;
+        start(1);
+        onHost(() -> reader.onView(view(1).toBuilder().setExtraPeriods(4).build()));
+        onHost(this::replaceRegion);
+        cutFor(60);
+
+        // Each change comes one cut later in the round of feeds than the last.
+        for (int change = 0; change < 20; change++) {
+            onHost(this::replaceRegion);
+            cutFor(61);
+            assertThat(regions.values()).allMatch(region -> region.ready);
+        }
+
+        assertThat(fed).hasSizeGreaterThan(60);
+        assertThat(reached).containsAll(fed.subList(2, fed.size()));
+    }
+
     private void startWithRegion() {
         start(1);
         onHost(() -> reader.onView(view(1)));
@@ -132,6 +155,7 @@ class FeedTest {
         for (String name : LEDGERS) {
             world.node(name).boot().spawn(Address.LEDGER, env -> {
                 FeedPublisher publisher = new FeedPublisher(env);
+                publisher.feedEvery(feedMicros);
                 shards.attach(publisher, 0);
                 return (from, message) -> publisher.onMessage(from, message.getFeed());
             });
@@ -164,7 +188,11 @@ class FeedTest {
     }
 
     private void cut() {
+        long previous = snapshot;
         snapshot = Snapshots.next(snapshot, snapshot + 10_000);
+        if (Snapshots.isFed(previous, snapshot, feedMicros)) {
+            fed.add(snapshot);
+        }
         shards.cut(snapshot, changesPerCut);
         truth.put(snapshot, List.copyOf(shards.rows.values()));
         world.runFor(World.millis(10));
@@ -194,6 +222,7 @@ class FeedTest {
     private void check(long at) {
         assertThat(at).isGreaterThan(announced);
         announced = at;
+        reached.add(at);
         for (Held region : regions.values()) {
             if (region.ready && !region.lost) {
                 region.rows.values().removeIf(row -> !row.presentAt(at));
