@@ -20,6 +20,9 @@ final class RegionLoads {
     private static final double MOST_TRUST = 0.9;
     private static final double SMOOTHING = 0.2;
 
+    /** A host gives many lines only for a moment, which in a crowd is over before a new region may be split. */
+    private static final int SAMPLES_TO_KEEP_LINES = 10;
+
     /** A guess from one shard in 64 is too rough below this. */
     private static final int LEAST_EXPECTED_OBJECTS = 10_000;
 
@@ -142,6 +145,10 @@ final class RegionLoads {
 
     static final class Load {
         RegionReport report = RegionReport.getDefaultInstance();
+
+        /** The report whose lines to split by. */
+        RegionReport lines = report;
+
         long reportNanos;
         long phaseNanos;
         double busy;
@@ -162,6 +169,9 @@ final class RegionLoads {
 
         private void take(RegionReport next, long heardNanos) {
             report = next;
+            if (next.getLinesCount() != 1 || lines.getLinesCount() <= 1 || samples >= SAMPLES_TO_KEEP_LINES) {
+                lines = next;
+            }
             reportNanos = heardNanos;
             known |= next.getReady() || next.hasExpectedObjects();
             if (mature) {

@@ -71,7 +71,7 @@ final class RegionSizes {
     private List<Part> divide(RegionRecord record, double largestFraction) {
         List<Part> numbered = new ArrayList<>(List.of(Part.like(record, null)));
         List<Part> undivided = new ArrayList<>(numbered);
-        for (SplitLine line : lines(loads.of(record).report)) {
+        for (SplitLine line : lines(loads.of(record).lines)) {
             Part part = numbered.get(line.getPart());
             if (!crosses(line, part.box()) || (line.getPart() > 0 && part.fraction() <= largestFraction)) {
                 break;

@@ -35,6 +35,7 @@ class SettlingTest {
 
         ClusterStatus status = cluster.await(s -> true);
         assertThat(lastRegion(status)).isEqualTo(lastRegion);
+        assertThat(lastRegion).as("regions built on the way").isLessThan(LEAST_HOSTS * 8L / 5);
         assertThat(status.getRegionsCount()).isLessThan(NODES);
         Collection<Long> objectsByHost = status.getRegionsList().stream()
                 .collect(groupingBy(RegionStatus::getOwner, summingLong(RegionStatus::getObjects)))
