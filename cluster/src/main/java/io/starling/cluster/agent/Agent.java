@@ -142,7 +142,7 @@ public final class Agent implements Actor {
             take(lead);
         }
         if (changed) {
-            sendHeartbeat(true);
+            greetLeader();
         }
     }
 
@@ -187,8 +187,13 @@ public final class Agent implements Actor {
     private void onHint(String hinted) {
         if (isLost() && !hinted.equals(leader)) {
             leader = hinted;
-            sendHeartbeat(true);
+            greetLeader();
         }
+    }
+
+    private void greetLeader() {
+        reports.onNewLeader();
+        sendHeartbeat(true);
     }
 
     private void onForeign(String from, long other) {

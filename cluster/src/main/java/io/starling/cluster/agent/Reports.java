@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the local actors' newest reports, and puts those that the leader has not been sent into a heartbeat. */
 final class Reports {
+    private final Map<Integer, HostReport> hosts = new TreeMap<>();
     private final Map<Integer, HostReport> newHosts = new TreeMap<>();
     private @Nullable LedgerReport ledger;
     private @Nullable WritesReport writes;
@@ -29,7 +30,10 @@ final class Reports {
                 ledgerNanos = nowNanos;
                 ledgerIsNew = true;
             }
-            case HOST -> newHosts.put(slot - Address.FIRST_HOST, report.getHost());
+            case HOST -> {
+                hosts.put(slot - Address.FIRST_HOST, report.getHost());
+                newHosts.put(slot - Address.FIRST_HOST, report.getHost());
+            }
             case WRITES -> writes = report.getWrites();
             case QUERIES -> queries = report.getQueries();
             case BARRIER -> barrier = true;
@@ -37,7 +41,12 @@ final class Reports {
         }
     }
 
-    /** Hosts repeat themselves often enough, and the leader times each of their reports, so none is sent twice. */
+    /** It is about to place its forerunner's regions, and would take a host that has not reported for an empty one. */
+    void onNewLeader() {
+        newHosts.putAll(hosts);
+    }
+
+    /** Hosts repeat themselves often enough, and a leader times each of their reports, so it gets none twice. */
     void addTo(Heartbeat.Builder beat, boolean all, long nowNanos) {
         if (ledger != null && (all || ledgerIsNew)) {
             beat.setLedger(ledger).setLedgerAgeNanos(nowNanos - ledgerNanos);
