@@ -58,7 +58,8 @@ final class Sources {
         gone[shard] = 0;
     }
 
-    private void turn(int shard, long nowNanos) {
+    /** Goes on to the shard's next copy. */
+    void turn(int shard, long nowNanos) {
         turns[shard]++;
         turnedNanos[shard] = nowNanos;
         keptUpNanos[shard] = nowNanos;

@@ -80,6 +80,15 @@ class FeedTest {
     }
 
     @Test
+    void aSilentPrimaryIsLeftBeforeTheSequencerWouldRemoveIt() {
+        startWithRegion();
+        world.network().cut("a", "host");
+        cutFor(30);
+
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    @Test
     void aHostThatResumesPassesOverTheSnapshotsThatItGetsAsOne() {
         startWithRegion();
         world.network().cut("a", "host");
