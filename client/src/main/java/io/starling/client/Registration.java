@@ -27,6 +27,9 @@ final class Registration {
     /** The gateway listed it in {@code except}. */
     boolean excepted;
 
+    /** The stream's count of progress when one last listed it there. */
+    long listedAt;
+
     /** While it is excepted: how long the last progress that spoke for it keeps it fresh. */
     private long heldFreshUntilNanos;
 
@@ -67,12 +70,11 @@ final class Registration {
         exactAt = through();
     }
 
-    /** Call before the progress that lists it in {@code except} counts for anything. */
+    /** Call before the first progress that lists it in {@code except} counts for anything. */
     void onExcepted() {
         holdProgress();
-        if (!excepted) {
-            heldFreshUntilNanos = stream.freshUntilNanos();
-        }
+        heldFreshUntilNanos = stream.freshUntilNanos();
+        excepted = true;
     }
 
     boolean isWhole() {

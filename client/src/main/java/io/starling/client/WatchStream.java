@@ -150,7 +150,7 @@ final class WatchStream extends Link {
 
     void tick() {
         if (loop.now() >= exceptionDueNanos) {
-            setExcepted(excepted, true);
+            reviewExcepted();
             results.tell();
         }
         if (noteStaleness()) {
@@ -257,34 +257,45 @@ final class WatchStream extends Link {
         wasBehindWhenLastHeard = toldStale;
     }
 
+    /** After a failover each progress lists the same thousands of queries, so only those that differ are looked into. */
     private void onProgress(Progress progress) {
+        long now = loop.now();
         List<Registration> listed = new ArrayList<>(progress.getExceptCount());
         for (int i = 0; i < progress.getExceptCount(); i++) {
             Registration registration = numbered(progress.getExcept(i));
             if (registration != null) {
-                registration.onExcepted();
+                if (!registration.excepted) {
+                    registration.onExcepted();
+                    recheckExcepted(registration, now);
+                }
+                registration.listedAt = progressCount;
                 listed.add(registration);
             }
         }
-        setExcepted(excepted, false);
-        setExcepted(listed, true);
+        for (Registration registration : excepted) {
+            if (registration.listedAt != progressCount) {
+                registration.excepted = false;
+                results.recheck(registration.query);
+            }
+        }
         excepted = listed;
         progressCount++;
         progressSnapshot = Math.max(progressSnapshot, progress.getSnapshot());
         staleByGateway = progress.getStale() || frame.stale;
-        pings.onPong(progress.getPong(), loop.now());
+        pings.onPong(progress.getPong(), now);
     }
 
-    private void setExcepted(List<Registration> which, boolean value) {
+    private void reviewExcepted() {
         long now = loop.now();
         exceptionDueNanos = Long.MAX_VALUE;
-        for (Registration registration : which) {
-            registration.excepted = value;
-            if (value && registration.heldFreshUntilNanos() > now) {
-                exceptionDueNanos = Math.min(exceptionDueNanos, registration.heldFreshUntilNanos());
-            }
-            results.recheck(registration.query);
+        excepted.forEach(registration -> recheckExcepted(registration, now));
+    }
+
+    private void recheckExcepted(Registration registration, long now) {
+        if (registration.heldFreshUntilNanos() > now) {
+            exceptionDueNanos = Math.min(exceptionDueNanos, registration.heldFreshUntilNanos());
         }
+        results.recheck(registration.query);
     }
 
     /** Returns whether the stream as a whole has turned stale or fresh. */
