@@ -40,7 +40,7 @@ public final class Timeline {
     public String describe(int second) {
         Span span = at(second);
         return ("%4d s %9d applied %7d not  fresh %s/%s  ack %s  first %s  one-shot %s ms  %6.0f queries %5.1f%% stale"
-                        + " %8d results  cores %.1f client %.1f  lag %d ms")
+                        + " %8d results  cores %.1f client %.1f  lag %d ms  longest stale %d ms")
                 .formatted(
                         second,
                         span.get(Count.APPLIED),
@@ -55,7 +55,8 @@ public final class Timeline {
                         span.get(Count.RESULTS),
                         span.serverRate(Count.SERVER_CPU_MICROS) / 1e6,
                         span.get(Count.CLIENT_CPU_MICROS) / 1e6,
-                        span.get(Count.GENERATOR_LAG_MICROS) / 1000);
+                        span.get(Count.GENERATOR_LAG_MICROS) / 1000,
+                        (span.get(Count.LONGEST_STALE_MICROS) + 999) / 1000);
     }
 
     private static String millis(Span span, Wait wait, double percent) {
