@@ -25,7 +25,7 @@ final class Labels {
 
     private final Map<String, Tag> tags = new HashMap<>();
     private final Map<ByteString, LabelSet> setsByBytes = new HashMap<>();
-    private final Map<Filter, LabelFilter> filters = new HashMap<>();
+    private final Map<List<List<String>>, LabelFilter> filters = new HashMap<>();
     private final IntArrayList freeFilterNumbers = new IntArrayList();
 
     /** Recent results of filters: the filter's number, the set's number and then the verdict, in one word. */
@@ -156,7 +156,7 @@ final class Labels {
     }
 
     LabelFilter acquire(Filter source) {
-        LabelFilter filter = filters.get(source);
+        LabelFilter filter = filters.get(keyOf(source));
         if (filter == null) {
             filter = new LabelFilter(
                     freeFilterNumbers.isEmpty() ? filters.size() + 1 : freeFilterNumbers.popInt(),
@@ -164,7 +164,7 @@ final class Labels {
                     acquire(source.getAllList()),
                     acquire(source.getAnyList()),
                     acquire(source.getNoneList()));
-            filters.put(source, filter);
+            filters.put(keyOf(source), filter);
         }
         filter.users++;
         return filter;
@@ -172,13 +172,18 @@ final class Labels {
 
     void release(LabelFilter filter) {
         if (--filter.users == 0) {
-            filters.remove(filter.source);
+            filters.remove(keyOf(filter.source));
             freeFilterNumbers.add(filter.number);
             Arrays.fill(verdicts, 0);
             release(filter.all);
             release(filter.any);
             release(filter.none);
         }
+    }
+
+    /** A message's own hash code loads protobuf's descriptors, which stalls a new host's first query for about 80 ms. */
+    private static List<List<String>> keyOf(Filter filter) {
+        return List.of(filter.getAllList(), filter.getAnyList(), filter.getNoneList());
     }
 
     /** The tags, sets and filters in use. */
