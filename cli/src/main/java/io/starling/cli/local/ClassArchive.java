@@ -17,6 +17,9 @@ final class ClassArchive {
 
     static final int ADDRESSES = 3;
 
+    /** The bench's shortest run. */
+    static final List<String> LOAD = List.of("--scale=0.002", "--warmup=4", "--seconds=1");
+
     /** The path is relative because flags are split at spaces. Each node runs in a folder of the cluster's. */
     private static final String ARCHIVE = "../classes.jsa";
 
@@ -73,10 +76,10 @@ final class ClassArchive {
     }
 
     private static Process startLoad(String api) throws IOException {
-        var load = new ProcessBuilder(
-                        LocalNode.launcher(), "bench", "--server=" + api, "--scale=0.002", "--warmup=2", "--seconds=1")
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        var command = new ArrayList<>(List.of(LocalNode.launcher(), "bench", "--server=" + api));
+        command.addAll(LOAD);
+        var load =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD);
         load.environment().put("STARLING_JAVA_OPTS", "-Xms256m -Xmx1g");
         return load.start();
     }
