@@ -56,3 +56,9 @@ hotspots, where most covers are tested, and a still object's noise is 3 m. Elsew
 
 What to try next: all of a query's state in one flat array, since fetching it is 5 to 9% of the time; and letting an object remember
 the look-ahead queries that hold it, in place of following its old track.
+
+## Long steps
+
+Steps of 9 to 10 ms in `stadium` and `awkward` were measured on a busy machine. On a quiet one the same benchmark has 1 to 4 ms, so the
+index was left as it is. Query cells smaller than 45 m did not help the crowd: `stadium 0.05` took 2.3 µs an update, and 2.4, 2.5 and
+2.8 with cells of a half, a quarter and an eighth of that.

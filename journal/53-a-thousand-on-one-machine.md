@@ -53,7 +53,7 @@ The totals show no gain from huge pages, so they were left out. Compiling sooner
 - **Waiting for a core looked like slowness.** In the third run work was taken from nodes 126 times, and only 864 owned
   regions. In a crowd, stragglers are no longer looked for, and regions are weighed by objects and queries alone.
 
-## What still misses
+## What still missed then
 
 - The p99 has 7 ms to spare, in one run, and the worst 10 s had 518 ms. It was still falling at the end.
 - The first two minutes under load are bad: writes are refused at times, and most results are stale, while one region
@@ -73,4 +73,36 @@ The totals show no gain from huge pages, so they were left out. Compiling sooner
 
 Messages fell by five sixths, but the p99 rose from 493 ms. A relay is a region node at the lowest priority, so a result queued for a core three times. Without relays (`6cf4a09`), one run with all 32 cores had p50 245 and p99 509 ms, 8% stale, on 16.7 cores. So a crowd uses none.
 
-The map still does not settle: that run placed 797 regions in 20 s. Perhaps small regions empty, and their hosts are given new ones.
+The map still did not settle: that run placed 797 regions in 20 s. We guessed that small regions emptied by chance, which was wrong.
+
+## A map that settles
+
+A region's weight counted every query that reached into it. Both halves of a small region keep most of those, so a split hardly lightened it, and splits went on until regions had no objects. Since `96f198f` a query counts only at its centre. The limit in a crowd is now twice a host's share, and it is the hosts with nothing that get regions split.
+
+Three more faults showed once the map stood nearly still:
+
+- **A move stalled every gateway for one feed** (`6d236ec`). About one second in ten had 8% stale and a p99 of 450 ms. A host whose regions changed opened new sessions at once, which passed over the snapshot that was on its way. It now opens them just after a feed.
+- **Regions were only ever halved** (`d2be054`). A host reports many lines for 2 s, and in a crowd a region takes longer to be measured. `SettlingTest` had passed by the luck of its seed: of 30 others, 22 were still changing after 40 s. Now one is. Keeping idle hosts back for the large regions was tried too. Alone it left 18, and it added nothing to the lines.
+- **The class archive lacked the regions' classes** (`b5f44bb`). The bench had always refused its rehearsal's options, unseen. Each node also built protobuf's descriptors at its first query, to hash a filter (`da0ddfd`).
+
+Each row is one run of `starling up --nodes 1000` and `starling bench --scale 0.02 --warmup W --seconds T --seed N`, with all 32 cores. All 989 region nodes were loaded at the end of each, and no answer was wrong.
+
+| Commit | W, T, N | Freshness p50, p99 | Stale | Cores | Busiest over mean: CPU, wall clock |
+|---|---|---|---|---|---|
+| `96f198f` | 100, 30, 7101 | 162, 358 ms | 0.6% | 8.7 | 1.3, 5.6 |
+| With the change of `6d236ec` | 70, 50, 7102 | 153, 266 ms | 0.1% | 7.9 | 1.4, 5.3 |
+| `d2be054` | 8, 45, 7103 | 211, 5,811 ms | 25% | 16.6 | 1.4, 4.8 |
+| `b5f44bb` | 8, 32, 7104 | 199, 3,021 ms | 19% | 16.4 | 1.7, 5.1 |
+| The same, compiling at the JVM's usual thresholds | 8, 32, 7105 | 248, 2,867 ms | 27% | 20.6 | 1.6, 4.0 |
+| `b5f44bb` | 40, 30, 7106 | 158, 318 ms | 0.3% | 9.5 | 1.5, 5.0 |
+| `b5f44bb` | 40, 30, 7107 | 160, 304 ms | 0.3% | 9.6 | 1.2, 5.8 |
+
+These ran on a quieter and perhaps faster host than the earlier tables, so the fall from 509 ms is not all the code's.
+
+**The first 20 s under load still miss**, and so does a run with the bench's default warm-up of 8 s. All cores are then busy, and in a profile a third of the time was the quick compiler's, doing the same work in 989 processes.
+
+## Which thread is the busiest
+
+By the wall clock the busiest thread does five or six times the mean, so `e8f1eba` added CPU time to the status. All hosts wake at the same feed, and the wall clock counts their wait for a core. In eight samples of the last two runs, a thread's busy share had a correlation of 0.04 to 0.10 with its objects, and at most 0.12 with its own share 4 s before. So there is no one host that the balancer could relieve. By objects the fullest had 2.0 to 2.2 times the mean.
+
+Half way through run 7102 the region nodes were put under `SCHED_BATCH`, so that they would not preempt each other. The ratio stayed between 5 and 6.
