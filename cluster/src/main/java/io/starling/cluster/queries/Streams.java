@@ -25,7 +25,7 @@ final class Streams {
     private static final long SLOWEST_PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** Every progress lists all the stale queries, so a long list is sent less often. */
-    private static final long PROGRESS_NANOS_PER_LATE_QUERY = TimeUnit.MICROSECONDS.toNanos(4);
+    private static final long PROGRESS_NANOS_PER_LATE_QUERY = TimeUnit.MICROSECONDS.toNanos(12);
 
     /** Progress without results goes out at each step to a few streams, and at most 20,000 times a second in all. */
     private static final long PROGRESS_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(50);

@@ -56,7 +56,7 @@ final class Door {
 
     /** Returns null for overload. A request's own size never keeps it out, or a large one could wait for ever. */
     synchronized @Nullable Ticket admit(int writes, long nowNanos) {
-        if (rows >= limit.rows() || bytes >= MOST_BYTES) {
+        if (rows >= limit.rows(nowNanos) || bytes >= MOST_BYTES) {
             shedding = true;
             refusedNanos = nowNanos;
             return null;
@@ -101,6 +101,10 @@ final class Door {
 
     synchronized long rows() {
         return rows;
+    }
+
+    synchronized void onGatewayLost(long nowNanos) {
+        limit.onGatewayLost(nowNanos);
     }
 
     synchronized void onCut(long snapshot, long indexedSnapshot, long nowNanos) {

@@ -17,7 +17,11 @@ final class RowLimit {
     private static final long TOLERATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A refusal marks every query stale, so the backlog that a lost node leaves gets this long to clear by itself. */
+    private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
     private long rows = MOST;
+    private long recoveredNanos;
     private long windowStartNanos;
     private long windowRows;
     private long windowLeastWaitNanos = Long.MAX_VALUE;
@@ -28,10 +32,16 @@ final class RowLimit {
 
     RowLimit(long nowNanos) {
         windowStartNanos = nowNanos;
+        recoveredNanos = nowNanos;
     }
 
-    long rows() {
-        return rows;
+    long rows(long nowNanos) {
+        return isRecovering(nowNanos) ? 2 * rows : rows;
+    }
+
+    /** The other gateways take over its writes, on top of those that have piled up while it was silent. */
+    void onGatewayLost(long nowNanos) {
+        recoveredNanos = nowNanos + RECOVERY_NANOS;
     }
 
     /** Some rows have finished together, and the quickest of them took this long. */
@@ -44,7 +54,7 @@ final class RowLimit {
             return;
         }
         boolean slow = windowLeastWaitNanos > TOLERATED_WAIT_NANOS;
-        if (slow && wasSlow) {
+        if (slow && wasSlow && !isRecovering(nowNanos)) {
             long enough = windowRows * TOLERATED_WAIT_NANOS / windowNanos + windowLargestStep;
             rows = Math.max(LEAST, Math.min(rows, enough));
         } else if (windowLeastWaitNanos < TOLERATED_WAIT_NANOS * 3 / 4) {
@@ -56,5 +66,9 @@ final class RowLimit {
         windowRows = 0;
         windowLargestStep = 0;
         windowLeastWaitNanos = Long.MAX_VALUE;
+    }
+
+    private boolean isRecovering(long nowNanos) {
+        return nowNanos - recoveredNanos < 0;
     }
 }

@@ -53,6 +53,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final Accounts accounts;
     private WritesReport reported = WritesReport.getDefaultInstance();
     private long admission;
+    private int gateways;
     private boolean sendDue;
     private boolean ticking;
 
@@ -161,6 +162,10 @@ public final class WriteRouter implements Actor, WritePort {
     private void onView(View view) {
         lease.onView(view);
         news.onView(view);
+        if (view.getGatewaysCount() < gateways) {
+            door.onGatewayLost(env.nanos());
+        }
+        gateways = view.getGatewaysCount();
         for (int i = 0; i < view.getAdmissionsCount(); i++) {
             if (view.getGateways(i).getNode().equals(env.self().node()) && view.getAdmissions(i) != admission) {
                 admission = view.getAdmissions(i);

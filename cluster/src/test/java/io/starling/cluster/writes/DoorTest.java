@@ -94,6 +94,18 @@ class DoorTest {
     }
 
     @Test
+    void theBacklogOfALostGatewayIsLetInButAnOverloadThatOutlastsItIsNot() {
+        run(1000, 1, 4, 4);
+        run(450, 1, 4, 0);
+        door.onGatewayLost(nowNanos);
+        run(600, 2, 4, 1);
+        assertThat(refused).isZero();
+        run(3000, 2, 4, 1);
+        assertThat(door.shedding()).isTrue();
+        assertThat(regionLagNanos()).isLessThan(500 * MILLI);
+    }
+
+    @Test
     void aStallOfTheRegionsIsNoOverload() {
         run(1000, 1, 4, 4);
         run(700, 1, 4, 0);
