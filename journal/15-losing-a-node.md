@@ -28,4 +28,4 @@ The guess was that passing the contents to the new regions would be slow. It too
 ## Not tried
 
 Hosts stand still for the 400 ms until the node is removed, since they turn to a backup only after 500 ms. Turning sooner would spare them that backlog, about 0.1 s by estimate.
-But an overloaded primary would then send its hosts to backups that are later still.
+But an overloaded primary would then send its hosts to backups that are later still. [Later](17-where-a-failover-spends-its-second.md) it was done for a silent one.

@@ -33,3 +33,9 @@ finishes, and one rule serves both stages.
 
 The applied rate still swings between 1.7 and 4.8 million from second to second. In these runs the bench could not send all
 that was due, so the cluster saw less than was offered. The query gateways' own backlog does not reach the door.
+
+## The time to be fresh again
+
+The 4.9 s of one earlier run came with 274 s of steal. On a quiet host it did not recur, with nothing changed for it.
+With `--burst 4 --warmup 30 --seconds 24` and seeds 200 to 202, `88ed794` was fresh again after 1.9, 0.8 and 1.2 s, and `96f198f` after
+1.2, 1.4 and 1.6 s. They applied 3.3 to 3.8 million updates a second. On a faster VM, with `--burst 5`, `832da5f` applied 5.6 million and took 0.6 s.
