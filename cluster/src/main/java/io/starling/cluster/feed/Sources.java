@@ -8,13 +8,16 @@ import io.starling.cluster.wire.Shard;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the node that a host reads each shard from: the primary, or a backup while the primary keeps it waiting. */
 final class Sources {
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(250);
     private static final long DETOUR_NANOS = SECONDS.toNanos(5);
 
-    private final int[] turns = new int[Shards.COUNT];
+    /** By name, since the list of copies changes while a lost one is replaced. */
+    private final @Nullable String[] detours = new String[Shards.COUNT];
+
     private final int[] gone = new int[Shards.COUNT];
     private final long[] turnedNanos = new long[Shards.COUNT];
     private final long[] keptUpNanos = new long[Shards.COUNT];
@@ -36,7 +39,7 @@ final class Sources {
         for (int shard = 0; shard < shards.size(); shard++) {
             if (!Masks.has(lagging, shard)) {
                 keptUpNanos[shard] = nowNanos;
-                if (turns[shard] != 0 && nowNanos - turnedNanos[shard] > DETOUR_NANOS) {
+                if (detours[shard] != null && nowNanos - turnedNanos[shard] > DETOUR_NANOS) {
                     reset(shard, nowNanos);
                     changed = true;
                 }
@@ -60,13 +63,15 @@ final class Sources {
 
     /** Goes on to the shard's next copy. */
     void turn(int shard, long nowNanos) {
-        turns[shard]++;
+        List<String> replicas = shards.get(shard).getReplicasList();
+        int present = replicas.indexOf(nodeOf(shard));
+        detours[shard] = present < 0 ? null : replicas.get((present + 1) % replicas.size());
         turnedNanos[shard] = nowNanos;
         keptUpNanos[shard] = nowNanos;
     }
 
     private void reset(int shard, long nowNanos) {
-        turns[shard] = 0;
+        detours[shard] = null;
         keptUpNanos[shard] = nowNanos;
     }
 
@@ -81,7 +86,11 @@ final class Sources {
 
     private String nodeOf(int shard) {
         List<String> replicas = shards.get(shard).getReplicasList();
-        int primary = replicas.indexOf(shards.get(shard).getPrimary().getNode());
-        return primary < 0 ? "" : replicas.get((primary + turns[shard]) % replicas.size());
+        String primary = shards.get(shard).getPrimary().getNode();
+        String detour = detours[shard];
+        if (!replicas.contains(primary)) {
+            return "";
+        }
+        return detour != null && replicas.contains(detour) ? detour : primary;
     }
 }
