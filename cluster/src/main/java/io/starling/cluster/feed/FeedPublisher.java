@@ -42,6 +42,9 @@ public final class FeedPublisher implements ShardWatcher {
     /** A host may be this far ahead of that pace, so that hosts which ask together share each pass over a table. */
     private static final long CONTENTS_CREDIT_NANOS = MILLISECONDS.toNanos(50);
 
+    /** A relay that several such hosts load through drops messages, and the loading starts again. */
+    private static final long LARGE_SHARE_OBJECTS = 50_000;
+
     private final Env env;
     private final @Nullable ShardFeed[] feeds = new ShardFeed[Shards.COUNT];
     private final Map<Address, Subscription> subscriptions = new LinkedHashMap<>();
@@ -75,7 +78,7 @@ public final class FeedPublisher implements ShardWatcher {
                 && present.session >= message.getSession()) {
             present.heardNanos = env.nanos();
         } else if (message.hasSubscribe()) {
-            Subscription subscription = new Subscription(from, message, env.nanos());
+            Subscription subscription = new Subscription(from, message, areSharesLarge(), env.nanos());
             subscriptions.put(from, subscription);
             sessionsChanged = true;
             scheduleStep();
@@ -127,12 +130,21 @@ public final class FeedPublisher implements ShardWatcher {
         }
     }
 
+    private boolean areSharesLarge() {
+        for (ShardFeed feed : feeds) {
+            if (feed != null) {
+                return (long) feed.slots() * Shards.COUNT > LARGE_SHARE_OBJECTS * (subscriptions.size() + 1);
+            }
+        }
+        return false;
+    }
+
     private void route(int shard) {
         feedOf(shard).routeChanges(subscribersByShard.get(shard), tree, batch);
     }
 
     private void dropLoaded() {
-        loading.removeIf(target -> (target.subscription().shards & ~target.loaded) == 0);
+        loading.removeIf(target -> !target.isLoading());
     }
 
     /** A session that has lost its last shard ends only here, once its host has been told. */
@@ -216,7 +228,7 @@ public final class FeedPublisher implements ShardWatcher {
     }
 
     private void send(Subscription subscription) {
-        Envelope message = subscription.take(newSnapshots);
+        Envelope message = subscription.take(newSnapshots, env.nanos());
         if (message != null) {
             env.send(subscription.host, message);
         }

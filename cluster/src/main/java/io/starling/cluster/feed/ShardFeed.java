@@ -55,6 +55,10 @@ final class ShardFeed {
         }
     }
 
+    int slots() {
+        return contents.slots();
+    }
+
     /** Whether the target lacks this shard's contents, and the table is at the snapshot that its changes are at. */
     boolean canLoad(Target target) {
         return Masks.has(target.subscription().shards & ~target.loaded, shard)

@@ -15,10 +15,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One host's session at a ledger node: what it has been sent, and the message that is being gathered for it. */
 final class Subscription {
+    /** Time for the last contents to arrive, so that the next message through the relay does not overtake them. */
+    private static final long DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     final Address host;
     final long incarnation;
     final long session;
@@ -37,13 +41,15 @@ final class Subscription {
     long nextChange;
 
     private final List<FeedRows> rows = new ArrayList<>();
+    private final boolean bulky;
     private long followed;
     private long skipTo;
     private long advanced;
     private long gone;
     private long sent;
 
-    Subscription(Address host, FeedMessage message, long nowNanos) {
+    /** Takes whether a host's share of the objects is large. */
+    Subscription(Address host, FeedMessage message, boolean large, long nowNanos) {
         this.host = host;
         incarnation = message.getIncarnation();
         session = message.getSession();
@@ -57,6 +63,7 @@ final class Subscription {
             targets.add(new Target(region));
             followed |= region.getLoaded();
         }
+        bulky = large && isLoading();
     }
 
     boolean wants(int shard) {
@@ -85,7 +92,7 @@ final class Subscription {
 
     /** Returns the gathered message, or null if there is nothing to say. */
     @Nullable
-    Envelope take(Collection<Long> snapshots) {
+    Envelope take(Collection<Long> snapshots, long nowNanos) {
         targets.forEach(Target::sealChanges);
         if (rows.isEmpty() && advanced == 0 && gone == 0) {
             return null;
@@ -98,7 +105,8 @@ final class Subscription {
                 .addAllThrough(Masks.group(advanced, through))
                 .addAllSnapshots(snapshots)
                 .setSkipTo(skipTo)
-                .setGone(gone);
+                .setGone(gone)
+                .setDirect(bulky && (nowNanos - nextContentsNanos < DRAIN_NANOS || isLoading()));
         rows.clear();
         advanced = 0;
         gone = 0;
@@ -109,6 +117,10 @@ final class Subscription {
                         .setSession(session)
                         .setData(data))
                 .build();
+    }
+
+    private boolean isLoading() {
+        return targets.stream().anyMatch(Target::isLoading);
     }
 
     /** One of the host's regions. */
@@ -130,6 +142,10 @@ final class Subscription {
 
         Subscription subscription() {
             return Subscription.this;
+        }
+
+        boolean isLoading() {
+            return (shards & ~loaded) != 0;
         }
 
         boolean needs(int shard, long change) {

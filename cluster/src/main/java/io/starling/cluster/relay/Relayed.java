@@ -6,6 +6,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.Parcel;
 import io.starling.cluster.wire.Relay;
@@ -66,7 +67,9 @@ public final class Relayed<A extends Actor> implements Actor {
     private void send(Address to, Envelope message) {
         Address relay = null;
         // A subscription goes directly: it is rare, and a host would wait long for one that a dead relay had taken.
-        if (message.hasRegion() || (message.hasFeed() && !message.getFeed().hasSubscribe())) {
+        FeedMessage feed = message.getFeed();
+        if (message.hasRegion()
+                || (message.hasFeed() && !feed.hasSubscribe() && !feed.getData().getDirect())) {
             Address host = env.self().slot() >= Address.FIRST_HOST ? env.self() : to;
             relay = relayByNode.get(host.node());
         }

@@ -32,6 +32,9 @@ final class FakeShards {
 
     final Map<Integer, Row> rows = new TreeMap<>();
     final List<ShardWatcher> watchers = new ArrayList<>();
+    /** Only the first five of each table are ever used. */
+    int slots = 5;
+
     private final SplittableRandom random;
 
     FakeShards(SplittableRandom random) {
@@ -95,7 +98,7 @@ final class FakeShards {
         return new ShardWatcher.Contents() {
             @Override
             public int slots() {
-                return 5;
+                return slots;
             }
 
             @Override

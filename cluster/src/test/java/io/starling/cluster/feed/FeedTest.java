@@ -10,6 +10,7 @@ import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.feed.FakeShards.Row;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class FeedTest {
@@ -67,6 +69,30 @@ class FeedTest {
 
         assertThat(checked).isGreaterThan(500);
         assertThat(regions.values()).isNotEmpty().allMatch(region -> region.ready && !region.lost);
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    @ParameterizedTest(name = "{0} slots")
+    @CsvSource({"5, false", "4000, true"})
+    void onlyALargeShareLoadsAroundTheRelayAndThenReturnsToIt(int slots, boolean large) {
+        start(1);
+        shards.slots = slots;
+        List<FeedData> sent = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            if (from.node().equals("a")) {
+                sent.add(message.getFeed().getData());
+            }
+            return message;
+        });
+        onHost(() -> reader.onView(view(1)));
+        onHost(this::replaceRegion);
+        cutFor(150);
+
+        assertThat(sent)
+                .filteredOn(data -> data.getRowsList().stream().anyMatch(rows -> rows.getContentsOf() != 0))
+                .isNotEmpty()
+                .allMatch(data -> data.getDirect() == large);
+        assertThat(sent.stream().map(data -> !data.getDirect())).isSorted().endsWith(true);
         assertThat(announced).isEqualTo(snapshot);
     }
 
