@@ -183,6 +183,7 @@ final class Simulation {
 
     private void loseOneNode() {
         world.runFor(millis(1_500)); // A stalled actor or a slow sync may outlast its bout.
+        awaitWhole(); // The last status may have shown the process before a restart, whose successor now stands by.
         String victim = victim();
         var drill = new LossDrill(cluster, inputs, history, List.of(victim), 2);
         await(() -> {}, drill::ready, drill::toString);
