@@ -209,7 +209,7 @@ public final class Agent implements Actor {
 
     private void tick(long dueNanos) {
         long now = env.nanos();
-        lateNanos += (Math.min(now - dueNanos, periodNanos) - lateNanos) / 8;
+        lateNanos += (Math.min(now - dueNanos, periodNanos) - lateNanos) / 4;
         if (now - usageNanos > USAGE_NANOS) {
             usageNanos = now;
             usage = platform.usage();

@@ -39,6 +39,10 @@ final class Balancer {
     private static final int SAMPLES_TO_MOVE = 10;
     private static final int SAMPLES_TO_MERGE = 20;
     private static final int CHANGES_PER_HOST = 3;
+    private static final int LEAST_AT_ONCE = 4;
+
+    /** A merge is never urgent, and a third of all regions fall due together when a zone is lost. */
+    private static final int HOSTS_PER_MERGE = 24;
 
     /** In a host's shares. */
     private static final double LEAST_GAIN = 0.08;
@@ -110,7 +114,7 @@ final class Balancer {
 
     private void merge(List<RegionRecord> low) {
         String path = low.get(0).getPath();
-        if (!path.endsWith("0")) {
+        if (!path.endsWith("0") || draft.changing() >= Math.max(LEAST_AT_ONCE, draft.hosts.size() / HOSTS_PER_MERGE)) {
             return;
         }
         String parent = path.substring(0, path.length() - 1);
@@ -229,7 +233,7 @@ final class Balancer {
     }
 
     private boolean hasRoom() {
-        return draft.changing() < Math.max(4, draft.hosts.size());
+        return draft.changing() < Math.max(LEAST_AT_ONCE, draft.hosts.size());
     }
 
     private void replace(List<RegionRecord> old, List<Part> parts, String verb) {

@@ -131,6 +131,11 @@ final class ClusterState {
         return member.getDrain() != NodeRecord.Drain.NONE || member.getSlowUntil() > snapshot || member.getWaiting();
     }
 
+    /** Whether some shard is taking a new copy, or has yet to drop the old one. */
+    boolean hasSpareCopies() {
+        return shards.stream().anyMatch(shard -> shard.getShard().getReplicasCount() > Replicas.COPIES);
+    }
+
     /** The voters, gateways and ledger nodes, which all the others wait for. */
     Set<String> centralNodes(List<String> voters) {
         Set<String> central = new HashSet<>(voters);

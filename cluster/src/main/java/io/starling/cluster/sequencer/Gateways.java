@@ -21,7 +21,6 @@ final class Gateways {
     private static final Logger LOG = LoggerFactory.getLogger(Gateways.class);
     private static final int ALL_UP_TO = 8;
     private static final int LEAST = 6;
-    private static final int MEMBERS_TO_BE_CHOOSY = 24;
 
     // Of the threads for queries, which are the one part of a gateway that more cores do not help.
     private static final double GROW_ABOVE_BUSY = 0.4;
@@ -67,7 +66,8 @@ final class Gateways {
         }
     }
 
-    void plan(Reconfiguration.Builder change, List<String> voters, long nowNanos) {
+    /** Returns whether it makes a gateway of a node that stood by. */
+    boolean plan(Reconfiguration.Builder change, List<String> voters, long nowNanos) {
         Map<Peer, NodeRecord> changed = new HashMap<>();
         change.getJoinedList().forEach(node -> changed.put(node.getPeer(), node));
         List<NodeRecord> able = able().stream()
@@ -85,6 +85,7 @@ final class Gateways {
         }
         listedNanos.keySet().removeIf(peer -> !state.isMember(peer));
         boolean served = listed().stream().anyMatch(node -> node.getDrain() == NodeRecord.Drain.NONE);
+        boolean enlisted = false;
         for (NodeRecord node : able) {
             if (served && node.getWaiting() && node.getDuty() == Duty.STANDBY) {
                 continue;
@@ -100,8 +101,10 @@ final class Gateways {
                 // While it stood by, the others were told that none of its open writes would ever apply.
                 long admission = serves(node) ? node.getAdmission() : state.version() + 1;
                 change.addJoined(node.toBuilder().setDuty(duty).setAdmission(admission));
+                enlisted |= !serves(node);
             }
         }
+        return enlisted;
     }
 
     /** A node with a public port and no regions is there to be a gateway. */
@@ -121,8 +124,7 @@ final class Gateways {
     }
 
     private List<String> pick(List<NodeRecord> able, List<String> voters) {
-        // Clients must move their queries, so only a cluster with nodes to spare leaves a gateway for a better one.
-        boolean choosy = state.members().size() >= MEMBERS_TO_BE_CHOOSY;
+        boolean choosy = state.members().size() >= Spread.MEMBERS_TO_BE_CHOOSY;
         List<NodeRecord> fit =
                 able.stream().filter(node -> !state.isResting(node)).toList();
         var central = state.centralNodes(voters);

@@ -110,6 +110,9 @@ final class Leader {
         if (!committedAny || cutTimes.lagNanos(state.snapshot() - 1, now) > roster.timeoutNanos()) {
             return; // The caller asks again, and gives up in time.
         }
+        if (planner.isTakingOver(now) && !roster.patience().crowded()) {
+            return; // Its first status of a large cluster would hold up the cuts for hundreds of ms.
+        }
         if (call.hasDrain()) {
             roster.drain(call.getDrain());
             wanted = true;

@@ -17,7 +17,6 @@ import java.util.TreeSet;
 final class LedgerNodes {
     private static final int ALL_UP_TO = 8;
     private static final int LEAST = 6;
-    private static final int MEMBERS_TO_BE_CHOOSY = 24;
     private static final double GROW_ABOVE_BUSY = 0.35;
 
     /** What each ledger node spends on feeding a thousand hosts. More ledger nodes would only multiply that. */
@@ -25,6 +24,11 @@ final class LedgerNodes {
 
     private static final double SHRINK_BELOW_BUSY = 0.08;
     private static final long RESIZE_NANOS = SECONDS.toNanos(10);
+
+    /** An overloaded ledger may never finish its moves, so it grows without waiting for them. */
+    private static final double OVERLOADED_BUSY = 0.65;
+
+    private static final long OVERLOADED_RESIZE_NANOS = SECONDS.toNanos(25);
 
     private final ClusterState state;
     private final Roster roster;
@@ -43,7 +47,7 @@ final class LedgerNodes {
      * Returns the nodes that should keep copies now.
      *
      * @param moving whether copies are on the move, which makes the ledger look busier than its load does */
-    List<NodeRecord> choose(Reconfiguration.Builder change, boolean moving, long nowNanos) {
+    List<NodeRecord> choose(Reconfiguration.Builder change, List<String> voters, boolean moving, long nowNanos) {
         List<NodeRecord> able = state.members().values().stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() != NodeRecord.Drain.FULL)
                 .toList();
@@ -56,8 +60,7 @@ final class LedgerNodes {
         } else if (able.size() > ALL_UP_TO) {
             int count = Math.max(LEAST, state.ledgerNodes());
             resize(change, count, moving, nowNanos);
-            // Moving copies is dear, so only a cluster with nodes to spare leaves a ledger node for a better one.
-            boolean choosy = able.size() >= MEMBERS_TO_BE_CHOOSY;
+            boolean choosy = able.size() >= Spread.MEMBERS_TO_BE_CHOOSY;
             nodes = Spread.pick(
                     able,
                     count,
@@ -65,7 +68,8 @@ final class LedgerNodes {
                             .thenComparing(Gateways::serves)
                             .thenComparingInt(node -> -node.getHosts())
                             .thenComparing(node -> !chosen.contains(Spread.name(node)))
-                            .thenComparing(state::isResting));
+                            .thenComparing(state::isResting)
+                            .thenComparing(node -> voters.contains(Spread.name(node))));
         }
         chosen = new TreeSet<>(Spread.names(nodes));
         return nodes;
@@ -78,9 +82,9 @@ final class LedgerNodes {
                 .average()
                 .orElse(0);
         busy += (now - busy) / 8;
-        if (moving) {
+        if (moving && busy < OVERLOADED_BUSY) {
             resizedNanos = nowNanos;
-        } else if (nowNanos - resizedNanos > RESIZE_NANOS) {
+        } else if (nowNanos - resizedNanos > (moving ? OVERLOADED_RESIZE_NANOS : RESIZE_NANOS)) {
             resizedNanos = nowNanos;
             double feeding = FEEDING_BUSY * Math.min(1, state.members().size() / 1000.0);
             if (busy > GROW_ABOVE_BUSY + feeding && count <= chosen.size()) {

@@ -19,6 +19,9 @@ final class Pace {
 
     private static final double MOST_SLOWDOWN = 4;
 
+    /** It takes several cuts to prove a result fresh, so late hosts do not slow them beyond this. */
+    private static final long SLOWEST_NANOS = MILLISECONDS.toNanos(45);
+
     /** Each cut has a fixed cost, so busy hosts are done sooner with fewer and larger ones. */
     private static final double MOST_STRETCH = 0.5;
 
@@ -59,6 +62,7 @@ final class Pace {
                 .average()
                 .orElse(0);
         double forSize = Math.sqrt(Math.max(1, hosts.size() / HOSTS_AT_QUICKEST));
-        nanos = (long) (QUICKEST_NANOS * Math.max(slowdown * forSize, 1 + Math.min(MOST_STRETCH, busy)));
+        double slowed = Math.max(forSize, Math.min(slowdown * forSize, (double) SLOWEST_NANOS / QUICKEST_NANOS));
+        nanos = (long) (QUICKEST_NANOS * Math.max(slowed, 1 + Math.min(MOST_STRETCH, busy)));
     }
 }

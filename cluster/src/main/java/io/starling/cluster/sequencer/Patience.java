@@ -22,6 +22,16 @@ record Patience(int members, long feedMicros) {
         return feedMicros != 0;
     }
 
+    /** Whether a change that every member must hear of is felt by the queries. */
+    boolean isLarge() {
+        return members > CROWD;
+    }
+
+    /** How much longer than most members a gateway or a ledger node may be silent, since all others wait for it. */
+    long centralTimeoutNanos() {
+        return crowded() ? timeoutNanos() : LEAST_TIMEOUT_NANOS;
+    }
+
     /** The silence after which a member is removed. */
     long timeoutNanos() {
         return LEAST_TIMEOUT_NANOS

@@ -27,6 +27,9 @@ final class Planner {
     /** After a loss, the hosts that are left get this long at most to catch up, before they must load any more. */
     private static final long CATCH_UP_NANOS = SECONDS.toNanos(4);
 
+    /** After a loss or a change of primaries, the hosts need this long to resume their feeds and catch up. */
+    private static final long CALM_NANOS = MILLISECONDS.toNanos(1_500);
+
     private static final long LATE_NANOS = MILLISECONDS.toNanos(100);
 
     /** Each step of a recovery waits for a feed, so for this long a cluster that is no crowd is fed more often. */
@@ -136,13 +139,15 @@ final class Planner {
         List<Presence> present = roster.present();
         pace.review(roster.workingHosts());
         if (!roster.patience().crowded()) {
-            stragglers.plan(present, consensus.voters(), pace.nanos(), change);
+            boolean calm = nowNanos - lossNanos > CALM_NANOS && primaries.hasBeenStillFor(CALM_NANOS, nowNanos);
+            stragglers.plan(present, consensus.voters(), pace.nanos(), calm, change);
         }
         loads.newcomers.plan(present, change);
-        gateways.plan(change, consensus.voters(), nowNanos);
+        boolean newGateways = gateways.plan(change, consensus.voters(), nowNanos);
         voters.steer(loads.newcomers, nowNanos);
-        if (change.getShardsCount() == 0) {
-            primaries.balance(change, replicas.plan(change, nowNanos), nowNanos);
+        // The ledger would pick the same spare nodes, and have to leave them again.
+        if (change.getShardsCount() == 0 && !newGateways) {
+            primaries.balance(change, replicas.plan(change, consensus.voters(), nowNanos), nowNanos);
         }
         // Regions that this entry swaps or drops are not standing in the draft, so only a rebuild is in the way.
         if (regions.hasHoles()) {
@@ -153,7 +158,7 @@ final class Planner {
     }
 
     /** The first rounds over a large map are slow, since that code has never run here, and the city is waiting. */
-    private boolean isTakingOver(long nowNanos) {
+    boolean isTakingOver(long nowNanos) {
         return nowNanos - startNanos < roster.patience().extraPeriods() * TAKE_OVER_NANOS;
     }
 

@@ -40,6 +40,11 @@ final class Primaries {
     /** A change of primary makes every host subscribe again, which can wait until a failover has been got over. */
     private static final long RECOVERY_NANOS = SECONDS.toNanos(3);
 
+    /** Among many hosts each change costs much the same however many shards it moves, so moves go in rounds. */
+    private static final long ROUND_NANOS = SECONDS.toNanos(2);
+
+    private static final int EVENED_PER_ROUND = 4;
+
     private final ClusterState state;
     private final Roster roster;
     private final Commits commits;
@@ -48,12 +53,14 @@ final class Primaries {
     private final Map<String, Integer> ledByNode = new HashMap<>();
     private final Map<String, Long> stalledNanos = new HashMap<>();
     private long failoverNanos;
+    private long promotedNanos;
 
     Primaries(ClusterState state, Roster roster, Commits commits, Newcomers newcomers, long nowNanos) {
         this.state = state;
         this.roster = roster;
         this.commits = commits;
         this.newcomers = newcomers;
+        promotedNanos = nowNanos - ROUND_NANOS;
         failoverNanos = nowNanos;
         state.shards().forEach(shard -> watches.add(new Watch(nowNanos)));
     }
@@ -77,7 +84,12 @@ final class Primaries {
                 if (!gone) {
                     stalledNanos.put(primary.getNode(), nowNanos);
                 }
-                promote(shard, next.get(), gone ? "it had none" : primary.getNode() + " made no progress", change);
+                promote(
+                        shard,
+                        next.get(),
+                        gone ? "it had none" : primary.getNode() + " made no progress",
+                        change,
+                        nowNanos);
             }
         }
     }
@@ -89,7 +101,11 @@ final class Primaries {
     void balance(Reconfiguration.Builder change, Map<Integer, List<String>> leaving, long nowNanos) {
         Set<Integer> changed =
                 change.getShardsList().stream().map(ShardRecord::getNumber).collect(Collectors.toSet());
-        boolean evened = false;
+        boolean inRounds = roster.patience().isLarge();
+        boolean due = !inRounds || hasBeenStillFor(ROUND_NANOS, nowNanos);
+        // Copies that are on the move take their primaries along, so a small gap may close by itself.
+        int gap = inRounds && state.hasSpareCopies() ? EVENED_PER_ROUND : 1;
+        int toEven = !due ? 0 : inRounds ? EVENED_PER_ROUND : 1;
         for (ShardRecord shard : state.shards()) {
             NodeRecord primary =
                     state.members().get(shard.getShard().getPrimary().getNode());
@@ -104,18 +120,24 @@ final class Primaries {
             if (next.isEmpty()) {
                 continue;
             }
-            boolean replaced = unwanted.contains(Spread.name(primary))
+            boolean replaced = due
+                    && unwanted.contains(Spread.name(primary))
                     && !newcomers.includes(next.get().getPeer());
             if (state.isResting(primary) || replaced) {
-                promote(shard, next.get(), Spread.name(primary) + " hands it over", change);
-            } else if (!evened
-                    && led(primary) > led(next.get()) + 1
+                promote(shard, next.get(), Spread.name(primary) + " hands it over", change, nowNanos);
+            } else if ((toEven > 0 || shard.getCut().getLength() == 0)
+                    && led(primary) > led(next.get()) + gap
                     && hasFollowed(next.get(), shard, WARM_NANOS, nowNanos)
                     && (shard.getCut().getLength() == 0 || nowNanos - failoverNanos > RECOVERY_NANOS)) {
-                evened = shard.getCut().getLength() > 0;
-                promote(shard, next.get(), Spread.name(primary) + " had more than its share", change);
+                toEven -= shard.getCut().getLength() > 0 ? 1 : 0;
+                promote(shard, next.get(), Spread.name(primary) + " had more than its share", change, nowNanos);
             }
         }
+    }
+
+    /** Whether no shard has had a new primary for this long. */
+    boolean hasBeenStillFor(long nanos, long nowNanos) {
+        return nowNanos - promotedNanos >= nanos;
     }
 
     /** The shards that have lacked a primary for a while, because no member holds their cut. */
@@ -154,7 +176,9 @@ final class Primaries {
         return ledByNode.getOrDefault(Spread.name(node), 0);
     }
 
-    private void promote(ShardRecord shard, NodeRecord node, String reason, Reconfiguration.Builder change) {
+    private void promote(
+            ShardRecord shard, NodeRecord node, String reason, Reconfiguration.Builder change, long nowNanos) {
+        promotedNanos = nowNanos;
         Shard before = shard.getShard();
         if (before.getEpoch() != 0) {
             LOG.info("Shard {} gets {} as its primary, since {}", shard.getNumber(), Spread.name(node), reason);

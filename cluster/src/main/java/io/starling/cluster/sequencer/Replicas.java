@@ -40,6 +40,9 @@ final class Replicas {
     /** The shards that are taking a new copy. */
     private int copying;
 
+    /** Whether some shard has lost a copy. */
+    private boolean repairing;
+
     Replicas(ClusterState state, Roster roster, Commits commits, Newcomers newcomers, long nowNanos) {
         this.state = state;
         this.roster = roster;
@@ -54,7 +57,7 @@ final class Replicas {
     }
 
     /** Adds or drops one copy of some shards, and returns the nodes whose copies are on their way out. */
-    Map<Integer, List<String>> plan(Reconfiguration.Builder change, long nowNanos) {
+    Map<Integer, List<String>> plan(Reconfiguration.Builder change, List<String> voters, long nowNanos) {
         countCopies();
         List<NodeRecord> drained = state.members().values().stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL)
@@ -62,10 +65,7 @@ final class Replicas {
         irreplaceable.clear();
         irreplaceable.addAll(Spread.names(drained));
         List<NodeRecord> able = new ArrayList<>(drained);
-        able.addAll(ledgerNodes.choose(
-                change,
-                state.shards().stream().anyMatch(shard -> shard.getShard().getReplicasCount() > COPIES),
-                nowNanos));
+        able.addAll(ledgerNodes.choose(change, voters, state.hasSpareCopies(), nowNanos));
         Map<Integer, List<String>> leaving = new TreeMap<>();
         for (ShardRecord shard : state.shards()) {
             List<String> replicas = shard.getShard().getReplicasList();
@@ -94,10 +94,12 @@ final class Replicas {
     private void countCopies() {
         copiesByNode.clear();
         copying = 0;
+        repairing = state.shards().stream().anyMatch(shard -> liveCopies(shard) < COPIES);
         for (ShardRecord shard : state.shards()) {
             List<String> replicas = shard.getShard().getReplicasList();
             replicas.forEach(node -> copiesByNode.merge(node, 1, Integer::sum));
-            copying += replicas.stream().anyMatch(node -> catchingUp(node, shard)) ? 1 : 0;
+            // A node that is too slow for its copies must not hold up the moves that would relieve it.
+            copying += replicas.stream().anyMatch(node -> catchingUp(node, shard) && !isSlow(node)) ? 1 : 0;
         }
     }
 
@@ -121,8 +123,8 @@ final class Replicas {
 
     private void add(ShardRecord shard, String node, List<String> wanted, Reconfiguration.Builder change) {
         int live = liveCopies(shard);
-        if (live >= COPIES && newcomers.areArriving() && !isBeingDrained(shard)) {
-            return; // Where the copies belong changes with each newcomer, and they have enough to do.
+        if (live >= COPIES && (newcomers.areArriving() || repairing) && !isBeingDrained(shard)) {
+            return; // Where the copies belong changes with each newcomer and each repair.
         }
         int limit = live < 2 ? Shards.COUNT : live < COPIES ? REPAIRS_AT_ONCE : MOVES_AT_ONCE;
         if ((copying < limit || shard.getCut().getLength() == 0) && mayAdd(node, shard, wanted)) {
@@ -171,6 +173,11 @@ final class Replicas {
     private boolean catchingUp(String node, ShardRecord shard) {
         Presence presence = roster.of(node);
         return presence != null && !presence.follows(shard);
+    }
+
+    private boolean isSlow(String node) {
+        NodeRecord member = state.members().get(node);
+        return member != null && member.getSlowUntil() > state.snapshot();
     }
 
     private boolean isBeingDrained(ShardRecord shard) {

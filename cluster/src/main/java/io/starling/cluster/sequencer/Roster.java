@@ -224,11 +224,13 @@ final class Roster {
     /** Admits new processes, removes silent ones, and records drains. */
     void plan(Reconfiguration.Builder change, long nowNanos) {
         // The shorter window keeps a leader that was cut off from removing the others one by one as they fall silent.
-        boolean mayRemove = majorityAgeNanos(nowNanos) <= timeoutNanos() / 2;
+        long usualNanos = majorityAgeNanos(nowNanos);
+        boolean mayRemove = usualNanos <= timeoutNanos() / 2;
         state.members().forEach((name, member) -> {
             NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
-            if (mayRemove && silentNanos(name, nowNanos) > timeoutNanos()) {
-                LOG.warn("Removing {}, which has been silent for over {} ms", name, timeoutNanos() / 1_000_000);
+            long silentNanos = silentNanos(name, nowNanos);
+            if (mayRemove && isTooLong(silentNanos, usualNanos, name)) {
+                LOG.warn("Removing {}, which has been silent for {} ms", name, silentNanos / 1_000_000);
                 change.addRemoved(name);
                 departed.put(name, new Departure(member, nowNanos));
                 heard.remove(name);
@@ -253,6 +255,13 @@ final class Roster {
                 change.addJoined(admit(presence.record).toBuilder().setAdmission(state.version() + 1));
             }
         }
+    }
+
+    private boolean isTooLong(long silentNanos, long usualNanos, String member) {
+        return silentNanos > timeoutNanos()
+                || (silentNanos - usualNanos > patience().centralTimeoutNanos()
+                        && of(member) != null
+                        && state.centralNodes(List.of()).contains(member));
     }
 
     private static NodeRecord.Builder stopping(NodeRecord member, boolean leaves, boolean exits) {

@@ -31,6 +31,9 @@ final class Spread {
         }
     }
 
+    /** Moving a role is dear, so only a cluster with this many nodes leaves one that works for a better one. */
+    static final int MEMBERS_TO_BE_CHOOSY = 24;
+
     private Spread() {}
 
     static List<NodeRecord> pick(Collection<NodeRecord> candidates, int count, Comparator<NodeRecord> preference) {

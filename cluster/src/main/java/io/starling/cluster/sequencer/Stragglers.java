@@ -27,7 +27,11 @@ final class Stragglers {
     private static final int LEAST_MEMBERS = 8;
 
     private static final long MARGIN_NANOS = MILLISECONDS.toNanos(15);
-    private static final int STRIKES = 4;
+    /** A process that runs for 5 ms in every 50 is about 20 ms late on average. */
+    private static final long TIMER_MARGIN_NANOS = MILLISECONDS.toNanos(11);
+
+    private static final int STRIKES = 3;
+    private static final int LEADER_STRIKES = 6;
     private static final long FIRST_REST_MICROS = MINUTES.toMicros(1);
     private static final long REST_MICROS = MINUTES.toMicros(5);
     private static final long WARM_UP_MICROS = SECONDS.toMicros(45);
@@ -48,16 +52,18 @@ final class Stragglers {
         firstSnapshot = state.snapshot();
     }
 
-    void plan(List<Presence> present, List<String> voters, long paceNanos, Reconfiguration.Builder change) {
+    /** Takes whether the cluster is calm. If it is not, a host may lag through no fault of its own. */
+    void plan(
+            List<Presence> present, List<String> voters, long paceNanos, boolean calm, Reconfiguration.Builder change) {
         if (present.size() < LEAST_MEMBERS) {
             return;
         }
         warmAt.keySet().removeIf(peer -> !state.isMember(peer));
         Relays relays = new Relays(state, voters, roster.patience());
         Set<String> central = state.centralNodes(voters);
-        long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos()));
+        long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos())) + TIMER_MARGIN_NANOS;
         // Whether a report falls just before or just after a cut is chance.
-        long lagLimit = limit(present.stream().map(Stragglers::lagNanos)) + 2 * paceNanos;
+        long lagLimit = limit(present.stream().map(Stragglers::lagNanos)) + MARGIN_NANOS + 2 * paceNanos;
         long resting = state.members().values().stream()
                 .filter(node -> node.getSlowUntil() > state.snapshot())
                 .count();
@@ -72,7 +78,7 @@ final class Stragglers {
             }
             // A process is slow at its first work anyway, while it compiles its code.
             boolean warm = state.snapshot() > warmAt.getOrDefault(member.getPeer(), Long.MAX_VALUE);
-            boolean lags = lagNanos(presence) > lagLimit && !hasSuspectRelay(member, relays);
+            boolean lags = calm && lagNanos(presence) > lagLimit && !hasSuspectRelay(member, relays);
             boolean late = warm && (presence.vitals.getLateNanos() > timerLimit || lags);
             int count = Math.max(0, strikes.getOrDefault(name, 0) + (late ? 2 : -1));
             strikes.put(name, Math.min(count, 2 * STRIKES));
@@ -102,7 +108,7 @@ final class Stragglers {
                 && promptest.isPresent()
                 && lateNanos > 4 * promptest.get().vitals.getLateNanos() + MARGIN_NANOS;
         leaderStrikes = slow ? leaderStrikes + 1 : 0;
-        return promptest.filter(voter -> leaderStrikes >= STRIKES).map(voter -> Spread.name(voter.record));
+        return promptest.filter(voter -> leaderStrikes >= LEADER_STRIKES).map(voter -> Spread.name(voter.record));
     }
 
     private static boolean hasObjects(Presence presence) {
@@ -128,6 +134,6 @@ final class Stragglers {
 
     private static long limit(Stream<Long> values) {
         List<Long> sorted = values.sorted().toList();
-        return 2 * sorted.get(sorted.size() * 3 / 4) + MARGIN_NANOS;
+        return 2 * sorted.get(sorted.size() * 3 / 4);
     }
 }

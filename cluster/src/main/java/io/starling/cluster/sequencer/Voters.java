@@ -54,10 +54,13 @@ final class Voters {
                 .toList();
         absent.forEach(voter -> roster.expectedBack(voter, nowNanos).ifPresent(able::add));
         Function<NodeRecord, Will> will = node -> Will.of(node, voters, state);
-        Comparator<NodeRecord> preference = Comparator.<NodeRecord, Boolean>comparing(
-                        node -> !voters.contains(Spread.name(node)))
+        boolean choosy = state.members().size() >= Spread.MEMBERS_TO_BE_CHOOSY;
+        Set<String> central = state.centralNodes(List.of());
+        Comparator<NodeRecord> preference = Comparator.<NodeRecord>comparingInt(node -> choosy ? -size(node) : 0)
+                .thenComparing(node -> !voters.contains(Spread.name(node)))
                 .thenComparing(node -> !Spread.name(node).equals(self))
-                .thenComparing(Gateways::serves);
+                .thenComparing(Gateways::serves)
+                .thenComparing(node -> choosy && central.contains(Spread.name(node)));
         List<NodeRecord> picked = Spread.pick(
                 able.stream().filter(node -> will.apply(node) == Will.WILLING).toList(), MANY, preference);
         if (picked.size() < MANY || (Spread.isShort(picked) && Spread.machines(able) > 1)) {
@@ -71,5 +74,10 @@ final class Voters {
             }
         }
         return List.copyOf(wanted);
+    }
+
+    /** Any voter may come to lead, and hear from every node. One without regions has been set aside for such work. */
+    private static int size(NodeRecord node) {
+        return node.getHosts() == 0 ? Integer.MAX_VALUE : node.getHosts();
     }
 }

@@ -7,13 +7,16 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
+import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargeClusterTest {
@@ -80,6 +83,48 @@ class LargeClusterTest {
     }
 
     @Test
+    void theVotesOfManyNodesGoToTheLargest() {
+        var cluster = new TestCluster(24);
+        List<String> large = IntStream.range(24, 29).mapToObj(TestCluster::name).toList();
+        IntStream.range(24, 29).forEach(node -> cluster.start(node, 2));
+
+        cluster.await(s -> large.contains(s.getLeader()) && s.getProblemsCount() == 0);
+
+        assertThat(voters(cluster.await(s -> large.containsAll(voters(s))))).hasSameElementsAs(large);
+    }
+
+    @Test
+    void aLostLedgerNodesSuccessorGetsItsPrimariesInRounds() {
+        var cluster = new TestCluster(40);
+        cluster.place(2000, 10);
+        cluster.world.runFor(World.millis(20_000));
+        ClusterStatus before = cluster.await(s -> true);
+        String lost = ledgerNodes(before).stream()
+                .filter(node -> !voters(before).contains(node))
+                .findFirst()
+                .orElseThrow();
+        List<Long> changeNanos = new ArrayList<>();
+        long last = epochs(before);
+
+        cluster.world.node(lost).crash();
+        for (int look = 0; look < 200; look++) {
+            cluster.world.runFor(World.millis(150));
+            long now = epochs(cluster.await(s -> true));
+            if (now != last) {
+                last = now;
+                changeNanos.add(cluster.world.nanos());
+            }
+        }
+
+        ClusterStatus after = cluster.await(s -> s.getProblemsCount() == 0);
+        assertThat(ledgerNodes(after)).hasSize(6).doesNotContain(lost);
+        assertThat(changeNanos).hasSizeGreaterThan(2);
+        for (int i = 1; i < changeNanos.size(); i++) {
+            assertThat(changeNanos.get(i) - changeNanos.get(i - 1)).isGreaterThan(World.millis(1_600));
+        }
+    }
+
+    @Test
     void busyGatewaysGetHelp() {
         var cluster = new TestCluster(10, TestCluster::name, node -> "", 0, 10);
         cluster.await(s -> gateways(s).size() == 6);
@@ -132,6 +177,24 @@ class LargeClusterTest {
                 .map(RegionStatus::getOwner)
                 .distinct()
                 .count();
+    }
+
+    private static long epochs(ClusterStatus status) {
+        return status.getShardsList().stream().mapToLong(ShardStatus::getEpoch).sum();
+    }
+
+    private static List<String> voters(ClusterStatus status) {
+        return status.getNodesList().stream()
+                .filter(NodeStatus::getVoter)
+                .map(NodeStatus::getName)
+                .toList();
+    }
+
+    private static List<String> ledgerNodes(ClusterStatus status) {
+        return status.getShardsList().stream()
+                .flatMap(shard -> shard.getReplicasList().stream())
+                .distinct()
+                .toList();
     }
 
     private static List<String> gateways(ClusterStatus status) {

@@ -67,13 +67,17 @@ final class TestCluster {
     }
 
     void start(int node) {
+        start(node, 1);
+    }
+
+    void start(int node, int hosts) {
         var settings = new NodeSettings(
                 name(node),
                 seeds,
                 node < publicNodes ? "api" + node : "",
                 machineOf.apply(node),
                 zoneOf.apply(node),
-                1,
+                hosts,
                 EnumSet.allOf(NodeSettings.Role.class),
                 feedMicros);
         nodes.put(name(node), Node.start(settings, world.node(name(node)).boot()));
