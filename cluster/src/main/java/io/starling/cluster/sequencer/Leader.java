@@ -149,7 +149,10 @@ final class Leader {
                     .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
                     .setIndexed(lateHosts.indexed())
-                    .setFeedMicros(planner.feedNanos(env.nanos()) / 1000)
+                    .setFeedMicros((io.starling.cluster.env.X.cuts() > 1
+                                    ? planner.pace.nanos()
+                                    : planner.feedNanos(env.nanos()))
+                            / 1000)
                     .build();
             views.publish(cut, own.settled, own.floor, own.asked);
         }
@@ -158,7 +161,10 @@ final class Leader {
     /** Proposes the next entry if it is time, and makes sure of being called again when it will be. */
     void advance() {
         long now = env.nanos();
-        long pace = planner.pace.nanos();
+        long pace = planner.pace.nanos() / io.starling.cluster.env.X.cuts();
+        if (io.starling.cluster.env.X.cuts() > 1) {
+            pace -= state.snapshot() * 1000 % pace;
+        }
         long waitNanos = proposal != null ? RETRY_NANOS : wanted ? pace : planner.pace.idleNanos(settlement.watched());
         if (now - proposedNanos < waitNanos) {
             wakeIn(proposedNanos + waitNanos - now);
