@@ -16,7 +16,7 @@ public final class Snapshots {
 
     /** Whether region hosts are fed at this snapshot, given the one before it and the cut's period. */
     public static boolean isFed(long previous, long snapshot, long feedMicros) {
-        return feedMicros == 0 || isAnchor(snapshot) || snapshot / feedMicros != previous / feedMicros;
+        return feedMicros == 0 || snapshot / feedMicros != previous / feedMicros;
     }
 
     /** Returns the snapshot to follow {@code previous}, at {@code micros} or a few microseconds later. */

@@ -74,10 +74,6 @@ public final class Pacer {
         if (light || sinceNanos >= PAUSE_NANOS) {
             return LIGHT_GAP_NANOS - sinceNanos;
         }
-        long period = stage.periodMicros / io.starling.cluster.env.X.div(stage.ordinal());
-        if (period < stage.periodMicros) {
-            return period * 1000 - sinceNanos;
-        }
         long lateMicros = Math.floorMod(env.wallMicros() - stage.offsetMicros, stage.periodMicros);
         boolean unused = sinceNanos > TimeUnit.MICROSECONDS.toNanos(lateMicros + GRACE_MICROS);
         return unused && lateMicros < GRACE_MICROS ? 0 : TimeUnit.MICROSECONDS.toNanos(stage.periodMicros - lateMicros);

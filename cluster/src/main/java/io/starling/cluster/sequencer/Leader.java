@@ -149,10 +149,7 @@ final class Leader {
                     .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
                     .setIndexed(lateHosts.indexed())
-                    .setFeedMicros((io.starling.cluster.env.X.cuts() > 1
-                                    ? planner.pace.nanos()
-                                    : planner.feedNanos(env.nanos()))
-                            / 1000)
+                    .setFeedMicros(planner.feedNanos(env.nanos()) / 1000)
                     .build();
             views.publish(cut, own.settled, own.floor, own.asked);
         }
@@ -161,10 +158,7 @@ final class Leader {
     /** Proposes the next entry if it is time, and makes sure of being called again when it will be. */
     void advance() {
         long now = env.nanos();
-        long pace = planner.pace.nanos() / io.starling.cluster.env.X.cuts();
-        if (io.starling.cluster.env.X.cuts() > 1) {
-            pace -= state.snapshot() * 1000 % pace;
-        }
+        long pace = planner.pace.nanos();
         long waitNanos = proposal != null ? RETRY_NANOS : wanted ? pace : planner.pace.idleNanos(settlement.watched());
         if (now - proposedNanos < waitNanos) {
             wakeIn(proposedNanos + waitNanos - now);

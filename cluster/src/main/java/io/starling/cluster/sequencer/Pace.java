@@ -63,6 +63,6 @@ final class Pace {
                 .orElse(0);
         double forSize = Math.sqrt(Math.max(1, hosts.size() / HOSTS_AT_QUICKEST));
         double slowed = Math.max(forSize, Math.min(slowdown * forSize, (double) SLOWEST_NANOS / QUICKEST_NANOS));
-        nanos = (long) (QUICKEST_NANOS * Math.max(slowed, 1 + Math.min(MOST_STRETCH, busy))) / 600_000 * 600_000;
+        nanos = (long) (QUICKEST_NANOS * Math.max(slowed, 1 + Math.min(MOST_STRETCH, busy)));
     }
 }
