@@ -35,7 +35,8 @@ whole results to find, send and read. It is done with what the threads have to s
 
 ## Measured
 
-The longest stale spell of each run, in ms.
+The longest stale spell of each run, in ms. On up to 8 cores, all runs of `ca5bb52` and all but the first of `96f198f` had the log lines,
+and `ca5bb52` was not yet rebased.
 
 | Cores | Commit | The leader | Another node | Writes refused |
 |---|---|---|---|---|
@@ -43,6 +44,8 @@ The longest stale spell of each run, in ms.
 | 6.5 to 7 | `ca5bb52` | 634, 749, 566 | 583 | None |
 | 7.5 to 8.5 | `88ed794` | 767 | 1,425 | 0, 10,000 |
 | 8 to 9 | `832da5f` | 958, 1,039 | 1,038, 974 | None |
+| 7 to 8, in turn with the next row | `ca5bb52` | | 625, 778, 745 | None |
+| 7.5 to 8 | `832da5f` | | 668, 720, 665 | None |
 | 11 to 12 | `96f198f` | 1,685, 1,777, 2,532, 2,464 | | 247,000 to 1,078,000 |
 | 11 to 12 | `ca5bb52` | 2,272, 1,976, 1,729, 2,136 | | 113,000 to 501,000 |
 | 11 to 14 | `832da5f`, before its rebase | 2,547, 1,764, 2,344, 1,935 | | 264,000, and none in three |
