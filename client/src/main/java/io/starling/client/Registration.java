@@ -30,9 +30,6 @@ final class Registration {
     /** The stream's count of progress when one last listed it there. */
     long listedAt;
 
-    /** While it is excepted: how long the last progress that spoke for it keeps it fresh. */
-    private long heldFreshUntilNanos;
-
     private boolean whole;
     private long exactAt;
 
@@ -73,7 +70,6 @@ final class Registration {
     /** Call before the first progress that lists it in {@code except} counts for anything. */
     void onExcepted() {
         holdProgress();
-        heldFreshUntilNanos = stream.freshUntilNanos();
         excepted = true;
     }
 
@@ -86,11 +82,7 @@ final class Registration {
         return covered ? Math.max(exactAt, stream.progressSnapshot) : exactAt;
     }
 
-    long heldFreshUntilNanos() {
-        return heldFreshUntilNanos;
-    }
-
     long freshUntilNanos() {
-        return excepted ? Math.min(heldFreshUntilNanos, stream.freshUntilNanos()) : stream.freshUntilNanos();
+        return excepted ? 0 : stream.freshUntilNanos();
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param stale whether all are stale, by the gateway's word or the client's own clock
  * @param queries how many it feeds; 0 in the last report of a stream that has ended
  * @param results how many changes to results it has brought since its last report
- * @param except the queries that this progress does not speak for
+ * @param except the queries that are stale in any case
  */
 public record StreamProgress(
         int streamId,

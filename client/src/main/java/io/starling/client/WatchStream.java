@@ -61,8 +61,6 @@ final class WatchStream extends Link {
 
     /** When it last turned stale or fresh. */
     private long turnedNanos;
-    /** When the next of the excepted queries turns stale. */
-    private long exceptionDueNanos = Long.MAX_VALUE;
 
     WatchStream(Watcher watcher, Results results, int id, String gateway) {
         super(watcher.loop, gateway, StarlingGrpc.getWatchMethod());
@@ -149,10 +147,6 @@ final class WatchStream extends Link {
     }
 
     void tick() {
-        if (loop.now() >= exceptionDueNanos) {
-            reviewExcepted();
-            results.tell();
-        }
         if (noteStaleness()) {
             results.tell();
             report();
@@ -259,14 +253,13 @@ final class WatchStream extends Link {
 
     /** After a failover each progress lists the same thousands of queries, so only those that differ are looked into. */
     private void onProgress(Progress progress) {
-        long now = loop.now();
         List<Registration> listed = new ArrayList<>(progress.getExceptCount());
         for (int i = 0; i < progress.getExceptCount(); i++) {
             Registration registration = numbered(progress.getExcept(i));
             if (registration != null) {
                 if (!registration.excepted) {
                     registration.onExcepted();
-                    recheckExcepted(registration, now);
+                    results.recheck(registration.query);
                 }
                 registration.listedAt = progressCount;
                 listed.add(registration);
@@ -282,20 +275,7 @@ final class WatchStream extends Link {
         progressCount++;
         progressSnapshot = Math.max(progressSnapshot, progress.getSnapshot());
         staleByGateway = progress.getStale() || frame.stale;
-        pings.onPong(progress.getPong(), now);
-    }
-
-    private void reviewExcepted() {
-        long now = loop.now();
-        exceptionDueNanos = Long.MAX_VALUE;
-        excepted.forEach(registration -> recheckExcepted(registration, now));
-    }
-
-    private void recheckExcepted(Registration registration, long now) {
-        if (registration.heldFreshUntilNanos() > now) {
-            exceptionDueNanos = Math.min(exceptionDueNanos, registration.heldFreshUntilNanos());
-        }
-        results.recheck(registration.query);
+        pings.onPong(progress.getPong(), loop.now());
     }
 
     /** Returns whether the stream as a whole has turned stale or fresh. */

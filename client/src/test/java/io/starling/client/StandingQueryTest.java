@@ -114,7 +114,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         piece.getResultsBuilder(0).setMore(true);
         streamOf(home).send(piece);
         except.add(NUMBER);
-        pass(500);
+        pass(100);
 
         expect("stale");
         assertThat(ids()).containsExactly("a", "b");
@@ -125,24 +125,6 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         pass(50);
         expect("+[c, d] ~[] -[a]", "fresh");
         assertThat(query.exactThrough()).isEqualTo(snapshot);
-    }
-
-    @Test
-    void anExceptedQueryStaysFreshOnlyAsLongAsItsLastProgressVouches() {
-        except.add(NUMBER);
-        pass(400);
-        except.clear();
-        pass(50);
-        expect();
-
-        long last = snapshot;
-        except.add(NUMBER);
-        pass(400);
-        time.advance(100);
-        expect("stale");
-        pass(200);
-        assertThat(query.isStale()).isTrue();
-        assertThat(query.exactThrough()).isEqualTo(last);
     }
 
     @Test
