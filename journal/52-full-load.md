@@ -97,3 +97,21 @@ Each row below is one run, or two where it has two figures, on a host with under
 
 **The host still matters more than any setting.** With 300 to 460 s of steal, a sixth of the machine, five runs near `08ef13a`
 carried the load on 13 to 14 cores with a p99 of 240 to 680 ms, and a sixth fell behind.
+
+## The host and the harder loads
+
+On the [slow machines](../docs/benchmarks.md#figures), the host's other tenants hide any difference between versions. The first three rows
+ran in turn with the runs of `79885ad` in the manual, on the same seeds. Times are p99 in ms.
+
+| Commit | Scenario | Steal, s | Freshness | Ack | Cores | `79885ad`: steal, freshness |
+|---|---|---|---|---|---|---|
+| `88ed794` | `awkward` | 76 | 73 | 50 | 13.2 | 236, 290 |
+| `88ed794` | `ahead` | 265 | 710 | 267 | 18.1 | 105, 206 |
+| `88ed794` | `overload --burst 3.5` | 207 | Fresh again after 2.1 s | | 13.7 | 50, 1.9 s |
+| `7bb0804` | `ahead` | 7 | 76 | 51 | 15.8 | |
+| `7bb0804` | `ahead` | 64 | 113 | 68 | 17.9 | |
+| `e76eb3f` | `awkward` | 112 | 98 | 66 | 14.0 | |
+| `e76eb3f` | `stadium` | 99 | 70 | 54 | 12.6 | |
+
+In each of the three pairs the run with more steal was the worse, whichever version it was. So they neither show nor rule out a change.
+The one pair of `rush` on a quiet host (seed 31203) gave 67 ms on 12.4 cores for `88ed794`, and 60 ms on 11.4 for `a7cbbd2`.
