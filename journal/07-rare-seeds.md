@@ -63,3 +63,12 @@ rightly refused and named the others.
 Asking for the status again before each check (`757b496`) passed, but also excused gateways that had only been unlisted meanwhile.
 Now a large cluster's status is taken 600 ms after the mending, within the old deadline, and must list at least three gateways.
 What it no longer tries in those clusters is a new fault within those 600 ms.
+
+## After the newcomers' turns
+
+Seed 73100053 waited for ever on a node that had restarted. The status that called the cluster whole still showed the old process,
+and the new one rightly stood by. The test now waits for a whole cluster once more before it loses a node (`8f1fb26`). Its limits are the same.
+
+Three of 49,800 seeds were then stale for over a second after a loss. That was the system's fault: a host [lost track of its backup](58-losses-in-a-large-cluster.md).
+
+Seed 9994372 looked hung. It has a crowd of 400 queries for 27 simulated seconds, and needs 44 s and 3 GB to judge its 595,000 answers.

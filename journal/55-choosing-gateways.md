@@ -34,7 +34,7 @@ The last run's small machines had two cores, and the others' one. Its rule does 
 | Chosen by the cluster | 12 to 64 machines in 50 s, while the load rose to 10,000,000 updates a second in 110 s | Collapse. Each wave of joins made gateways that were dropped again, the overload grew them to 32, and nearly all regions were lost and rebuilt at once. |
 | Pinned | 26 to 72 machines in two steps, while the load rose in 120 s | The whole load, on 45 cores, with p50 67 and p99 310 ms |
 
-After the first run, newcomers start on standby, and gateways and ledger nodes get a quarter of the nodes each at most. It was not repeated, so growth that fast with chosen roles is unproven.
+After the first run, newcomers start on standby, and gateways and ledger nodes get a quarter of the nodes each at most. [Later runs](59-five-times-the-density.md) went further.
 
 ## Slow machines
 

@@ -38,5 +38,5 @@ Freezing the leader of that cluster stopped acks for 3 s, and writes were refuse
 
 ## What failed
 
-- **A cold start under load, at 1,000 nodes.** In the one attempt at the full load, all nodes started together, each voter had led twice within 90 s, and the load began before the cluster served. Two voters of three were then frozen for 6 s by mistake. 35 s later the map still had two regions, both building. The likely cause is that a region of millions of objects cannot be loaded by a small node, and only a serving region is ever split. This is open.
-- **A zone that returns.** A third of 200 machines was cut off for 10 s, and the rest were fresh after about 4 s. When it came back, results were stale for 15 s and some writes were refused. Those were the machines of the third row. This is open.
+- **A cold start under load, at 1,000 nodes.** In the one attempt at the full load, all nodes started together, each voter had led twice within 90 s, and the load began before the cluster served. Two voters of three were then frozen for 6 s by mistake. 35 s later the map still had two regions, both building. The likely cause is that a region of millions of objects cannot be loaded by a small node, and only a serving region is ever split. [36](36-a-map-that-is-too-coarse.md) has the cure.
+- **A zone that returns.** A third of 200 machines was cut off for 10 s, and the rest were fresh after about 4 s. When it came back, results were stale for 15 s and some writes were refused. Those were the machines of the third row. [58](58-losses-in-a-large-cluster.md) has the causes.
