@@ -13,7 +13,7 @@ their code was not compiled and the others split most of their regions. Every sn
 | `f199094` | Newcomers wait, and take work in turns: one for every three working nodes, each 3 s. Copies move last. |
 | `e3f04b9` | A new host starts 16 parts in a turn, and more as it goes. |
 | `d7edea4` | A node that stops goes on handing over for as long as regions leave it. |
-| `db6f710` | A query in the list of exceptions ages by the same 500 ms clock as any other, and is not stale at once. |
+| `db6f710` | A query in the list of exceptions ages by the same 500 ms clock as any other, and is not stale at once. [Taken back](#what-was-taken-back). |
 
 They were measured only together. The price is time: the campaign's growth, with its 10 s of rest, takes 29 s and not 15.
 Warming a newcomer with a made-up load was not built. It would compile for a load that is not the real one.
@@ -37,3 +37,14 @@ The first of the three runs of `832da5f` was made before its last rebase. In the
 
 The recorder has only six standing queries, and the bench's trace showed a share to a tenth of a percent. Both could miss a
 few stale queries, so the campaign now prints the longest spell of any.
+
+## What was taken back
+
+Letting exceptions age kept the promise of 500 ms. But the API says that a query in `except` is stale, and the bench counts what the
+client marks, so the zeros above are too kind. `79885ad` marks them at once again.
+
+Three runs at scale 0.1 on the fast VM then had no stale stream, and none of the recorder's queries was stale. The longest spell of any of
+the bench's 30,000 queries was **36, 15 and 11 ms**. In a calm cluster it is about 1 ms, when a nearest query must widen its circle.
+
+A gateway could hide such spells by holding back its progress for some tens of ms. That would delay every other query of the stream,
+so it was not built.

@@ -6,6 +6,7 @@
 The goal is 1 s. **It is met only on a machine with much to spare.**
 
 All runs are `benchmarks/lose-node`, at `--scale 1` unless stated, with all processes on one 32-core VM. No answer was wrong in any.
+From `db6f710` to `832da5f` the client [marked some queries up to 500 ms later](16-joining-under-load.md#what-was-taken-back) than it does now.
 The VMs differ, and one differs from hour to hour, so each row gives the cores that the nodes took.
 
 ## The timeline
