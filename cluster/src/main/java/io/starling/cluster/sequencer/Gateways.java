@@ -57,10 +57,15 @@ final class Gateways {
         }
         int able = able().size();
         for (NodeRecord.Builder node : change.getJoinedBuilderList()) {
-            boolean newcomer = !state.members().containsKey(node.getPeer().getNode());
+            NodeRecord before = state.members().get(node.getPeer().getNode());
             // One that returns after a silence is on probation, and may still have its clients.
             boolean cold = node.getWaiting() && node.getSlowUntil() == 0;
-            if (newcomer && !node.getApi().isEmpty() && ((++able > ALL_UP_TO && node.getHosts() > 0) || cold)) {
+            if (state.isMember(node.getPeer()) || node.getApi().isEmpty()) {
+                continue;
+            }
+            // After a restart of all nodes, each succeeds a member, and only the gateways' successors may serve.
+            boolean spare = before == null ? ++able > ALL_UP_TO : able > ALL_UP_TO && !serves(before);
+            if ((spare && node.getHosts() > 0) || (before == null && cold)) {
                 node.setDuty(Duty.STANDBY);
             }
         }

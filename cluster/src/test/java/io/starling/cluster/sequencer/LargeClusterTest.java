@@ -125,6 +125,25 @@ class LargeClusterTest {
     }
 
     @Test
+    void aRestartOfAllNodesMakesNoMoreGateways() {
+        var cluster = new TestCluster(30, TestCluster::name, node -> "", 0, 30);
+        cluster.world.runFor(World.millis(25_000));
+        List<String> before = gateways(cluster.await(s -> gateways(s).size() == 6));
+        Set<String> serving = new TreeSet<>();
+        cluster.world.network().tap((from, to, message) -> {
+            message.getSequencer().getLead().getView().getGatewaysList().forEach(peer -> serving.add(peer.getNode()));
+            return message;
+        });
+
+        IntStream.range(0, 30).forEach(node -> cluster.world.node(name(node)).crash());
+        IntStream.range(0, 30).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 30 && s.getProblemsCount() == 0);
+        cluster.world.runFor(World.millis(2_000));
+
+        assertThat(serving).hasSameElementsAs(before);
+    }
+
+    @Test
     void busyGatewaysGetHelp() {
         var cluster = new TestCluster(10, TestCluster::name, node -> "", 0, 10);
         cluster.await(s -> gateways(s).size() == 6);
