@@ -1,8 +1,9 @@
 # The final check
 
 Speed and scale work had changed the code that the promises rest on, so they were listed afresh and checked again. Everything
-here is at a7cbbd2, and each run was made once. **No run had a wrong answer, a lost write, an unmarked late result or an answer
+but the last section is at a7cbbd2, and each run was made once. **No run had a wrong answer, a lost write, an unmarked late result or an answer
 from a minority.** Several times missed their targets. The worst: 200 machines did not get their load back after a power cut.
+[Two later runs](#again-at-e282086), after a fix, did get it back, but missed the targets for one lost machine.
 
 ## The promises
 
@@ -115,3 +116,47 @@ killed, it was stale for 2.7 s. One node refused a corrupt log of the sequencer,
   objects, and the oracle allows the rest to be absent: a report expires after 30 s, and many were refused. The evidence for the power cut is that of `verify`.
 - A power cut of all reached the large machines up to 3 s before the small ones.
 - Clock jumps, full or slow disks, lossy and one-way links, draining, upgrades, backups, TLS, and the targets without a fault.
+
+## Again, at e282086
+
+Two changes followed: the Java client marks a query in `except` stale at once (79885ad), and a restarted node stays on standby
+(e282086). Two more runs were made, once each, on the same machines and at the full load. **Neither had a wrong answer, a lost write or an
+unmarked late result.** `verify` checked 50,731 applied writes, 4,452 races, 164,416 standing results, 48,579 one-shot answers, 125,106 claims of
+freshness and 8,764 results of the client. The oracle checked 30,359 answers, and counted all 4,000,000 objects after each run.
+
+The losses add up, as before, and the columns are the same.
+
+### E: 200 nodes, seed 82217
+
+| Fault | Stale | No acks | Three copies |
+|---|---|---|---|
+| A large region node is cut off | 0.6 | 0.1 | |
+| A gateway, 10 s later | **1.6** | 0.1 | |
+| A ledger node | 0.8 | 0.1 | 18 |
+| The leader, while copies were still short | **1.6** | 0.5 | |
+| All four return | 0 | 0.1 | |
+| All lose power for 6 s | 17 | 14 | |
+
+- **The restart's target is now met.** The first ack came 7 s after the restart, and every write applied from 8 s on. All queries
+  were fresh after 12 s, but for 7% of them in one second, 4 s later.
+- **The target of 1 s for one lost machine is missed twice**, where A met it. The gateway's 1.6 s was at one of the four clients, which
+  shared its machine with `verify`; the others saw under 0.4 s. All four saw the leader's.
+
+### F: 1,000 nodes, seed 82229
+
+| Fault | Stale | No acks | Three copies |
+|---|---|---|---|
+| A small machine with five nodes is cut off, the hottest region's owner among them | **11.4** | 1.0 | |
+| A gateway, 15 s later | **2.1** | 0.1 | |
+| A ledger node | 1.0 | 0.1 | 18 |
+| The leader | 1.6 | 1.3 | |
+
+- **The target of 2 s is missed twice.** The small machine was removed after 1 s. But hosts on at least five other machines of its zone
+  then fell behind, by up to 10 s, until their regions were rebuilt: "no copy of shard 28 has the changes that they need". Meanwhile 2.2 million writes were not
+  applied. The likely cause, not tested, is that the machine held their relay, and that their feed did not catch up without it.
+- The gateway was lost only 2 s after that spell had ended.
+- **The warm-up was overloaded without any fault**, from second 29 to 72: queries were stale for up to 19 s, and 22.6 million writes were not applied. It began
+  6 s before `verify` did, and was worst after. The 15 s before the first fault were calm, with no steal on the large machines, and over 6% on only one small one.
+
+These two runs did not repeat a zone's loss and return, a slow machine, a lost disk or a shard without copies, and had no power cut of 1,000 nodes.
+The cut-off gateways were also cut off from the clients, so a minority's refusals were not tested. Nothing aimed at `except`.
