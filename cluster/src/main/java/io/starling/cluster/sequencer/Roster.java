@@ -70,7 +70,8 @@ final class Roster {
     /** Returns the sender's presence, or null if the heartbeat is too short to introduce it. */
     @Nullable
     Presence onHeartbeat(String node, Heartbeat beat, long nowNanos) {
-        Presence presence = heard.get(node);
+        Presence before = heard.get(node);
+        Presence presence = before;
         if (presence == null || presence.record.getPeer().getIncarnation() != beat.getIncarnation()) {
             if (!beat.hasNode()) {
                 return null;
@@ -81,7 +82,9 @@ final class Roster {
         presence.onHeartbeat(beat, nowNanos, cuts);
         // A node that cannot hear the leader is as absent as one that cannot be heard.
         long usualAgeNanos = timeoutNanos() / 5 + greetNanos();
-        presence.heardNanos = nowNanos - Math.max(0, beat.getLeaderAgeNanos() - usualAgeNanos);
+        long heardNanos = nowNanos - Math.max(0, beat.getLeaderAgeNanos() - usualAgeNanos);
+        // A process that has just restarted has yet to hear the leader, and is no more absent than the one before it.
+        presence.heardNanos = before != null && before.heardNanos - heardNanos > 0 ? before.heardNanos : heardNanos;
         // A heartbeat that was long on its way may predate a partition. The bound is for an echo of another's clock.
         long roundTripNanos = Math.min(ABSENCE_NANOS, nowNanos - beat.getLeaderSentNanos() - beat.getLeaderAgeNanos());
         presence.contactNanos = presence.heardNanos - Math.max(0, Math.max(0, roundTripNanos) - timeoutNanos() / 8);
