@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -129,6 +130,15 @@ final class ClusterState {
     /** Whether the member should hand over what it leads or owns. */
     boolean isResting(NodeRecord member) {
         return member.getDrain() != NodeRecord.Drain.NONE || member.getSlowUntil() > snapshot || member.getWaiting();
+    }
+
+    List<NodeRecord> membersAmong(List<String> names) {
+        return names.stream().map(members::get).filter(Objects::nonNull).toList();
+    }
+
+    /** Whether one machine has half of the shard's copies or more. */
+    boolean isCrowded(ShardRecord shard) {
+        return Spread.isShort(membersAmong(shard.getShard().getReplicasList()));
     }
 
     /** Whether some shard is taking a new copy, or has yet to drop the old one. */

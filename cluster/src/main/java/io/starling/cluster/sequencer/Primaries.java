@@ -122,7 +122,7 @@ final class Primaries {
             }
             boolean replaced = due
                     && unwanted.contains(Spread.name(primary))
-                    && !newcomers.includes(next.get().getPeer());
+                    && (!newcomers.includes(next.get().getPeer()) || state.isCrowded(shard));
             if (state.isResting(primary) || replaced) {
                 promote(shard, next.get(), Spread.name(primary) + " hands it over", change, nowNanos);
             } else if ((toEven > 0 || shard.getCut().getLength() == 0)

@@ -123,7 +123,7 @@ final class Replicas {
 
     private void add(ShardRecord shard, String node, List<String> wanted, Reconfiguration.Builder change) {
         int live = liveCopies(shard);
-        if (live >= COPIES && (newcomers.areArriving() || repairing) && !isBeingDrained(shard)) {
+        if (live >= COPIES && (newcomers.areArriving() || repairing) && !isBadlyPlaced(shard)) {
             return; // Where the copies belong changes with each newcomer and each repair.
         }
         int limit = live < 2 ? Shards.COUNT : live < COPIES ? REPAIRS_AT_ONCE : MOVES_AT_ONCE;
@@ -180,10 +180,11 @@ final class Replicas {
         return member != null && member.getSlowUntil() > state.snapshot();
     }
 
-    private boolean isBeingDrained(ShardRecord shard) {
-        return shard.getShard().getReplicasList().stream()
-                .map(state.members()::get)
-                .anyMatch(node -> node != null && node.getDrain() == NodeRecord.Drain.FULL);
+    /** Whether a copy is on a node that drains, or shares its machine with another. */
+    private boolean isBadlyPlaced(ShardRecord shard) {
+        return state.isCrowded(shard)
+                || state.membersAmong(shard.getShard().getReplicasList()).stream()
+                        .anyMatch(node -> node.getDrain() == NodeRecord.Drain.FULL);
     }
 
     private int liveCopies(ShardRecord shard) {

@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -88,19 +87,13 @@ final class StatusReport {
             return;
         }
         String remedy = " If that lasts, add a node on another machine.";
-        long crowded = state.shards().stream()
-                .filter(shard -> Spread.isShort(members(shard.getShard().getReplicasList())))
-                .count();
+        long crowded = state.shards().stream().filter(state::isCrowded).count();
         if (crowded > 0) {
             problems.add(crowded + " shards have half of their copies or more on one machine." + remedy);
         }
-        if (Spread.isShort(members(voters))) {
+        if (Spread.isShort(state.membersAmong(voters))) {
             problems.add("One machine has half of the votes or more." + remedy);
         }
-    }
-
-    private List<NodeRecord> members(List<String> nodes) {
-        return nodes.stream().map(state.members()::get).filter(Objects::nonNull).toList();
     }
 
     private ShardStatus describe(ShardRecord record) {
