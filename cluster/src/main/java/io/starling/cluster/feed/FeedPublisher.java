@@ -36,6 +36,9 @@ public final class FeedPublisher implements ShardWatcher {
     /** Those hosts can also wait long for a core, so their sessions and the changes that they need last longer. */
     private static final int MORE_FEEDS_KEPT = 30;
 
+    /** Among many hosts a lost relay is replaced later, and its group must still find the changes that it missed. */
+    private static final long MICROS_KEPT_PER_HOST = 4_000;
+
     /** 40 MB a second to each host from each ledger node. */
     private static final long NANOS_PER_CONTENTS_BYTE = 25;
 
@@ -116,7 +119,7 @@ public final class FeedPublisher implements ShardWatcher {
         }
         history.reach(snapshot);
         route(shard);
-        history.trim(MORE_FEEDS_KEPT * feedMicros);
+        history.trim(MORE_FEEDS_KEPT * feedMicros + MICROS_KEPT_PER_HOST * subscriptions.size());
     }
 
     @Override
