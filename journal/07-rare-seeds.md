@@ -72,3 +72,10 @@ and the new one rightly stood by. The test now waits for a whole cluster once mo
 Three of 49,800 seeds were then stale for over a second after a loss. That was the system's fault: a host [lost track of its backup](58-losses-in-a-large-cluster.md).
 
 Seed 9994372 looked hung. It has a crowd of 400 queries for 27 simulated seconds, and needs 44 s and 3 GB to judge its 595,000 answers.
+
+100,200 seeds from 11,000,000, at `e282086`, had four failures. None gave a wrong answer.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | Three nodes of seven went on serving after a partition | Two others had just restarted. A new process has not yet heard the leader, which counted as over a second of silence, so both members were removed at once. Three were a majority of the other five. | `ffcd53d`: a successor is no more silent than its predecessor |
+| 3 | Two copies were still on one machine after 20 s | Their moves waited for the newcomers' turns | `8221e2f`: such moves do not wait |

@@ -29,6 +29,18 @@ One lost machine of 200 cost under a second. But a zone that was cut off for 15 
 
 [Sizing](../docs/sizing.md#faults) has the final code's figures.
 
+## A restart of all
+
+After a power cut, 200 machines never caught up with their load. A new process of a known node was not taken for a newcomer, so all of them became
+gateways, and clients kept them so. With hardly a node free of a central role, regions went onto the ledger's machines. A successor now stands by if its
+predecessor did (`e282086`), and the load was then fresh 12 s after the restart.
+
 ## What failed
+
+**A lost relay among 1,000 nodes is still too slow.** One loss left its group stale for 11.4 s, until their regions were rebuilt, because the changes that
+they had missed were forgotten after 2 s. Copies now keep them for 6 s at that size (`e55bf24`). Three relays' machines were then cut off in one run, with
+seed 1117, and the spells were 9.2, 3.4 and 2.9 s. None of 18,704 answers was wrong, and 3.3 million writes were refused. So forgetting was at most a part of the cause.
+The removal alone takes over a second, and the successor is a node on one core that has never run a relay's code and has none of its connections.
+Untried: removing a silent relay as early as a gateway, keeping a second relay warm, and feeding the group directly meanwhile.
 
 Timers that are 8 ms later than the others' were taken for a slow node. That rested a ledger node that was only busy with a slow one's primaries. The margin is now 11 ms, where it had been 15.
