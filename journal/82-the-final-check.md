@@ -160,3 +160,19 @@ The losses add up, as before, and the columns are the same.
 
 These two runs did not repeat a zone's loss and return, a slow machine, a lost disk or a shard without copies, and had no power cut of 1,000 nodes.
 The cut-off gateways were also cut off from the clients, so a minority's refusals were not tested. Nothing aimed at `except`.
+
+## Once more, after the last fixes
+
+[The simulation](07-rare-seeds.md#after-the-newcomers-turns) and run F led to three more changes. One more run was made with them (the code of `e55bf24`), on 200 nodes
+at the full load, with seed 82331. **Every promise was kept.** `verify` checked 22,117 applied writes, 1,910 races, 81,373 standing results, 19,688 one-shot
+answers, 65,650 claims of freshness, and 2,855 exchanges with gateways that had to refuse. The oracle checked 17,453 answers, and counted all 4,000,000 objects.
+
+| Fault | Stale | No acks | Three copies |
+|---|---|---|---|
+| A ledger node loses power, and returns at once | 0.3 | 0.1 | 14 |
+| The leader is killed while copies are still short, and returns at once with an empty disk | **2.3** | 0.6 | |
+| A zone without the leader is cut off for 18 s | 3.1 | 0.2 | 11 |
+| It returns | 0.2 | 0.1 | |
+
+A successor led 0.3 s after the leader was killed, but 1.7 million writes were not applied. The cause of that spell is not known.
+With 1,000 nodes, this code has been through [the loss of three relays](58-losses-in-a-large-cluster.md#what-failed), judged by the oracle alone.
