@@ -1,7 +1,7 @@
 # The final check
 
 Speed and scale work had changed the code that the promises rest on, so they were listed afresh and checked again. Everything
-but the last section is at a7cbbd2, and each run was made once. **No run had a wrong answer, a lost write, an unmarked late result or an answer
+but the last two sections is at a7cbbd2, and each run was made once. **No run had a wrong answer, a lost write, an unmarked late result or an answer
 from a minority.** Several times missed their targets. The worst: 200 machines did not get their load back after a power cut.
 [Two later runs](#again-at-e282086), after a fix, did get it back, but missed the targets for one lost machine.
 
