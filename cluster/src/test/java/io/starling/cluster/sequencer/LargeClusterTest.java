@@ -144,6 +144,20 @@ class LargeClusterTest {
     }
 
     @Test
+    void aRestartedNodeThatHasYetToHearTheLeaderIsNotRemovedAtOnce() {
+        var cluster = new TestCluster(7);
+        String leader = cluster.await(s -> true).getLeader();
+        cluster.world.runFor(World.millis(2_000));
+        cluster.world.network().cut(leader, name(6));
+
+        cluster.world.node(name(6)).crash();
+        cluster.start(6);
+        cluster.world.runFor(World.millis(150));
+
+        assertThat(cluster.status(0).orElseThrow().getNodesCount()).isEqualTo(7);
+    }
+
+    @Test
     void busyGatewaysGetHelp() {
         var cluster = new TestCluster(10, TestCluster::name, node -> "", 0, 10);
         cluster.await(s -> gateways(s).size() == 6);
