@@ -12,16 +12,16 @@ import java.util.concurrent.TimeUnit;
  * waiting, and then ends the burst of each actor that did anything.
  */
 final class ActorLoop extends SingleThreadIoEventLoop {
-    private static final double BUSY_MEMORY_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long BUSY_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
     final ThreadCpu cpu = new ThreadCpu();
 
     private final List<ActorEnv> actors = new ArrayList<>();
+    private final RecentShare busy = new RecentShare(BUSY_MEMORY_NANOS);
     private boolean working;
     private long workStartNanos;
     private long workedNanos;
     private long sampledNanos = System.nanoTime();
-    private double busy;
 
     ActorLoop(String name) {
         super(null, new DefaultThreadFactory(name, true), Sockets.ioHandlers());
@@ -60,11 +60,10 @@ final class ActorLoop extends SingleThreadIoEventLoop {
         }
         long elapsedNanos = nowNanos - sampledNanos;
         if (elapsedNanos > 0) {
-            double share = Math.min(1, (double) workedNanos / elapsedNanos);
-            busy = share + (busy - share) * Math.exp(-elapsedNanos / BUSY_MEMORY_NANOS);
+            busy.add(Math.min(1, (double) workedNanos / elapsedNanos), elapsedNanos);
             workedNanos = 0;
             sampledNanos = nowNanos;
         }
-        return (float) busy;
+        return busy.get();
     }
 }

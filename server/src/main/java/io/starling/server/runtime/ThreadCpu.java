@@ -6,23 +6,22 @@ import java.util.concurrent.TimeUnit;
 
 /** The recent CPU time of the one thread that asks for it. */
 final class ThreadCpu {
-    private static final double MEMORY_NANOS = (double) TimeUnit.SECONDS.toNanos(3);
+    private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final RecentShare share = new RecentShare(MEMORY_NANOS);
     private long sampledNanos = System.nanoTime();
     private long usedNanos;
-    private double share;
 
     /** As a share of one core. */
     float share() {
         long elapsedNanos = System.nanoTime() - sampledNanos;
         if (elapsedNanos > 0) {
             long moreNanos = Math.max(0, threads.getCurrentThreadCpuTime() - usedNanos);
-            double latest = (double) moreNanos / elapsedNanos;
-            share = latest + (share - latest) * Math.exp(-elapsedNanos / MEMORY_NANOS);
+            share.add((double) moreNanos / elapsedNanos, elapsedNanos);
             usedNanos += moreNanos;
             sampledNanos += elapsedNanos;
         }
-        return (float) share;
+        return share.get();
     }
 }
