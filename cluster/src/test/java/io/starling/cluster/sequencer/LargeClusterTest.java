@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import static io.starling.cluster.sequencer.TestCluster.ledgerNodes;
 import static io.starling.cluster.sequencer.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -220,13 +221,6 @@ class LargeClusterTest {
         return status.getNodesList().stream()
                 .filter(NodeStatus::getVoter)
                 .map(NodeStatus::getName)
-                .toList();
-    }
-
-    private static List<String> ledgerNodes(ClusterStatus status) {
-        return status.getShardsList().stream()
-                .flatMap(shard -> shard.getReplicasList().stream())
-                .distinct()
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import static io.starling.cluster.sequencer.TestCluster.ledgerNodes;
 import static io.starling.cluster.sequencer.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,9 +35,10 @@ class NewcomersTest {
             cluster.await(status -> gateways(status).size() == expected);
             ClusterStatus status = after(2_000);
             assertThat(gateways(status)).hasSize(working).containsAll(owners(status));
-            assertThat(keepers(status)).hasSize(3);
+            assertThat(ledgerNodes(status)).hasSize(3);
         }
-        cluster.await(status -> owners(status).size() == 6 && keepers(status).size() == 6);
+        cluster.await(
+                status -> owners(status).size() == 6 && ledgerNodes(status).size() == 6);
     }
 
     @Test
@@ -66,7 +68,7 @@ class NewcomersTest {
 
         ClusterStatus status = cluster.await(s -> s.getNodesList().stream().anyMatch(NodeStatus::getStandby));
         assertThat(status.getNodesList()).hasSize(3).allMatch(NodeStatus::getVoter);
-        assertThat(keepers(status)).contains(name(2));
+        assertThat(ledgerNodes(status)).contains(name(2));
         cluster.await(s -> gateways(s).size() == 3 && owners(s).size() == 3);
     }
 
@@ -90,13 +92,6 @@ class NewcomersTest {
     private static List<String> owners(ClusterStatus status) {
         return status.getRegionsList().stream()
                 .map(RegionStatus::getOwner)
-                .distinct()
-                .toList();
-    }
-
-    private static List<String> keepers(ClusterStatus status) {
-        return status.getShardsList().stream()
-                .flatMap(shard -> shard.getReplicasList().stream())
                 .distinct()
                 .toList();
     }

@@ -66,6 +66,13 @@ final class TestCluster {
         return "n" + node;
     }
 
+    static List<String> ledgerNodes(ClusterStatus status) {
+        return status.getShardsList().stream()
+                .flatMap(shard -> shard.getReplicasList().stream())
+                .distinct()
+                .toList();
+    }
+
     void start(int node) {
         start(node, 1);
     }
