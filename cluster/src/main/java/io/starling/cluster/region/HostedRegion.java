@@ -1,6 +1,7 @@
 package io.starling.cluster.region;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.RecentShare;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.RegionSink;
 import io.starling.cluster.wire.RegionReport;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 
 /** One region's index, with how far its feed has come and what it costs. */
 final class HostedRegion implements RegionSink {
-    private static final double SMOOTHING_NANOS = 1e9;
+    private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Sampling a region for every report took a hundredth of its time. One that grows or shrinks is sampled sooner. */
     private static final long SPLIT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -43,12 +44,12 @@ final class HostedRegion implements RegionSink {
     private final Env env;
     private final PartServer server;
     private final Consumer<HostedRegion> onReadyOrLost;
+    private final RecentShare busy = new RecentShare(BUSY_MEMORY_NANOS);
     private State state = State.LOADING;
     private boolean newParts;
     private long beganNanos;
     private long workedNanos;
     private long measuredNanos;
-    private double busy;
     private int expectedObjects = -1;
     private List<Split> splits = List.of();
     private long splitNanos;
@@ -130,7 +131,7 @@ final class HostedRegion implements RegionSink {
             state = State.READY;
             // Loading says nothing of what the region costs to run, and would get it split again at once.
             workedNanos = 0;
-            busy = 0;
+            busy.clear();
             onReadyOrLost.accept(this);
         }
         newParts = false;
@@ -143,9 +144,9 @@ final class HostedRegion implements RegionSink {
 
     RegionReport report() {
         long now = env.nanos();
-        double spanNanos = (double) (now - measuredNanos);
+        long spanNanos = now - measuredNanos;
         if (spanNanos > 0) {
-            busy += (workedNanos / spanNanos - busy) * (1 - Math.exp(-spanNanos / SMOOTHING_NANOS));
+            busy.add((double) workedNanos / spanNanos, spanNanos);
             workedNanos = 0;
             measuredNanos = now;
         }
@@ -156,7 +157,7 @@ final class HostedRegion implements RegionSink {
                 .setObjects(index.objects())
                 .setQueries(index.queries())
                 .setGuestQueries(index.guestQueries())
-                .setBusy((float) busy);
+                .setBusy(busy.get());
         if (!isReady() && expectedObjects >= 0) {
             report.setExpectedObjects(expectedObjects);
         }

@@ -2,6 +2,7 @@ package io.starling.server.runtime;
 
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.starling.cluster.env.RecentShare;
 import io.starling.server.net.Sockets;
 import java.util.ArrayList;
 import java.util.List;

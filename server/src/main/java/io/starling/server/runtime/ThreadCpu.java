@@ -1,5 +1,6 @@
 package io.starling.server.runtime;
 
+import io.starling.cluster.env.RecentShare;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;

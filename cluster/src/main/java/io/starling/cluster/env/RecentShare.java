@@ -1,20 +1,24 @@
-package io.starling.server.runtime;
+package io.starling.cluster.env;
 
 /** The share of recent time that went on something. Older time counts for exponentially less. */
-final class RecentShare {
+public final class RecentShare {
     private final double memoryNanos;
     private double share;
 
-    RecentShare(long memoryNanos) {
+    public RecentShare(long memoryNanos) {
         this.memoryNanos = (double) memoryNanos;
     }
 
     /** Takes the share of a span that has just ended. */
-    void add(double latest, long spanNanos) {
+    public void add(double latest, long spanNanos) {
         share = latest + (share - latest) * Math.exp(-spanNanos / memoryNanos);
     }
 
-    float get() {
+    public void clear() {
+        share = 0;
+    }
+
+    public float get() {
         return (float) share;
     }
 }
