@@ -64,6 +64,7 @@ public final class Members {
         int end = changes.firstEntry(index + 1);
         if (changes.isReset(index)) {
             clear();
+            placeByKey.reserve(end - first);
         }
         makeRoom(changes, first, end);
         for (int entry = first; entry < end; entry++) {

@@ -96,6 +96,17 @@ public final class PackedTable {
         }
     }
 
+    /** Makes room for this many keys in one step. */
+    void reserve(int keys) {
+        int length = slots.length;
+        while (keys * 100L > (long) length * mostPercentFull) {
+            length *= 2;
+        }
+        if (length > slots.length) {
+            resize(length);
+        }
+    }
+
     void clear() {
         Arrays.fill(slots, 0);
         size = 0;

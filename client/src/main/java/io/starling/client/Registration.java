@@ -27,9 +27,6 @@ final class Registration {
     /** The gateway listed it in {@code except}. */
     boolean excepted;
 
-    /** The stream's count of progress when one last listed it there. */
-    long listedAt;
-
     private boolean whole;
     private long exactAt;
 

@@ -12,7 +12,7 @@ final class Results {
     final Prefetcher prefetcher = new Prefetcher();
     private final Loop loop;
     private List<Changes> untold = new ArrayList<>();
-    private final List<StandingQuery> toRecheck = new ArrayList<>();
+    private List<StandingQuery> toRecheck = new ArrayList<>();
 
     /** Queries that nothing feeds and that are still fresh, so that only the clock can turn them stale. */
     private final List<StandingQuery> frozen = new ArrayList<>();
@@ -126,12 +126,21 @@ final class Results {
             // A new one, since G1 makes a store into an old array far dearer.
             untold = new ArrayList<>(untold.size());
         }
-        for (int from = 0; from < toRecheck.size(); from += Frame.GROUP) {
-            List<StandingQuery> group = toRecheck.subList(from, Math.min(toRecheck.size(), from + Frame.GROUP));
-            prefetcher.fetchForStaleMarks(group);
-            group.forEach(query -> tellStaleness(query, now));
+        if (!toRecheck.isEmpty()) {
+            tellRechecked(now);
         }
-        toRecheck.clear();
+    }
+
+    private void tellRechecked(long now) {
+        for (int from = 0; from < toRecheck.size(); from += Frame.GROUP) {
+            tellStaleness(toRecheck.subList(from, Math.min(toRecheck.size(), from + Frame.GROUP)), now);
+        }
+        toRecheck = new ArrayList<>();
+    }
+
+    private void tellStaleness(List<StandingQuery> group, long now) {
+        prefetcher.fetchForStaleMarks(group);
+        group.forEach(query -> tellStaleness(query, now));
     }
 
     private void show(Registration from, Changes changes) {
@@ -147,12 +156,12 @@ final class Results {
 
     private static void tellStaleness(StandingQuery query, long now) {
         boolean stale = query.staleAt(now);
+        Registration source = query.source();
+        if (stale && source != null && !source.stream.isFresh(now)) {
+            source.stream.seenStale = true;
+        }
         if (stale != query.toldStale && query.shownVersion > 0 && !query.closed) {
             query.toldStale = stale;
-            Registration source = query.source();
-            if (source != null && !source.stream.isFresh(now)) {
-                source.stream.seenStale = true;
-            }
             Loop.guarded(() -> query.listener.onStale(query, stale));
         }
     }

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,7 @@ final class WatchStream extends Link {
 
     boolean wasBehindWhenLastHeard;
 
-    /** A listener has been told that it is stale. A pong may renew it before the stream itself has noticed. */
+    /** A query has been found stale because it is. A pong may renew it before the stream itself has noticed. */
     boolean seenStale;
 
     private final Watcher watcher;
@@ -52,7 +54,10 @@ final class WatchStream extends Link {
     private final List<Registration> staged = new ArrayList<>();
     private final Frame frame = new Frame();
     private final List<Runnable> rejections = new ArrayList<>();
-    private List<Registration> excepted = List.of();
+
+    /** The numbers of the registrations that the last progress listed in {@code except}. */
+    private final BitSet excepted = new BitSet();
+
     private @Nullable Registration[] byNumber = new Registration[16];
     private ByteArrayOutputStream outgoing = new ByteArrayOutputStream();
     private int unreportedResults;
@@ -161,7 +166,7 @@ final class WatchStream extends Link {
     @Override
     void onEnd(Status status) {
         watcher.onEnd(this, status);
-        excepted = List.of();
+        excepted.clear();
         report();
     }
 
@@ -224,6 +229,7 @@ final class WatchStream extends Link {
             }
             byNumber[number] = registration;
         }
+        excepted.clear(number);
         registration.onAccepted(number, receipt.getVersion());
     }
 
@@ -251,31 +257,35 @@ final class WatchStream extends Link {
         wasBehindWhenLastHeard = toldStale;
     }
 
-    /** After a failover each progress lists the same thousands of queries, so only those that differ are looked into. */
     private void onProgress(Progress progress) {
-        List<Registration> listed = new ArrayList<>(progress.getExceptCount());
-        for (int i = 0; i < progress.getExceptCount(); i++) {
-            Registration registration = numbered(progress.getExcept(i));
-            if (registration != null) {
-                if (!registration.excepted) {
-                    registration.onExcepted();
-                    results.recheck(registration.query);
-                }
-                registration.listedAt = progressCount;
-                listed.add(registration);
-            }
+        if (progress.getExceptCount() > 0 || !excepted.isEmpty()) {
+            onExcept(progress);
         }
-        for (Registration registration : excepted) {
-            if (registration.listedAt != progressCount) {
-                registration.excepted = false;
-                results.recheck(registration.query);
-            }
-        }
-        excepted = listed;
         progressCount++;
         progressSnapshot = Math.max(progressSnapshot, progress.getSnapshot());
         staleByGateway = progress.getStale() || frame.stale;
         pings.onPong(progress.getPong(), loop.now());
+    }
+
+    /** After a failover each progress lists the same thousands of queries, so only those that differ are looked into. */
+    private void onExcept(Progress progress) {
+        var changed = new BitSet();
+        for (int i = 0; i < progress.getExceptCount(); i++) {
+            if (numbered(progress.getExcept(i)) != null) {
+                changed.set(progress.getExcept(i));
+            }
+        }
+        changed.xor(excepted);
+        excepted.xor(changed);
+        for (int number = changed.nextSetBit(0); number >= 0; number = changed.nextSetBit(number + 1)) {
+            Registration registration = Objects.requireNonNull(byNumber[number]);
+            if (excepted.get(number)) {
+                registration.onExcepted();
+            } else {
+                registration.excepted = false;
+            }
+            results.recheck(registration.query);
+        }
     }
 
     /** Returns whether the stream as a whole has turned stale or fresh. */
@@ -294,8 +304,9 @@ final class WatchStream extends Link {
     }
 
     private void report() {
-        List<StandingQuery> except = new ArrayList<>(excepted.size());
-        for (Registration registration : excepted) {
+        List<StandingQuery> except = new ArrayList<>(excepted.cardinality());
+        for (int number = excepted.nextSetBit(0); number >= 0; number = excepted.nextSetBit(number + 1)) {
+            Registration registration = Objects.requireNonNull(byNumber[number]);
             if (registration.query.source() == registration) {
                 except.add(registration.query);
             }
@@ -312,6 +323,7 @@ final class WatchStream extends Link {
     private void forgetNumber(Registration registration) {
         if (numbered(registration.number) == registration) {
             byNumber[registration.number] = null;
+            excepted.clear(registration.number);
         }
     }
 

@@ -99,6 +99,27 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void aStaleResultTurnsFreshWhenItsStreamWasStaleOnlyWithinTheFrameThatRenewsIt() {
+        query.replace(QUERY);
+        time.advance(10);
+        Subscriber stream = streamOf(home);
+        stream.send(WatchFrame.newBuilder().addReceipts(receipt(2)));
+        pass(500);
+        expect("stale");
+
+        time.advance(400);
+        stream.pong = stream.ping;
+        var frame = frame(snapshot, reset("a", "b")).setProgress(stream.progress(snapshot));
+        for (int at = 0; at < Frame.GROUP; at++) {
+            frame.addResults(Result.newBuilder().setNumber(NUMBER + 1));
+        }
+        stream.send(frame);
+        time.jump(100);
+
+        expect("+[] ~[] -[] first", "fresh");
+    }
+
+    @Test
     void aStaleFrameMarksTheResultUntilTheNextProgress() {
         streamOf(home)
                 .send(frame(snapshot + 5, Change.newBuilder().addLeft('a')).setStale(true));
