@@ -167,7 +167,7 @@ public final class FeedReader {
         }
         long contentsBytes = CONTENTS_BYTES_PER_STEP + CONTENTS_BYTES_PER_CHANGE_BYTE * (queuedBytes - queuedBytes());
         for (RegionQueue region : regions.values()) {
-            if (!region.ready && !region.applyThrough(position, contentsBytes)) {
+            if (!region.ready && !region.load(position, contentsBytes)) {
                 env.execute(() -> {}); // The host calls again when it is next idle.
                 return;
             }
@@ -193,7 +193,7 @@ public final class FeedReader {
     private void moveTo(long snapshot) {
         position = snapshot;
         for (RegionQueue region : regions.values()) {
-            if (region.filled()) {
+            if (region.filledBy(snapshot)) {
                 region.applyThrough(snapshot, 0);
                 if (!region.ready) {
                     region.ready = true;

@@ -20,6 +20,7 @@ final class RegionQueue {
     private final List<Piece> pieces = new ArrayList<>();
     private final ObjectState scratch = new ObjectState();
     private long applied;
+    private long contentsSnapshot;
     private long bytes;
 
     RegionQueue(Box box, RegionSink sink) {
@@ -30,6 +31,9 @@ final class RegionQueue {
     void add(FeedRows rows) {
         pieces.add(new Piece(rows));
         loaded |= rows.getContentsOf();
+        if (rows.getContentsOf() != 0) {
+            contentsSnapshot = Math.max(contentsSnapshot, rows.getSnapshot());
+        }
         bytes += rows.getRows().size();
     }
 
@@ -37,9 +41,14 @@ final class RegionQueue {
         return bytes;
     }
 
-    /** Whether every shard's contents have gone to the sink. */
-    boolean filled() {
-        return applied == Masks.ALL;
+    /** Whether every shard's contents have gone to the sink, and nothing later than the snapshot has. */
+    boolean filledBy(long snapshot) {
+        return applied == Masks.ALL && contentsSnapshot <= snapshot;
+    }
+
+    /** Contents may run ahead of the host's position, so that a host which waits for a failover uses that time. */
+    boolean load(long position, long contentsBytes) {
+        return applyThrough(Math.max(position, contentsSnapshot), contentsBytes);
     }
 
     /**

@@ -115,6 +115,24 @@ class FeedTest {
     }
 
     @Test
+    void aRegionLoadsWhileItsHostWaitsForOtherShards() {
+        startWithRegion();
+        world.network().cut("a", "host");
+        cutFor(3);
+        long stuckAt = announced;
+        Held region = new Held(new Box(0, 0, 9, 9));
+        regions.put(++lastId, region);
+        onHost(() -> reader.open(lastId, region.box, region));
+        cutFor(10);
+
+        assertThat(announced).isEqualTo(stuckAt);
+        assertThat(region.rows).isNotEmpty();
+        assertThat(region.ready).isFalse();
+        cutFor(30);
+        assertThat(region.ready).isTrue();
+    }
+
+    @Test
     void aHostThatResumesPassesOverTheSnapshotsThatItGetsAsOne() {
         startWithRegion();
         world.network().cut("a", "host");
