@@ -27,6 +27,9 @@ final class Frontier {
      */
     private static final long OVERLOADED_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Going on must have promised this much for as long. Beside a host that stands still, that is within the patience. */
+    private static final long LEAST_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long CAUGHT_UP_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
     /** A backlog is published in strides. A client takes one long step's silence for a death, and moves its queries. */
@@ -35,6 +38,7 @@ final class Frontier {
     private static final long LOG_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Env env;
+    private final Freshness freshness;
     private final DoubleConsumer leftOut;
 
     /** The hosts with standing parts. One whose last part has ended stays until the next step. */
@@ -45,15 +49,18 @@ final class Frontier {
 
     private long snapshot;
     private long loggedNanos;
+    private long gainlessNanos;
     private boolean mayMove;
     private boolean unfinished;
 
     /** The host that held the frontier at the last look. Until it speaks, the others need not be looked at. */
     private @Nullable HostLink slowest;
 
-    Frontier(Env env) {
+    Frontier(Env env, Freshness freshness) {
         this.env = env;
+        this.freshness = freshness;
         loggedNanos = env.nanos() - LOG_NANOS;
+        gainlessNanos = env.nanos();
         leftOut = env.meters().counter("late_hosts_total", "Times that a gateway went on without a late region host.");
     }
 
@@ -81,8 +88,13 @@ final class Frontier {
     }
 
     /** Stops waiting for hosts that lack a snapshot which another reported long ago. */
-    void leaveOutStragglers(boolean shedding) {
-        long longAgo = env.nanos() - (shedding ? OVERLOADED_PATIENCE_NANOS : PATIENCE_NANOS);
+    void leaveOutStragglers() {
+        long now = env.nanos();
+        gainlessNanos = wouldGain(now) ? gainlessNanos : now;
+        if (now - gainlessNanos < LEAST_GAIN_NANOS) {
+            return;
+        }
+        long longAgo = now - (freshness.shedding() ? OVERLOADED_PATIENCE_NANOS : PATIENCE_NANOS);
         long overdue = 0;
         for (HostLink link : links) {
             overdue = Math.max(overdue, link.awaited ? link.queuedBefore(longAgo) : 0);
@@ -132,6 +144,22 @@ final class Frontier {
         }
         arrived.clear();
         return snapshot > before;
+    }
+
+    /**
+     * Whether going on without the late hosts would make the other results fresher. It would not while the cuts pause,
+     * or while a lost gateway keeps them from covering new writes. That would only mark queries before their time.
+     */
+    private boolean wouldGain(long nowNanos) {
+        long newest = snapshot;
+        for (HostLink link : links) {
+            newest = Math.max(newest, link.awaited ? link.newest() : 0);
+        }
+        long ageNanos = freshness.ageNanos(snapshot, nowNanos);
+        long gainNanos = freshness.stale(ageNanos, nowNanos)
+                ? TimeUnit.MICROSECONDS.toNanos(newest - snapshot)
+                : ageNanos - freshness.ageNanos(newest, nowNanos);
+        return gainNanos >= LEAST_GAIN_NANOS;
     }
 
     private void noteLeftOut(HostLink link) {

@@ -17,12 +17,11 @@ final class Inbox {
     /** A stream with no more than this waiting is not ended because other callers have filled the memory. */
     private static final long MODEST_BYTES = 256 << 10;
 
-    private static final int OPS_PER_TURN = 1000;
-
     private final Env env;
     private final Door door;
     private final Streams streams;
     private final long mostBytes;
+    private final Quota quota = new Quota();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final Set<Handle> waiting = new LinkedHashSet<>();
 
@@ -43,7 +42,7 @@ final class Inbox {
 
     /** Returns whether operations remain. */
     boolean turn() {
-        int budget = OPS_PER_TURN;
+        int budget = quota.items(env.nanos());
         for (int left = waiting.size(); left > 0 && budget > 0; left--) {
             Iterator<Handle> first = waiting.iterator();
             Handle handle = first.next();
@@ -59,6 +58,7 @@ final class Inbox {
                 waiting.add(handle);
             }
         }
+        quota.onTurnEnded(env.nanos(), budget <= 0);
         return !waiting.isEmpty();
     }
 

@@ -71,7 +71,7 @@ public final class QueryGateway implements Actor, QueryPort {
         QueryMemory memory = new QueryMemory(heapBytes / HEAP_PARTS_FOR_STANDING);
         Reach reach = new Reach();
         hosts = new Hosts(env);
-        frontier = new Frontier(env);
+        frontier = new Frontier(env, freshness);
         plans = new Plans(env, hosts, freshness, reach, memory);
         migration = new Migration(hosts, plans);
         streams = new Streams(env, plans, freshness, memory);
@@ -228,7 +228,7 @@ public final class QueryGateway implements Actor, QueryPort {
                 ticking = false;
                 ticked = true;
                 barrierAsked = false;
-                frontier.leaveOutStragglers(freshness.shedding());
+                frontier.leaveOutStragglers();
                 streams.endHopeless();
             });
         }

@@ -31,7 +31,6 @@ final class Streams {
     private static final long PROGRESS_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(50);
 
     private static final long MOST_BARRIER_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final int PARTS_PER_TURN = 1000;
 
     /** A polygon with many corners costs a host as much as many ordinary parts. */
     private static final int QUERY_BYTES_PER_PART = 1024;
@@ -40,6 +39,7 @@ final class Streams {
 
     private final Outlet.Moment moment = new Outlet.Moment();
 
+    private final Quota quota = new Quota();
     private final Env env;
     private final Plans plans;
     private final WatchOps ops;
@@ -125,7 +125,7 @@ final class Streams {
                 ops.release(query);
             }
         }
-        int budget = PARTS_PER_TURN;
+        int budget = quota.items(env.nanos());
         for (int left = wantingPlans.size(); left > 0 && budget > 0; left--) {
             WatchStream stream = wantingPlans.iterator().next();
             wantingPlans.remove(stream);
@@ -136,6 +136,7 @@ final class Streams {
                 wantingPlans.add(stream);
             }
         }
+        quota.onTurnEnded(env.nanos(), budget <= 0);
         return budget > 0 && closing.isEmpty();
     }
 

@@ -179,6 +179,34 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void aHostThatIsOneSnapshotBehindWhenTheCutsPauseIsNotLeftOut() {
+        Rig rig = new Rig(14, OBJECTS);
+        CheckingSubscriber subscriber = watchMany(rig);
+        rig.world.node("h3").pause();
+        rig.world.runFor(millis(15));
+        rig.world.node(Rig.LEDGER).pause();
+        rig.world.runFor(millis(600));
+
+        assertThat(subscriber.progress.getStale()).isTrue();
+        assertThat(subscriber.progress.getExceptList()).isEmpty();
+    }
+
+    @Test
+    void whileCutsCoverNoNewWritesALateHostIsLeftOutOnlyOnceAllIsStale() {
+        Rig rig = new Rig(15, OBJECTS);
+        CheckingSubscriber subscriber = watchMany(rig);
+        rig.world.node("h3").pause();
+        rig.cutsCoverWrites = false;
+        rig.world.runFor(millis(400));
+        assertThat(subscriber.allFresh()).isTrue();
+
+        rig.world.runFor(millis(200));
+        assertThat(subscriber.progress.getStale()).isTrue();
+        assertThat(subscriber.progress.getExceptList()).isNotEmpty();
+        assertThat(subscriber.progress.getSnapshot()).isGreaterThan(rig.snapshot - 100_000);
+    }
+
+    @Test
     void aGatewayThatIsCutOffMarksItsStreamsAndRefuses() {
         Rig rig = new Rig(4, OBJECTS);
         CheckingSubscriber subscriber = watchMany(rig);

@@ -32,7 +32,7 @@ import java.util.SplittableRandom;
 final class Rig {
     static final List<String> HOSTS = List.of("h0", "h1", "h2", "h3");
     static final String GATEWAY = "gateway";
-    private static final String LEDGER = "ledger";
+    static final String LEDGER = "ledger";
 
     /** New regions that take over from old ones, if any, once all are ready. */
     private record Swap(List<Long> from, List<Long> to) {}
@@ -43,6 +43,7 @@ final class Rig {
     final QueryGateway gateway;
     long snapshot = SimNode.EPOCH_MICROS;
     boolean cutsReachGateway = true;
+    boolean cutsCoverWrites = true;
     boolean shedding;
 
     private final Map<Long, Region> regions = new LinkedHashMap<>();
@@ -52,6 +53,7 @@ final class Rig {
     private final List<Swap> swaps = new ArrayList<>();
     private long regionsMade;
     private long version;
+    private long coveredNanos;
 
     /** Starts with four regions that meet in the middle of the town, one on each host. */
     Rig(long seed, int objects) {
@@ -247,12 +249,13 @@ final class Rig {
         town.cut(snapshot, 12, publisher);
         if (cutsReachGateway) {
             Env agent = agent(GATEWAY);
+            coveredNanos = cutsCoverWrites ? agent.nanos() : coveredNanos;
             Cut.Builder cut = Cut.newBuilder()
                     .setSnapshot(snapshot)
                     .setFloor(snapshot)
                     .setShedding(shedding)
                     .setAskedNanos(agent.nanos())
-                    .setCoveredNanos(agent.nanos());
+                    .setCoveredNanos(coveredNanos);
             agent.send(
                     new Address(GATEWAY, Address.QUERIES),
                     Envelope.newBuilder().setCut(cut).build());
