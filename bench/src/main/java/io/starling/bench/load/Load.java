@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Plays one part of a city's load against a cluster, once: it warms up, measures, and counts the fleet. */
 public final class Load implements AutoCloseable {
     private static final int REPORTS_PER_THREAD = 1_100_000;
-    private static final int QUERIES_PER_THREAD = 80_000;
+    private static final int QUERIES_PER_THREAD = 50_000;
     private static final int MOST_BYTES_PER_REPORT = 130;
     private static final double LEAST_CHECKS_PER_SECOND = 500;
     private static final double MOST_CHECKS_PER_SECOND = 4000;
