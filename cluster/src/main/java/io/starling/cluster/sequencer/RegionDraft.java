@@ -121,7 +121,7 @@ final class RegionDraft {
         }
         long group = lastRegion + 1;
         for (Part part : parts) {
-            Host host = part.host != null ? part.host : lightest(taken);
+            Host host = part.host != null ? part.host : lightest(taken, replacing);
             taken.add(host);
             RegionRecord.Builder record = RegionRecord.newBuilder()
                     .setPath(part.path)
@@ -142,13 +142,15 @@ final class RegionDraft {
         }
     }
 
-    private Host lightest(Set<Host> taken) {
+    private Host lightest(Set<Host> taken, boolean replacing) {
         // A host that is loading other regions counts as heavier, so that a lost node's work is rebuilt in parallel.
+        // Holes go strictly in turn, since a new leader takes a host that it has not heard yet for empty.
         double loadingShare = 0.2 / hosts.size();
         return Collections.min(
                 hosts,
                 Comparator.<Host, Boolean>comparing(Host::isFull)
                         .thenComparing(taken::contains)
+                        .thenComparingInt(host -> replacing ? 0 : host.changing)
                         .thenComparingDouble(host -> host.peopled == 0 && host.changing == 0
                                 ? -1
                                 : host.share + loadingShare * host.changing));

@@ -8,6 +8,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.sim.World;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,6 +17,15 @@ class SuccessionTest {
     @ParameterizedTest(name = "lost {0} ms into the period of the reports")
     @ValueSource(ints = {0, 50, 100, 150})
     void theLostLeadersRegionsAreRebuiltOnDifferentNodes(int phaseMillis) {
+        assertThat(heirsOfLeader(phaseMillis, false)).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aHostWhoseReportsAreLostGetsNoMoreThanItsTurn() {
+        assertThat(heirsOfLeader(0, true)).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    }
+
+    private static List<String> heirsOfLeader(int phaseMillis, boolean losingReports) {
         var cluster = new TestCluster(3);
         for (int node = 3; node < 5; node++) {
             cluster.world.runFor(World.millis(70));
@@ -28,14 +38,24 @@ class SuccessionTest {
         List<Long> known =
                 before.getRegionsList().stream().map(RegionStatus::getId).toList();
 
+        int witness = before.getLeader().equals(name(0)) ? 1 : 0;
+        if (losingReports) {
+            cluster.world.network().tap((from, to, message) -> {
+                if (!from.node().equals(name(witness))
+                        || !message.getSequencer().hasHeartbeat()) {
+                    return message;
+                }
+                var stripped = message.toBuilder();
+                stripped.getSequencerBuilder().getHeartbeatBuilder().clearHosts();
+                return stripped.build();
+            });
+        }
         cluster.world.node(before.getLeader()).crash();
         cluster.world.runFor(World.millis(600));
 
-        int witness = before.getLeader().equals(name(0)) ? 1 : 0;
-        List<String> heirs = cluster.status(witness).orElseThrow().getRegionsList().stream()
+        return cluster.status(witness).orElseThrow().getRegionsList().stream()
                 .filter(region -> !known.contains(region.getId()))
                 .map(RegionStatus::getOwner)
                 .toList();
-        assertThat(heirs).hasSizeGreaterThan(1).doesNotHaveDuplicates();
     }
 }
