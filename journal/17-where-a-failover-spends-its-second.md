@@ -64,8 +64,59 @@ The changes removed one bad placement and most refusals. **On the slower machine
 - That the refusals kept the queries stale. Without them the hosts have more to do, and are late for as long.
 - That the collector was. Its pauses were 25 ms at most.
 
+## The second round
+
+This time each thread's CPU and its wait for a core were sampled ten times a second, beside the machine's idle time.
+**The machine is not idle during a recovery.** On a VM that needs 11 cores for the nodes, 27 to 29 of the 32 are busy from 500 to 1,200 ms.
+Hosts take 9, compilers 4, the client 5, and gateways, ledgers and collectors 2 each. The last 200 to 400 ms were the client's four watch threads alone.
+
+Two faults made the worst runs.
+
+- **A listener was not told that its query was fresh again** (`27229dc`). A stream could turn stale and fresh within one long frame. A query that
+  was stale already then stayed so for its listener until its next result. That gave a spell of 5.1 s. `isStale()` was right.
+- **A new leader still missed some hosts' reports**, and once gave six regions each to two hosts, for 2.3 s. Holes now go to the hosts in turn (`6a680f2`).
+
+The rest is the order of the work.
+
+- Hosts stood idle until about 650 ms with the lost regions' contents in their queues, since those were newer than their position.
+  They now load ahead (`fc66135`). Three runs gave 1,069, 902 and 1,119 ms, in turn with 2,341 (the bad placement), 1,134 and 1,299.
+- A gateway planned 1,000 parts a turn, and a backlog makes its turns long, so 14,000 took 300 ms. The number now follows the wait (`6634b14`).
+- A gateway left out late hosts when that made nothing fresher, as one that was 13 ms behind when the cuts paused. Their queries were marked 200 ms early.
+
+Sixteen runs then tried seven settings at once, each in half of the runs, evenly mixed with the others and with the kind of node lost.
+An effect is uncertain by roughly 100 ms. The mean spell was 1,032 ms.
+
+| Setting | Change of the spell, ms | Kept |
+|---|---|---|
+| Seven watch threads in the bench's client, not four | -258 | Yes |
+| A young generation of 256 MB, not 320 | -162 | Yes. With 320 the heap often grew inside a pause, which then took 60 to 160 ms. It still can. |
+| Trap limits of 0 in the nodes | -111 | No: they [cost a core all the time](52-full-load.md) |
+| The same in the bench | -84 | No |
+| Cuts every 40 ms for a second | +37 | No |
+| Lost regions spread more evenly | +88 | Yes, against the rare bad placement, which these runs did not meet |
+| Four hosts a node, not three | +202 | No: no cores are free |
+
+A young generation that adapts paused more often (1,572 and 1,351 ms). A heap so large that the nodes hardly paused gave 1,479 and 1,176.
+
+Old and new then ran in turn, with `--warmup 30 --seconds 8`. Part of the gain is the client's three more threads.
+
+| Cores over the run | Commit | The leader | Another node |
+|---|---|---|---|
+| 11 to 14 | `89ffb58` | 1,648, 1,348, 1,585, 1,368 | 1,167, 1,249, 1,663, 1,342 |
+| | `6a680f2` | 1,188, 960, 2,407, 1,072 | 884, 868, 2,024, 919 |
+| 13 to 15, another VM | `89ffb58` | 2,399, 5,127, 2,531, 2,426 | 2,426, 1,468, 1,920, 1,813 |
+| | `6a680f2` | 1,985, 2,280, 2,607, 1,940 | 1,987, 1,319, 1,574, 1,340 |
+
+The new commit was quicker in 13 of 16 pairs, mostly by 300 to 500 ms. **The goal is still missed on these machines.** Its two runs of over 2 s in the
+second row came within three minutes, on a machine that others may have used, and were not traced. Four traced runs after them gave 1,069, 1,222 and 1,230 for
+the leader, and 936 for another node.
+
+Without a fault, three runs each gave a p99 freshness of 45 to 47 ms before and 42 to 45 after. The nodes took 10.5 to 10.9 cores and then 10.8 to 11.2,
+and the client 3.4 to 3.5 and then 3.6 to 3.7.
+
 ## Not built
 
 - Building a silent node's regions before its removal. That would gain about 200 ms, but under 100 when the leader is lost, and would add
   work whenever a starved node pauses.
-- Resuming a result from what the subscriber holds, in place of sending it whole. This is the one idea left that removes work.
+- Resuming a result from what the subscriber holds, in place of sending it whole. About 3 million members are sent again, four in five of them
+  for areas. A subscriber would have to send its keys, and the hosts would still search. By the profile it would gain about 200 ms.
