@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the local actors' newest reports, and puts those that the leader has not been sent into a heartbeat. */
 final class Reports {
-    private final Map<Integer, HostReport> hosts = new TreeMap<>();
-    private final Map<Integer, HostReport> newHosts = new TreeMap<>();
+    private final Map<Integer, Timed> hosts = new TreeMap<>();
+    private final Map<Integer, Timed> newHosts = new TreeMap<>();
     private @Nullable LedgerReport ledger;
     private @Nullable WritesReport writes;
     private @Nullable GatewayStatus queries;
@@ -31,8 +31,9 @@ final class Reports {
                 ledgerIsNew = true;
             }
             case HOST -> {
-                hosts.put(slot - Address.FIRST_HOST, report.getHost());
-                newHosts.put(slot - Address.FIRST_HOST, report.getHost());
+                var timed = new Timed(report.getHost(), nowNanos);
+                hosts.put(slot - Address.FIRST_HOST, timed);
+                newHosts.put(slot - Address.FIRST_HOST, timed);
             }
             case WRITES -> writes = report.getWrites();
             case QUERIES -> queries = report.getQueries();
@@ -57,11 +58,15 @@ final class Reports {
         if (queries != null && all) {
             beat.getVitalsBuilder().setGateway(queries);
         }
-        newHosts.forEach((host, report) ->
-                beat.addHosts(NumberedHostReport.newBuilder().setHost(host).setReport(report)));
+        newHosts.forEach((host, timed) -> beat.addHosts(NumberedHostReport.newBuilder()
+                .setHost(host)
+                .setReport(timed.report)
+                .setAgeNanos(nowNanos - timed.madeNanos)));
         beat.setBarrier(barrier);
         newHosts.clear();
         ledgerIsNew = false;
         barrier = false;
     }
+
+    private record Timed(HostReport report, long madeNanos) {}
 }

@@ -3,11 +3,9 @@ package io.starling.cluster.env;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 
 /** Finds the items whose boxes hold a place. The boxes may overlap and leave holes. */
 public final class BoxTree<T> {
@@ -22,7 +20,7 @@ public final class BoxTree<T> {
     private final int root;
 
     public BoxTree(List<T> items, Function<T, Box> boxOf) {
-        root = build(Box.GLOBE, items, boxOf);
+        root = build(Box.GLOBE, Edges.of(items.stream().map(boxOf).toArray(Box[]::new)), items);
         forks = building.toIntArray();
     }
 
@@ -79,58 +77,52 @@ public final class BoxTree<T> {
                 || (allMatch(forks[node + 2], touches, test) && allMatch(forks[node + 3], touches, test));
     }
 
-    private int build(Box cell, List<T> candidates, Function<T, Box> boxOf) {
-        List<T> items = candidates.stream()
-                .filter(item -> boxOf.apply(item).overlaps(cell))
-                .toList();
-        List<Box> boxes = items.stream().map(boxOf).toList();
-        Line byLon = bestLine(sorted(boxes, Box::west), sorted(boxes, Box::east), cell.west(), cell.east());
-        Line byLat = bestLine(sorted(boxes, Box::south), sorted(boxes, Box::north), cell.south(), cell.north());
-        if (byLon.equals(Line.NONE) && byLat.equals(Line.NONE)) {
-            leaves.add(new Leaf<>(cell, new ArrayList<>(items)));
+    private int build(Box cell, Edges edges, List<T> items) {
+        Line byLon = bestLine(edges.wests, edges.easts, cell.west(), cell.east());
+        Line byLat = bestLine(edges.souths, edges.norths, cell.south(), cell.north());
+        if (byLon.cost == Line.NO_COST && byLat.cost == Line.NO_COST) {
+            leaves.add(new Leaf<>(cell, edges.among(items)));
             return ~(leaves.size() - 1);
         }
         boolean byLongitude = byLon.cost <= byLat.cost;
         int line = byLongitude ? byLon.firstHigh : byLat.firstHigh;
-        int low = build(Boxes.below(cell, byLongitude, line), items, boxOf);
-        int high = build(Boxes.from(cell, byLongitude, line), items, boxOf);
+        Box below = Boxes.below(cell, byLongitude, line);
+        Box from = Boxes.from(cell, byLongitude, line);
+        int low = build(below, edges.within(below), items);
+        int high = build(from, edges.within(from), items);
         building.addElements(building.size(), new int[] {byLongitude ? 1 : 0, line, low, high});
         forkCells.add(cell);
         return building.size() - FORK_INTS;
     }
 
-    private static int[] sorted(List<Box> boxes, ToIntFunction<Box> edge) {
-        int[] edges = new int[boxes.size()];
-        Arrays.setAll(edges, i -> edge.applyAsInt(boxes.get(i)));
-        Arrays.sort(edges);
-        return edges;
-    }
-
     /** Of the box edges inside the cell, the one that cuts few boxes and leaves about as many on each side. */
-    private static Line bestLine(int[] starts, int[] ends, int cellStart, int cellEnd) {
-        Line best = Line.NONE;
+    private static Line bestLine(long[] starts, long[] ends, int cellStart, int cellEnd) {
+        int bestLine = 0;
+        int bestCost = Line.NO_COST;
         int started = 0;
         int ended = 0;
         while (ended < ends.length) {
-            int line = started < starts.length ? Math.min(starts[started], ends[ended] + 1) : ends[ended] + 1;
-            while (ended < ends.length && ends[ended] < line) {
+            int afterEnd = Edges.place(ends[ended]) + 1;
+            int line = started < starts.length ? Math.min(Edges.place(starts[started]), afterEnd) : afterEnd;
+            while (ended < ends.length && Edges.place(ends[ended]) < line) {
                 ended++;
             }
             int low = started;
             int high = ends.length - ended;
             int cost = Math.max(low, high) + 2 * (low + high);
-            if (line > cellStart && line <= cellEnd && cost < best.cost) {
-                best = new Line(line, cost);
+            if (line > cellStart && line <= cellEnd && cost < bestCost) {
+                bestLine = line;
+                bestCost = cost;
             }
-            while (started < starts.length && starts[started] <= line) {
+            while (started < starts.length && Edges.place(starts[started]) <= line) {
                 started++;
             }
         }
-        return best;
+        return new Line(bestLine, bestCost);
     }
 
     private record Line(int firstHigh, int cost) {
-        static final Line NONE = new Line(0, Integer.MAX_VALUE);
+        static final int NO_COST = Integer.MAX_VALUE;
     }
 
     /** Room for places that are looked up together. */

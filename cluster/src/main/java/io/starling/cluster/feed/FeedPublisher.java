@@ -57,16 +57,24 @@ public final class FeedPublisher implements ShardWatcher {
     private final BoxTree.Batch batch = new BoxTree.Batch();
     private final TreeSet<Long> newSnapshots = new TreeSet<>();
     private final List<Target> loading = new ArrayList<>();
-    private BoxTree<Target> tree = new BoxTree<>(List.of(), target -> target.box);
+
+    /** The sessions that have begun since the last step. */
+    private final Map<Address, Subscription> resuming = new LinkedHashMap<>();
+
+    private BoxTree<Target> tree = treeOf(List.of());
 
     /** The tree and the lists of subscribers follow at the next step, so that a crowd of new sessions shares the cost. */
     private boolean sessionsChanged;
+
+    /** New sessions take half of the thread's time at most. Those that come meanwhile share the next pass. */
+    private long restedNanos;
 
     private boolean stepScheduled;
     private long feedMicros;
 
     public FeedPublisher(Env env) {
         this.env = env;
+        restedNanos = env.nanos();
     }
 
     /** Gathers changes for this long before it sends them, or sends them at every cut if it is 0. */
@@ -83,6 +91,7 @@ public final class FeedPublisher implements ShardWatcher {
         } else if (message.hasSubscribe()) {
             Subscription subscription = new Subscription(from, message, areSharesLarge(), env.nanos());
             subscriptions.put(from, subscription);
+            resuming.put(from, subscription);
             sessionsChanged = true;
             scheduleStep();
         }
@@ -118,7 +127,7 @@ public final class FeedPublisher implements ShardWatcher {
             newSnapshots.add(snapshot);
         }
         history.reach(snapshot);
-        route(shard);
+        feedOf(shard).routeChanges(subscribersByShard.get(shard), tree, batch);
         history.trim(MORE_FEEDS_KEPT * feedMicros + MICROS_KEPT_PER_HOST * subscriptions.size());
     }
 
@@ -142,8 +151,22 @@ public final class FeedPublisher implements ShardWatcher {
         return false;
     }
 
-    private void route(int shard) {
-        feedOf(shard).routeChanges(subscribersByShard.get(shard), tree, batch);
+    /** Their own tree is small, so the pass over the history is cheap for the many changes that concern none of them. */
+    private void resume() {
+        List<Subscription> sessions = List.copyOf(resuming.values());
+        resuming.clear();
+        List<Target> targets =
+                sessions.stream().flatMap(session -> session.targets.stream()).toList();
+        BoxTree<Target> own = sessions.size() == subscriptions.size() ? tree : treeOf(targets);
+        for (ShardFeed feed : feeds) {
+            if (feed != null) {
+                feed.routeChanges(sessions, own, batch);
+            }
+        }
+    }
+
+    private static BoxTree<Target> treeOf(List<Target> targets) {
+        return new BoxTree<>(targets, target -> target.box);
     }
 
     private void dropLoaded() {
@@ -170,13 +193,14 @@ public final class FeedPublisher implements ShardWatcher {
             Masks.forEach(
                     subscription.shards, shard -> subscribersByShard.get(shard).add(subscription));
         }
-        tree = new BoxTree<>(loading, target -> target.box);
+        tree = treeOf(loading);
     }
 
     private void scheduleStep() {
         if (!stepScheduled) {
             stepScheduled = true;
-            env.schedule(STEP_GAP_NANOS + MICROSECONDS.toNanos(feedMicros) / STEPS_PER_FEED, this::step);
+            long gapNanos = STEP_GAP_NANOS + MICROSECONDS.toNanos(feedMicros) / STEPS_PER_FEED;
+            env.schedule(Math.max(gapNanos, restedNanos - env.nanos()), this::step);
         }
     }
 
@@ -184,12 +208,11 @@ public final class FeedPublisher implements ShardWatcher {
     private void step() {
         stepScheduled = false;
         if (sessionsChanged) {
+            long beganNanos = env.nanos();
+            resuming.values().removeIf(session -> !session.equals(subscriptions.get(session.host)));
             indexTargets();
-        }
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            if (feeds[shard] != null) {
-                route(shard);
-            }
+            resume();
+            restedNanos = 2 * env.nanos() - beganNanos;
         }
         dropLoaded();
         if (feedMicros == 0) {
@@ -220,7 +243,7 @@ public final class FeedPublisher implements ShardWatcher {
             return 0;
         }
         takers.forEach(Target::sealChanges);
-        int slots = feed.scan(new BoxTree<>(takers, target -> target.box), batch);
+        int slots = feed.scan(treeOf(takers), batch);
         for (Target target : takers) {
             Subscription subscription = target.subscription();
             long pauseNanos = NANOS_PER_CONTENTS_BYTE * target.sealContents(shard, feed.history.reached());

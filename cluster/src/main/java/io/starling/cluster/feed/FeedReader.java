@@ -234,7 +234,7 @@ public final class FeedReader {
         }
         env.schedule(periods * REVIEW_NANOS, this::review);
         long now = env.nanos();
-        if (sources.review(lagging(), now)) {
+        if (sources.review(lagging(), periods, now)) {
             reconcile();
         }
         new TreeMap<>(sessions).forEach((node, session) -> keepUp(node, session, now));

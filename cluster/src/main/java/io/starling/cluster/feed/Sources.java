@@ -33,8 +33,12 @@ final class Sources {
         shards = next;
     }
 
-    /** Notes which shards lag behind the others, and returns whether any source has changed. */
-    boolean review(long lagging, long nowNanos) {
+    /**
+     * Notes which shards lag behind the others, and returns whether any source has changed.
+     *
+     * @param periods how many times longer than usual the reviews are apart
+     */
+    boolean review(long lagging, int periods, long nowNanos) {
         boolean changed = false;
         for (int shard = 0; shard < shards.size(); shard++) {
             if (!Masks.has(lagging, shard)) {
@@ -43,7 +47,7 @@ final class Sources {
                     reset(shard, nowNanos);
                     changed = true;
                 }
-            } else if (nowNanos - keptUpNanos[shard] > PATIENCE_NANOS) {
+            } else if (nowNanos - keptUpNanos[shard] > periods * PATIENCE_NANOS) {
                 turn(shard, nowNanos);
                 changed = true;
             }

@@ -51,7 +51,8 @@ public final class Relayed<A extends Actor> implements Actor {
             groups = message.getView().getRelaysList();
             relayByNode.clear();
             for (Relay group : groups) {
-                Address relay = new Address(group.getNodes(0), Address.RELAY);
+                boolean outward = isHost() && !group.getOutward().isEmpty();
+                Address relay = new Address(outward ? group.getOutward() : group.getNodes(0), Address.RELAY);
                 group.getNodesList().forEach(node -> relayByNode.put(node, relay));
             }
         }
@@ -70,7 +71,7 @@ public final class Relayed<A extends Actor> implements Actor {
         FeedMessage feed = message.getFeed();
         if (message.hasRegion()
                 || (message.hasFeed() && !feed.hasSubscribe() && !feed.getData().getDirect())) {
-            Address host = env.self().slot() >= Address.FIRST_HOST ? env.self() : to;
+            Address host = isHost() ? env.self() : to;
             relay = relayByNode.get(host.node());
         }
         if (relay == null) {
@@ -85,6 +86,10 @@ public final class Relayed<A extends Actor> implements Actor {
                 .setEnvelope(message.toByteString())
                 .build();
         bundles.add(relay, parcel, snapshotOf(message));
+    }
+
+    private boolean isHost() {
+        return env.self().slot() >= Address.FIRST_HOST;
     }
 
     private static long snapshotOf(Envelope message) {

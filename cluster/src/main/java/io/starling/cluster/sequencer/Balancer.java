@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,6 +49,8 @@ final class Balancer {
     /** A region that a heavy host gives to a light one, and perhaps one that it takes in return. */
     private record Trade(RegionRecord given, @Nullable RegionRecord taken) {}
 
+    private record Priced(List<RegionRecord> cell, double share) {}
+
     private final RegionDraft draft;
     private final RegionLoads loads;
     private final RegionSizes sizes;
@@ -57,7 +58,7 @@ final class Balancer {
     private final double limit;
 
     /** By path, a region with its mirrors. Those that this round has changed are taken out. */
-    private final Map<String, List<RegionRecord>> cells = new TreeMap<>();
+    private final Map<String, List<RegionRecord>> cells = new LinkedHashMap<>();
 
     Balancer(RegionDraft draft, RegionLoads loads) {
         this.draft = draft;
@@ -73,8 +74,11 @@ final class Balancer {
         if (draft.hosts.isEmpty()) {
             return;
         }
-        List<List<RegionRecord>> dearestFirst = new ArrayList<>(cells.values());
-        dearestFirst.sort(Comparator.comparingDouble(cell -> -share(cell)));
+        List<List<RegionRecord>> dearestFirst = cells.values().stream()
+                .map(cell -> new Priced(cell, share(cell)))
+                .sorted(Comparator.comparingDouble(priced -> -priced.share))
+                .map(Priced::cell)
+                .toList();
         // A split also gets a region off its host, and one that is too large might not load anywhere whole.
         dearestFirst.forEach(this::divide);
         dearestFirst.forEach(this::evacuate);

@@ -121,6 +121,10 @@ final class ClusterState {
         shards.set(shard, after.setCut(cut).build());
     }
 
+    boolean hasMember(String name) {
+        return membersByName.containsKey(name);
+    }
+
     /** Whether this very process is a member. */
     boolean isMember(Peer peer) {
         NodeRecord member = membersByName.get(peer.getNode());

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 final class LateHosts {
     private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
     private static final int BEHIND_FEEDS = 4;
+    private static final long REPORT_NANOS = MILLISECONDS.toNanos(200);
 
     /** One host in this many may be behind without holding back the writes, since balancing relieves it. */
     private static final int HOSTS_PER_LAGGARD = 16;
@@ -34,7 +35,7 @@ final class LateHosts {
     }
 
     /** The snapshot that all hosts but a few have reached. It is the newest unless many are late. */
-    long indexed() {
+    long indexed(long nowNanos) {
         suspects.removeIf(node -> !state.isMember(node.record.getPeer()));
         if (suspects.isEmpty()) {
             return state.snapshot();
@@ -42,11 +43,18 @@ final class LateHosts {
         long laggards = Math.max(0, roster.workingHosts().size() - 1) / HOSTS_PER_LAGGARD;
         return suspects.stream()
                 .flatMap(this::lateOf)
-                .mapToLong(host -> host.report().getSnapshot())
+                .mapToLong(host -> reachedBy(host, nowNanos))
                 .sorted()
                 .skip(laggards)
                 .findFirst()
                 .orElse(state.snapshot());
+    }
+
+    /** In a large cluster reports are far apart, and a host is taken to fall no further behind until its next. */
+    private long reachedBy(Presence.Host host, long nowNanos) {
+        long unreportedNanos = Math.min(
+                nowNanos - host.heardNanos() - REPORT_NANOS, roster.patience().extraPeriods() * REPORT_NANOS);
+        return Math.min(state.snapshot(), host.report().getSnapshot() + Math.max(0, unreportedNanos) / 1000);
     }
 
     private Stream<Presence.Host> lateOf(Presence node) {

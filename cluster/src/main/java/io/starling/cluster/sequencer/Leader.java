@@ -76,7 +76,7 @@ final class Leader {
         views = new Views(env, state, roster, consensus);
         views.onReconfigured();
         proposedNanos = now - Pace.UNWATCHED_NANOS;
-        announcedNanos = now - ANNOUNCE_NANOS;
+        announcedNanos = now - (1 + roster.patience().extraPeriods()) * ANNOUNCE_NANOS;
         wakeNanos = now;
     }
 
@@ -110,12 +110,12 @@ final class Leader {
         if (!committedAny || cutTimes.lagNanos(state.snapshot() - 1, now) > roster.timeoutNanos()) {
             return; // The caller asks again, and gives up in time.
         }
-        if (planner.isTakingOver(now) && !roster.patience().crowded()) {
-            return; // Its first status of a large cluster would hold up the cuts for hundreds of ms.
-        }
         if (call.hasDrain()) {
             roster.drain(call.getDrain());
             wanted = true;
+        }
+        if (planner.isTakingOver(now) && !roster.patience().crowded()) {
+            return; // Its first status of a large cluster would hold up the cuts for hundreds of ms.
         }
         if (status == null || now - statusNanos > STATUS_NANOS) {
             status = new StatusReport(state, roster, planner, consensus.voters(), settings.name(), now)
@@ -148,7 +148,7 @@ final class Leader {
                     .setSnapshot(state.snapshot())
                     .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
-                    .setIndexed(lateHosts.indexed())
+                    .setIndexed(lateHosts.indexed(env.nanos()))
                     .setFeedMicros(planner.feedNanos(env.nanos()) / 1000)
                     .build();
             views.publish(cut, own.settled, own.floor, own.asked);
@@ -164,7 +164,7 @@ final class Leader {
             wakeIn(proposedNanos + waitNanos - now);
             return;
         }
-        if (now - announcedNanos >= ANNOUNCE_NANOS) {
+        if (now - announcedNanos >= (1 + roster.patience().extraPeriods()) * ANNOUNCE_NANOS) {
             announcedNanos = now;
             views.announce(state.members().keySet());
             views.announce(consensus.voters());

@@ -11,6 +11,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 record Patience(int members, long feedMicros) {
     private static final long LEAST_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
     private static final long TIMEOUT_NANOS_PER_MEMBER = MICROSECONDS.toNanos(600);
+    private static final int HEARTBEATS = 5;
     private static final int TIMEOUT_FEEDS = 10;
     private static final int FEW = 16;
     private static final int CROWD = 32;
@@ -27,7 +28,7 @@ record Patience(int members, long feedMicros) {
         return members > CROWD;
     }
 
-    /** How much longer than most members a gateway or a ledger node may be silent, since all others wait for it. */
+    /** How much longer than most members a gateway, a ledger node or a relay may be silent, since others wait for it. */
     long centralTimeoutNanos() {
         return crowded() ? timeoutNanos() : LEAST_TIMEOUT_NANOS;
     }
@@ -39,7 +40,24 @@ record Patience(int members, long feedMicros) {
                 + TIMEOUT_FEEDS * MICROSECONDS.toNanos(queueMicros());
     }
 
-    /** How many periods longer than usual the hosts' routine timers and Raft's run. */
+    long heartbeatNanos() {
+        return timeoutNanos() / HEARTBEATS;
+    }
+
+    /** A relay has little to report, but its silence must be told from a pause as soon as a gateway's. */
+    long relayHeartbeatNanos() {
+        return centralTimeoutNanos() / HEARTBEATS;
+    }
+
+    /**
+     * How many times their usual time Raft's timers take. A new leader connects to every member at once, with code that
+     * is not compiled, and must not be deposed for the time that takes.
+     */
+    int raftStretch(boolean newLeader) {
+        return 1 + (newLeader || crowded() ? extraPeriods() : (extraPeriods() + 1) / 2);
+    }
+
+    /** How many periods longer than usual the hosts' routine timers run. */
     int extraPeriods() {
         return (int) Math.max(members / MEMBERS_PER_EXTRA_PERIOD, queueMicros() / FEED_MICROS_PER_EXTRA_PERIOD);
     }

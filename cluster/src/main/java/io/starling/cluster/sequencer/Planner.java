@@ -47,11 +47,13 @@ final class Planner {
     private final Consensus consensus;
     private final Primaries primaries;
     private final RegionLifecycle regions;
+    private final Silences silences;
     private final Stragglers stragglers;
     private final Gateways gateways;
     private final long startNanos;
     private long repairedNanos;
     private long balancedNanos;
+    private long regionsDueNanos;
     private long repairedVersion;
 
     /** When the leader was last new, removed a member, or lacked a region. */
@@ -72,12 +74,14 @@ final class Planner {
         replicas = new Replicas(state, roster, commits, loads.newcomers, nowNanos);
         primaries = new Primaries(state, roster, commits, loads.newcomers, nowNanos);
         regions = new RegionLifecycle(state, loads);
+        silences = new Silences(state, roster, consensus);
         stragglers = new Stragglers(state, roster);
         gateways = new Gateways(state, roster, nowNanos);
         voters = new Voters(state, roster, consensus, settings.name());
         startNanos = nowNanos;
         repairedNanos = nowNanos;
         lossNanos = nowNanos;
+        regionsDueNanos = nowNanos;
         balancedNanos = nowNanos - BALANCE_NANOS;
     }
 
@@ -90,7 +94,7 @@ final class Planner {
     /** Returns an empty change when all can stay as it is. */
     Reconfiguration plan(long nowNanos) {
         Reconfiguration.Builder change = Reconfiguration.newBuilder();
-        roster.plan(change, nowNanos);
+        roster.plan(change, silences.overdue(nowNanos), nowNanos);
         lossNanos = change.getRemovedCount() > 0 ? nowNanos : lossNanos;
         loads.newcomers.admit(change);
         gateways.admit(change);
@@ -152,9 +156,16 @@ final class Planner {
         // Regions that this entry swaps or drops are not standing in the draft, so only a rebuild is in the way.
         if (regions.hasHoles()) {
             lossNanos = nowNanos;
-        } else if (!change.hasLastRegion() && !isTakingOver(nowNanos) && !isCatchingUp(present, nowNanos)) {
+        } else if (!change.hasLastRegion() && mayMoveRegions(present, nowNanos)) {
             new Balancer(new RegionDraft(state, loads, consensus.voters(), change), loads).plan();
+            // A round over a large map holds up a cut, so one that found nothing to do is not repeated at once.
+            int idlePeriods = change.hasLastRegion() ? 0 : roster.patience().extraPeriods();
+            regionsDueNanos = nowNanos + 2 * BALANCE_NANOS * idlePeriods;
         }
+    }
+
+    private boolean mayMoveRegions(List<Presence> present, long nowNanos) {
+        return nowNanos - regionsDueNanos >= 0 && !isTakingOver(nowNanos) && !isCatchingUp(present, nowNanos);
     }
 
     /** The first rounds over a large map are slow, since that code has never run here, and the city is waiting. */

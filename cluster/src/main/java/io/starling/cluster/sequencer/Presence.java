@@ -52,7 +52,8 @@ final class Presence {
         Arrays.fill(copies, CopyReport.getDefaultInstance());
     }
 
-    void onHeartbeat(Heartbeat beat, long nowNanos, CutTimes cuts) {
+    /** Takes how much longer than usual the heartbeat may have been on its way. */
+    void onHeartbeat(Heartbeat beat, long nowNanos, long delayNanos, CutTimes cuts) {
         view = beat.getView();
         sentNanos = beat.getSentNanos();
         clockOffsetMicros = beat.getWallMicros() - NANOSECONDS.toMicros(nowNanos);
@@ -66,8 +67,9 @@ final class Presence {
         }
         for (NumberedHostReport host : beat.getHostsList()) {
             HostReport report = host.getReport();
-            long lagNanos = report.getSnapshot() == 0 ? 0 : cuts.lagNanos(report.getSnapshot(), nowNanos);
-            hosts.put(host.getHost(), new Host(report, nowNanos, lagNanos));
+            long madeNanos = nowNanos - delayNanos - host.getAgeNanos();
+            long lagNanos = report.getSnapshot() == 0 ? 0 : cuts.lagNanos(report.getSnapshot(), madeNanos);
+            hosts.put(host.getHost(), new Host(report, nowNanos, Math.max(0, lagNanos)));
         }
     }
 
@@ -87,6 +89,6 @@ final class Presence {
     /**
      * One region host's newest report.
      *
-     * @param lagNanos how long the first snapshot that the host lacked had been committed when its report came */
+     * @param lagNanos how long the first snapshot that the host lacked had been committed when it made the report */
     record Host(HostReport report, long heardNanos, long lagNanos) {}
 }

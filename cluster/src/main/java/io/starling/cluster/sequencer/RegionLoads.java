@@ -3,9 +3,9 @@ package io.starling.cluster.sequencer;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
 import io.starling.cluster.wire.RegionReport;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * What each region costs, as a share of the whole cluster's work.
@@ -35,7 +35,8 @@ final class RegionLoads {
 
     private final ClusterState state;
     private final Roster roster;
-    private final Map<Long, Load> loads = new HashMap<>();
+    private final Long2ObjectMap<Load> loads = new Long2ObjectOpenHashMap<>();
+    private long seenVersion;
     private double totalBusy;
     private double totalWeight;
     private double totalObjects;
@@ -51,7 +52,10 @@ final class RegionLoads {
     /** Takes in the hosts' newest reports. */
     void refresh(long nowNanos) {
         newcomers.refresh(totalObjects > 0, nowNanos);
-        loads.keySet().retainAll(state.regions().keySet());
+        if (seenVersion != state.version()) {
+            seenVersion = state.version();
+            loads.keySet().retainAll(state.regions().keySet());
+        }
         for (RegionRecord record : state.regions().values()) {
             Region region = record.getRegion();
             Load load = of(region.getId());

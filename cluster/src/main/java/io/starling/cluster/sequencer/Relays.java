@@ -3,7 +3,7 @@ package io.starling.cluster.sequencer;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.Relay;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,9 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
- * Divides the region nodes into groups, and chooses the node that relays for each.
+ * Divides the region nodes into groups, and chooses the nodes that relay for each: one for each direction.
  *
  * <p>A group has about as many hosts as there are groups, so that no node's messages for a cut grow faster than the
  * square root of the hosts. A node keeps its group for as long as it runs, so no join or loss disturbs another group.
@@ -35,22 +36,41 @@ final class Relays {
                                 .sum()
                         > MOST_DIRECT_HOSTS) {
             Set<String> central = state.centralNodes(voters);
-            Map<Integer, List<NodeRecord>> groups = new TreeMap<>();
+            // A node that was ever slow goes last.
+            Comparator<NodeRecord> fitness = Comparator.comparing(NodeRecord::getDrain)
+                    .thenComparingLong(NodeRecord::getSlowUntil)
+                    .thenComparing(NodeRecord::getWaiting)
+                    .thenComparing(node -> central.contains(Spread.name(node)))
+                    .thenComparingInt(node -> -node.getHosts());
             state.members().values().stream()
                     .filter(node -> node.getHosts() > 0)
-                    // A node that was ever slow goes last, and one that has just joined displaces none of its size.
-                    .sorted(Comparator.comparing(NodeRecord::getDrain)
-                            .thenComparingLong(NodeRecord::getSlowUntil)
-                            .thenComparing(NodeRecord::getWaiting)
-                            .thenComparing(node -> central.contains(Spread.name(node)))
-                            .thenComparingInt(node -> -node.getHosts())
-                            .thenComparingLong(NodeRecord::getAdmission))
-                    .forEach(node -> groups.computeIfAbsent(node.getRelayGroup(), group -> new ArrayList<>())
-                            .add(node));
-            groups.forEach((group, nodes) -> byGroup.put(
-                    group, Relay.newBuilder().addAllNodes(Spread.names(nodes)).build()));
+                    .collect(Collectors.groupingBy(NodeRecord::getRelayGroup))
+                    .forEach((group, nodes) -> byGroup.put(group, choose(nodes, fitness)));
         }
         all = List.copyOf(byGroup.values());
+    }
+
+    /** The nodes that relay for the group, towards its hosts and from them. */
+    static List<String> relaysOf(Relay group) {
+        return List.of(group.getNodes(0), group.getOutward());
+    }
+
+    private static Relay choose(List<NodeRecord> nodes, Comparator<NodeRecord> fitness) {
+        NodeRecord inward = fittest(nodes, fitness, 0);
+        Relay.Builder relay = Relay.newBuilder().addNodes(Spread.name(inward));
+        nodes.stream().filter(node -> !node.equals(inward)).map(Spread::name).forEach(relay::addNodes);
+        return relay.setOutward(Spread.name(fittest(nodes, fitness, 1))).build();
+    }
+
+    /**
+     * Each direction prefers its own half of the machines, so the two seldom share one, and the loss of one moves only
+     * that one. A node that has just joined displaces none that is as fit.
+     */
+    private static NodeRecord fittest(List<NodeRecord> nodes, Comparator<NodeRecord> fitness, int half) {
+        return Collections.min(
+                nodes,
+                fitness.thenComparingInt(node -> (node.getMachine().hashCode() ^ half) & 1)
+                        .thenComparingLong(NodeRecord::getAdmission));
     }
 
     /** Gives a group to each region node that the change admits. */
@@ -65,6 +85,11 @@ final class Relays {
                 sizes.add(node.setRelayGroup(sizes.groupFor(node.build())).build());
             }
         }
+    }
+
+    /** Whether the member passes on its group's traffic. */
+    boolean isRelay(NodeRecord member) {
+        return of(member).stream().anyMatch(group -> relaysOf(group).contains(Spread.name(member)));
     }
 
     List<Relay> all() {

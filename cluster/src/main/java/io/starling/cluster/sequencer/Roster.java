@@ -10,6 +10,7 @@ import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.ShardRecord;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,12 +35,13 @@ final class Roster {
     /** A process that was silent and came back may well do so again. */
     private static final long PROBATION_MICROS = SECONDS.toMicros(10);
 
+    private static final long USUAL_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(20);
     private static final int FEW_MEMBERS = 32;
     private static final int MOST_GREET_MILLIS = 500;
 
     private final ClusterState state;
     private final CutTimes cuts;
-    private final Map<String, Presence> heard = new TreeMap<>();
+    private final Map<String, Presence> heard = new LinkedHashMap<>();
     private final Map<String, Departure> departed = new HashMap<>();
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
     private final Set<String> leavers = new HashSet<>();
@@ -79,15 +81,16 @@ final class Roster {
             presence = new Presence(beat.getNode(), beat.getSentNanos());
             heard.put(node, presence);
         }
-        presence.onHeartbeat(beat, nowNanos, cuts);
         // A node that cannot hear the leader is as absent as one that cannot be heard.
-        long usualAgeNanos = timeoutNanos() / 5 + greetNanos();
+        long usualAgeNanos = patience().heartbeatNanos() + greetNanos();
         long heardNanos = nowNanos - Math.max(0, beat.getLeaderAgeNanos() - usualAgeNanos);
         // A process that has just restarted has yet to hear the leader, and is no more absent than the one before it.
         presence.heardNanos = before != null && before.heardNanos - heardNanos > 0 ? before.heardNanos : heardNanos;
         // A heartbeat that was long on its way may predate a partition. The bound is for an echo of another's clock.
         long roundTripNanos = Math.min(ABSENCE_NANOS, nowNanos - beat.getLeaderSentNanos() - beat.getLeaderAgeNanos());
         presence.contactNanos = presence.heardNanos - Math.max(0, Math.max(0, roundTripNanos) - timeoutNanos() / 8);
+        // Reports that have queued for a busy leader do not show that their hosts are late.
+        presence.onHeartbeat(beat, nowNanos, Math.max(0, roundTripNanos - USUAL_ROUND_TRIP_NANOS), cuts);
         return presence;
     }
 
@@ -218,22 +221,18 @@ final class Roster {
                 .filter(member -> !member.getLeaving())
                 .map(Spread::name);
         Stream<String> waiting = heard.entrySet().stream()
-                .filter(node -> !state.members().containsKey(node.getKey())
-                        && nowNanos - node.getValue().heardNanos < timeoutNanos())
+                .filter(node ->
+                        !state.hasMember(node.getKey()) && nowNanos - node.getValue().heardNanos < timeoutNanos())
                 .map(Map.Entry::getKey);
         return Stream.concat(members, waiting).toList();
     }
 
-    /** Admits new processes, removes silent ones, and records drains. */
-    void plan(Reconfiguration.Builder change, long nowNanos) {
-        // The shorter window keeps a leader that was cut off from removing the others one by one as they fall silent.
-        long usualNanos = majorityAgeNanos(nowNanos);
-        boolean mayRemove = usualNanos <= timeoutNanos() / 2;
+    /** Admits new processes, removes the overdue ones, and records drains. */
+    void plan(Reconfiguration.Builder change, Set<String> overdue, long nowNanos) {
         state.members().forEach((name, member) -> {
             NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
-            long silentNanos = silentNanos(name, nowNanos);
-            if (mayRemove && isTooLong(silentNanos, usualNanos, name)) {
-                LOG.warn("Removing {}, which has been silent for {} ms", name, silentNanos / 1_000_000);
+            if (overdue.contains(name)) {
+                LOG.warn("Removing {}, which has been silent for {} ms", name, silentNanos(name, nowNanos) / 1_000_000);
                 change.addRemoved(name);
                 departed.put(name, new Departure(member, nowNanos));
                 heard.remove(name);
@@ -258,13 +257,6 @@ final class Roster {
                 change.addJoined(admit(presence.record).toBuilder().setAdmission(state.version() + 1));
             }
         }
-    }
-
-    private boolean isTooLong(long silentNanos, long usualNanos, String member) {
-        return silentNanos > timeoutNanos()
-                || (silentNanos - usualNanos > patience().centralTimeoutNanos()
-                        && of(member) != null
-                        && state.centralNodes(List.of()).contains(member));
     }
 
     private static NodeRecord.Builder stopping(NodeRecord member, boolean leaves, boolean exits) {

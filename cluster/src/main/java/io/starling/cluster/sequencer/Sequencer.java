@@ -13,6 +13,7 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.SequencerMessage;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer implements Actor {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final Env env;
     private final NodeSettings settings;
     private final Consensus consensus;
@@ -28,6 +31,8 @@ public final class Sequencer implements Actor {
     private ClusterState state = new ClusterState();
     private Past past;
     private @Nullable Leader leader;
+    private @Nullable String lastLeader;
+    private long settledNanos;
 
     public Sequencer(Env env, NodeSettings settings) {
         this.env = env;
@@ -64,8 +69,13 @@ public final class Sequencer implements Actor {
 
     @Override
     public void onIdle() {
-        // A new leader connects to every member at once, and must not be deposed for the time that takes.
-        consensus.stretchTimers(1 + new Patience(state.members().size(), settings.feedMicros()).extraPeriods());
+        String leading = consensus.leader();
+        if (leading == null || !leading.equals(lastLeader)) {
+            lastLeader = leading;
+            settledNanos = env.nanos() + SETTLING_NANOS;
+        }
+        var patience = new Patience(state.members().size(), settings.feedMicros());
+        consensus.stretchTimers(patience.raftStretch(leading != null && env.nanos() - settledNanos < 0));
         if (leader != null) {
             leader.advance();
         }

@@ -120,7 +120,7 @@ final class Stragglers {
     /** A slow relay makes its whole group lag. */
     private boolean hasSuspectRelay(NodeRecord member, Relays relays) {
         return relays.of(member).stream()
-                .map(group -> group.getNodes(0))
+                .flatMap(group -> Relays.relaysOf(group).stream())
                 .anyMatch(relay -> !relay.equals(Spread.name(member)) && strikes.getOrDefault(relay, 0) > 0);
     }
 

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each member the cuts that it needs, and its view whenever the part of the state that it needs has changed. */
 final class Views {
@@ -43,6 +45,9 @@ final class Views {
 
     /** The other members, while they may lack their views. */
     private final List<Addressee> unconfirmed = new ArrayList<>();
+
+    /** While copies move, hosts hear of them only with a new primary. In a large cluster each telling holds up a cut. */
+    private List<Shard> shardsForHosts = List.of();
 
     private long resendNanos;
 
@@ -67,14 +72,14 @@ final class Views {
                 .filter(node -> roster.heardFrom(node)
                         .filter(heard -> env.nanos() - heard.heardNanos < roster.timeoutNanos())
                         .isEmpty())
-                .forEach(node -> send(node, lead()));
+                .forEach(node -> send(node, lead(addressees.get(node))));
     }
 
     void greet(String node) {
         Addressee addressee = addressees.get(node);
         if (addressee == null
                 || env.nanos() - addressee.greetedNanos > roster.greetNanos() + roster.timeoutNanos() / 10) {
-            send(node, lead());
+            send(node, lead(addressee));
             if (addressee != null) {
                 addressee.greetedNanos = env.nanos();
             }
@@ -85,8 +90,11 @@ final class Views {
     void onReconfigured() {
         addressees.keySet().retainAll(state.members().keySet());
         List<Shard> shards = state.shards().stream().map(ShardRecord::getShard).toList();
-        Set<String> ledgerNodes = new HashSet<>();
-        shards.forEach(shard -> ledgerNodes.addAll(shard.getReplicasList()));
+        Set<String> ledgerNodes = keepersOf(shards);
+        if (!roster.patience().isLarge() || !state.hasSpareCopies() || !hasSameEpochs(shards)) {
+            shardsForHosts = shards;
+        }
+        Set<String> formerLedgerNodes = keepersOf(shardsForHosts);
         List<Region> regions =
                 state.regions().values().stream().map(RegionRecord::getRegion).toList();
         Map<String, List<Region>> regionsByOwner = regions.stream()
@@ -105,7 +113,7 @@ final class Views {
             boolean central = gateway || ledgerNodes.contains(name);
             Content content = new Content(
                     member.getPeer(),
-                    shards,
+                    central || formerLedgerNodes.contains(name) ? shards : shardsForHosts,
                     gateway ? regions : regionsByOwner.getOrDefault(name, List.of()),
                     gateways,
                     central ? relays.all() : relays.of(member),
@@ -119,6 +127,7 @@ final class Views {
                 addressees.put(name, addressee);
             }
             addressee.keepsCopies = ledgerNodes.contains(name);
+            addressee.relay = relays.isRelay(member);
             (central ? centrals : unconfirmed).add(addressee);
         });
     }
@@ -154,6 +163,19 @@ final class Views {
         }
     }
 
+    private static Set<String> keepersOf(List<Shard> shards) {
+        Set<String> nodes = new HashSet<>();
+        shards.forEach(shard -> nodes.addAll(shard.getReplicasList()));
+        return nodes;
+    }
+
+    private boolean hasSameEpochs(List<Shard> shards) {
+        return shardsForHosts.size() == shards.size()
+                && IntStream.range(0, shards.size())
+                        .allMatch(shard -> shards.get(shard).getEpoch()
+                                == shardsForHosts.get(shard).getEpoch());
+    }
+
     private boolean hasView(Addressee addressee) {
         Presence presence = roster.of(addressee.content.peer.getNode());
         return presence != null && presence.view >= addressee.version;
@@ -166,8 +188,9 @@ final class Views {
     }
 
     private Lead.Builder leadFor(Addressee addressee, boolean withView, long nowNanos) {
-        Lead.Builder lead =
-                lead().setIncarnation(addressee.content.peer.getIncarnation()).setNeedsView(addressee.version);
+        Lead.Builder lead = lead(addressee)
+                .setIncarnation(addressee.content.peer.getIncarnation())
+                .setNeedsView(addressee.version);
         if (withView) {
             lead.setView(addressee.content.view(addressee.version));
             addressee.sent = true;
@@ -184,12 +207,14 @@ final class Views {
                 .collect(Collectors.joining(", ", "This node is not a gateway for now. Use one of these: ", "."));
     }
 
-    private Lead.Builder lead() {
+    private Lead.Builder lead(@Nullable Addressee addressee) {
+        Patience patience = roster.patience();
+        boolean relay = addressee != null && addressee.relay;
         return Lead.newBuilder()
                 .setCluster(state.cluster())
                 .setNumber(state.number())
                 .setSentNanos(env.nanos())
-                .setHeartbeatNanos(roster.timeoutNanos() / 5)
+                .setHeartbeatNanos(relay ? patience.relayHeartbeatNanos() : patience.heartbeatNanos())
                 .addAllVoters(consensus.voters());
     }
 
@@ -231,6 +256,7 @@ final class Views {
         final long version;
 
         boolean keepsCopies;
+        boolean relay;
         boolean sent;
         long sentNanos;
         long greetedNanos;

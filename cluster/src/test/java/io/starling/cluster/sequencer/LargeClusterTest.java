@@ -27,13 +27,14 @@ class LargeClusterTest {
         cluster.place(1500, 10);
         // The others are voters, gateways or ledger nodes.
         cluster.await(s -> loadedNodes(s) >= 29);
-        Set<String> relays = new TreeSet<>();
+        Set<String> inward = new TreeSet<>();
+        Set<String> outward = new TreeSet<>();
         Map<String, Integer> heard = new TreeMap<>();
         Set<Long> cuts = new TreeSet<>();
         cluster.world.runFor(World.millis(3_000));
         cluster.world.network().tap((from, to, message) -> {
             if (to.slot() == Address.RELAY && message.hasBundle()) {
-                relays.add(to.node());
+                (from.slot() >= Address.FIRST_HOST ? outward : inward).add(to.node());
             } else if (to.slot() >= Address.FIRST_HOST && (message.hasBundle() || message.hasFeed())) {
                 heard.merge(to.node(), 1, Integer::sum);
             } else if (message.getSequencer().getLead().hasCut()) {
@@ -42,19 +43,27 @@ class LargeClusterTest {
             return message;
         });
         cluster.world.runFor(World.millis(2_000));
-        assertThat(relays).hasSizeBetween(3, 4);
+        assertThat(inward).hasSizeBetween(3, 4);
+        assertThat(outward).hasSameSizeAs(inward).isNotEqualTo(inward);
         assertThat(heard.values())
                 .as("messages to each host, from six ledger nodes")
                 .hasSizeGreaterThanOrEqualTo(29)
                 .allMatch(messages -> messages < 2 * cuts.size());
         assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(1L);
 
-        String relay =
-                relays.stream().filter(node -> node.length() > 2).findFirst().orElseThrow();
-        cluster.world.node(relay).crash();
-        cluster.await(s -> s.getNodesCount() == 39);
-        assertThat(cluster.place(1500, 10)).containsOnly(Outcome.APPLIED);
-        assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(2L);
+        outward.removeAll(inward);
+        int losses = 0;
+        for (Set<String> relays : List.of(inward, outward)) {
+            String relay = relays.stream()
+                    .filter(node -> node.length() > 2)
+                    .findFirst()
+                    .orElseThrow();
+            cluster.world.node(relay).crash();
+            int left = 40 - ++losses;
+            cluster.await(s -> s.getNodesCount() == left);
+            assertThat(cluster.place(1500, 10)).containsOnly(Outcome.APPLIED);
+            assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(1L + losses);
+        }
     }
 
     @Test
