@@ -2,6 +2,7 @@ package io.starling.cluster.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.env.Env;
@@ -41,8 +42,13 @@ final class AdminCalls implements AdminPort {
 
     void onAnswer(AdminAnswer answer) {
         Reply<ClusterStatus> reply = waiting.remove(answer.getId());
-        if (reply != null) {
-            reply.done(answer.getStatus());
+        if (reply == null) {
+            return;
+        }
+        try {
+            reply.done(ClusterStatus.parseFrom(answer.getStatus()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The leader sent a broken status", e);
         }
     }
 

@@ -17,7 +17,6 @@ import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -37,9 +36,7 @@ public final class FeedReader {
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
     private static final long REVIEW_NANOS = MILLISECONDS.toNanos(125);
     private static final long SILENCE_NANOS = MILLISECONDS.toNanos(700);
-    private static final long SUSPECT_NANOS = MILLISECONDS.toNanos(200);
     private static final long KEEP_NANOS = SECONDS.toNanos(1);
-    private static final long LAGGING_MICROS = 250_000;
     private static final long MAX_QUEUED_BYTES = 128L << 20;
     private static final int MAX_KNOWN_SNAPSHOTS = 10_000;
 
@@ -51,9 +48,6 @@ public final class FeedReader {
 
     /** Merging any sooner would often leave two hosts with no snapshot in common until the next anchor. */
     private static final int BACKLOG_TO_MERGE = 4;
-
-    /** After a pause in the cuts, all sources have been silent. One is suspect only when the others have gone on. */
-    private static final int BACKLOG_TO_SUSPECT = 3;
 
     private final Env env;
     private final LongConsumer onSnapshot;
@@ -115,7 +109,7 @@ public final class FeedReader {
         for (FeedProgress progress : data.getThroughList()) {
             Masks.forEach(progress.getShards(), shard -> {
                 through[shard] = progress.getSnapshot();
-                sources.onProgress(shard);
+                sources.onProgress(shard, session.heardNanos);
             });
             learn(progress.getSnapshot());
         }
@@ -162,8 +156,8 @@ public final class FeedReader {
         if (regionsChanged && position > before) {
             reconcile();
         }
-        if (known.size() >= BACKLOG_TO_SUSPECT) {
-            leaveSilentSources();
+        if (!regions.isEmpty() && sources.review(through, periods, env.nanos())) {
+            reconcile();
         }
         long contentsBytes = CONTENTS_BYTES_PER_STEP + CONTENTS_BYTES_PER_CHANGE_BYTE * (queuedBytes - queuedBytes());
         for (RegionQueue region : regions.values()) {
@@ -234,37 +228,10 @@ public final class FeedReader {
         }
         env.schedule(periods * REVIEW_NANOS, this::review);
         long now = env.nanos();
-        if (sources.review(lagging(), periods, now)) {
-            reconcile();
-        }
         new TreeMap<>(sessions).forEach((node, session) -> keepUp(node, session, now));
         if (queuedBytes() > MAX_QUEUED_BYTES) {
             loseAll("over " + (MAX_QUEUED_BYTES >> 20) + " MB of changes were waiting");
         }
-    }
-
-    /** A node that is only overloaded still speaks, and gets more patience. */
-    private void leaveSilentSources() {
-        long now = env.nanos();
-        long silent = 0;
-        for (Session session : sessions.values()) {
-            silent |= now - session.heardNanos > periods * SUSPECT_NANOS ? session.shards : 0;
-        }
-        long left = silent == 0 ? 0 : silent & lagging();
-        if (left != 0) {
-            Masks.forEach(left, shard -> sources.turn(shard, now));
-            reconcile();
-        }
-    }
-
-    /** The shards that are far behind the newest. */
-    private long lagging() {
-        long newest = Arrays.stream(through).max().orElse(0);
-        long lagging = 0;
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            lagging |= newest - through[shard] > periods * LAGGING_MICROS ? Masks.of(shard) : 0;
-        }
-        return lagging;
     }
 
     private void keepUp(String node, Session session, long nowNanos) {

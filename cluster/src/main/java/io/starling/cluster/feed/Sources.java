@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the node that a host reads each shard from: the primary, or a backup while the primary keeps it waiting. */
 final class Sources {
+    private static final long LAGGING_MICROS = 250_000;
+
+    /** For a copy that lags but still speaks, as one does that is only overloaded. */
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(250);
+
+    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(200);
+    private static final long COMMON_PATIENCE_NANOS = SECONDS.toNanos(1);
     private static final long DETOUR_NANOS = SECONDS.toNanos(5);
 
     /** By name, since the list of copies changes while a lost one is replaced. */
@@ -21,7 +27,9 @@ final class Sources {
     private final int[] gone = new int[Shards.COUNT];
     private final long[] turnedNanos = new long[Shards.COUNT];
     private final long[] keptUpNanos = new long[Shards.COUNT];
+    private final long[] spokeNanos = new long[Shards.COUNT];
     private List<Shard> shards = List.of();
+    private long mostKeptUpNanos;
 
     void onShards(List<Shard> next, long nowNanos) {
         for (int shard = 0; shard < next.size(); shard++) {
@@ -34,25 +42,51 @@ final class Sources {
     }
 
     /**
-     * Notes which shards lag behind the others, and returns whether any source has changed.
+     * Leaves the copies that lag behind the others, and returns whether any source has changed.
      *
-     * @param periods how many times longer than usual the reviews are apart
+     * @param through by shard, the snapshot up to which the host has the changes
+     * @param periods how many times their usual time the timers take
      */
-    boolean review(long lagging, int periods, long nowNanos) {
+    boolean review(long[] through, int periods, long nowNanos) {
+        long newest = 0;
+        for (long snapshot : through) {
+            newest = Math.max(newest, snapshot);
+        }
+        long lagging = 0;
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            lagging |= newest - through[shard] > periods * LAGGING_MICROS ? Masks.of(shard) : 0;
+        }
+        boolean excused = isCommonDelay(lagging, periods, nowNanos);
         boolean changed = false;
         for (int shard = 0; shard < shards.size(); shard++) {
-            if (!Masks.has(lagging, shard)) {
+            if (excused || through[shard] == newest) {
+                spokeNanos[shard] = nowNanos;
+            }
+            if (excused || !Masks.has(lagging, shard)) {
                 keptUpNanos[shard] = nowNanos;
-                if (detours[shard] != null && nowNanos - turnedNanos[shard] > DETOUR_NANOS) {
+                if (!excused && detours[shard] != null && nowNanos - turnedNanos[shard] > DETOUR_NANOS) {
                     reset(shard, nowNanos);
                     changed = true;
                 }
-            } else if (nowNanos - keptUpNanos[shard] > periods * PATIENCE_NANOS) {
+            } else if (nowNanos - keptUpNanos[shard] > periods * PATIENCE_NANOS
+                    || nowNanos - spokeNanos[shard] > periods * SILENCE_NANOS) {
                 turn(shard, nowNanos);
                 changed = true;
             }
         }
         return changed;
+    }
+
+    /**
+     * After a pause in the cuts or at a relay, one source is the first to be heard again, and the others seem to lag. To
+     * ask their backups would only put more into the same queue.
+     */
+    private boolean isCommonDelay(long lagging, int periods, long nowNanos) {
+        if (2 * Long.bitCount(lagging) <= Shards.COUNT) {
+            mostKeptUpNanos = nowNanos;
+            return false;
+        }
+        return nowNanos - mostKeptUpNanos < periods * COMMON_PATIENCE_NANOS;
     }
 
     /** Turns from a copy that has forgotten the changes needed. Returns false once all copies have said so. */
@@ -61,7 +95,8 @@ final class Sources {
         return ++gone[shard] < shards.get(shard).getReplicasCount();
     }
 
-    void onProgress(int shard) {
+    void onProgress(int shard, long nowNanos) {
+        spokeNanos[shard] = nowNanos;
         gone[shard] = 0;
     }
 
@@ -71,11 +106,13 @@ final class Sources {
         int present = replicas.indexOf(nodeOf(shard));
         detours[shard] = present < 0 ? null : replicas.get((present + 1) % replicas.size());
         turnedNanos[shard] = nowNanos;
+        spokeNanos[shard] = nowNanos;
         keptUpNanos[shard] = nowNanos;
     }
 
     private void reset(int shard, long nowNanos) {
         detours[shard] = null;
+        spokeNanos[shard] = nowNanos;
         keptUpNanos[shard] = nowNanos;
     }
 

@@ -85,7 +85,7 @@ final class Gateways {
         } else if (Spread.machines(pinned) >= 3) {
             wanted = withoutSlow(pinned);
         } else {
-            resize(able.size(), nowNanos);
+            resize(able.size(), voters, nowNanos);
             wanted = pick(able, voters);
         }
         listedNanos.keySet().removeIf(peer -> !state.isMember(peer));
@@ -154,7 +154,7 @@ final class Gateways {
                 && nowNanos - listedNanos.getOrDefault(node.getPeer(), startNanos) > SETTLE_NANOS;
     }
 
-    private void resize(int able, long nowNanos) {
+    private void resize(int able, List<String> voters, long nowNanos) {
         List<NodeRecord> listed = listed();
         double now = listed.stream()
                 .map(node -> roster.of(Spread.name(node)))
@@ -165,8 +165,10 @@ final class Gateways {
         busy += (now - busy) / 16;
         if (nowNanos - resizedNanos > SETTLE_NANOS) {
             resizedNanos = nowNanos;
-            if (busy > GROW_ABOVE_BUSY) {
-                count = Math.min(able, RegionDraft.grown(count, Spread.names(listed), state));
+            if (busy > GROW_ABOVE_BUSY + Growth.fixedBusy(state)) {
+                count = Math.min(able, Growth.next(count, listed, voters, state));
+                // New gateways seem busy while they compile their code.
+                resizedNanos += SETTLE_NANOS;
             } else if (busy < SHRINK_BELOW_BUSY) {
                 count = Math.max(LEAST, count - 1);
             }

@@ -2,7 +2,7 @@ package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.starling.api.v1.ClusterStatus;
+import com.google.protobuf.ByteString;
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeSettings;
@@ -45,7 +45,7 @@ final class Leader {
     private final ClusterMeters meters;
 
     private @Nullable Proposal proposal;
-    private @Nullable ClusterStatus status;
+    private @Nullable ByteString status;
     private long statusNanos;
     private long proposedNanos;
     private long announcedNanos;
@@ -117,9 +117,10 @@ final class Leader {
         if (planner.isTakingOver(now) && !roster.patience().crowded()) {
             return; // Its first status of a large cluster would hold up the cuts for hundreds of ms.
         }
-        if (status == null || now - statusNanos > STATUS_NANOS) {
+        if (status == null || now - statusNanos > (1 + 4 * roster.patience().extraPeriods()) * STATUS_NANOS) {
             status = new StatusReport(state, roster, planner, consensus.voters(), settings.name(), now)
-                    .build(consensus.laggingVoters());
+                    .build(consensus.laggingVoters())
+                    .toByteString();
             statusNanos = now;
         }
         Sequencer.sendToAgent(
@@ -134,7 +135,8 @@ final class Leader {
         if (entry.hasReconfiguration()) {
             settlement.onReconfigured();
             views.onReconfigured();
-            status = null;
+            // The status of a large cluster holds up a cut, and its map changes often.
+            status = roster.patience().extraPeriods() == 0 ? null : status;
             wanted = true;
         }
         Proposal own = proposal;

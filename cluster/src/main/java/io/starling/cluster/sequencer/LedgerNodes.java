@@ -19,9 +19,6 @@ final class LedgerNodes {
     private static final int LEAST = 6;
     private static final double GROW_ABOVE_BUSY = 0.35;
 
-    /** What each ledger node spends on feeding a thousand hosts. More ledger nodes would only multiply that. */
-    private static final double FEEDING_BUSY = 0.25;
-
     private static final double SHRINK_BELOW_BUSY = 0.08;
     private static final long RESIZE_NANOS = SECONDS.toNanos(10);
 
@@ -59,7 +56,7 @@ final class LedgerNodes {
             nodes = dedicated;
         } else if (able.size() > ALL_UP_TO) {
             int count = Math.max(LEAST, state.ledgerNodes());
-            resize(change, count, moving, nowNanos);
+            resize(change, count, voters, moving, nowNanos);
             boolean choosy = able.size() >= Spread.MEMBERS_TO_BE_CHOOSY;
             nodes = Spread.pick(
                     able,
@@ -75,7 +72,7 @@ final class LedgerNodes {
         return nodes;
     }
 
-    private void resize(Reconfiguration.Builder change, int count, boolean moving, long nowNanos) {
+    private void resize(Reconfiguration.Builder change, int count, List<String> voters, boolean moving, long nowNanos) {
         double now = chosen.stream()
                 .map(roster::of)
                 .mapToDouble(presence -> presence == null || presence.ledger == null ? 0 : presence.ledger.getBusy())
@@ -86,9 +83,9 @@ final class LedgerNodes {
             resizedNanos = nowNanos;
         } else if (nowNanos - resizedNanos > (moving ? OVERLOADED_RESIZE_NANOS : RESIZE_NANOS)) {
             resizedNanos = nowNanos;
-            double feeding = FEEDING_BUSY * Math.min(1, state.members().size() / 1000.0);
-            if (busy > GROW_ABOVE_BUSY + feeding && count <= chosen.size()) {
-                change.setLedgerNodes(Math.min(Shards.COUNT / 2, RegionDraft.grown(count, chosen, state)));
+            if (busy > GROW_ABOVE_BUSY + Growth.fixedBusy(state) && count <= chosen.size()) {
+                int next = Growth.next(count, state.membersAmong(List.copyOf(chosen)), voters, state);
+                change.setLedgerNodes(Math.min(Shards.COUNT / 2, next));
             } else if (busy < SHRINK_BELOW_BUSY && count > LEAST) {
                 change.setLedgerNodes(count - 1);
             }

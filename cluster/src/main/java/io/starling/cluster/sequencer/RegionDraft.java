@@ -9,7 +9,6 @@ import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The region map as it will be once the changes under way are done, and the means to start more of them. */
 final class RegionDraft {
     /** In a cluster this large, gateways, voters and ledger nodes own no regions if a third of the nodes are left. */
-    private static final int MEMBERS_TO_SPECIALIZE = 32;
+    static final int MEMBERS_TO_SPECIALIZE = 32;
 
     /** The hosts that may take regions. */
     final List<Host> hosts = new ArrayList<>();
@@ -70,29 +69,6 @@ final class RegionDraft {
         }
         loads.total(future, hosts.size());
         future.forEach(record -> hostOf(record).add(record, loads, 1));
-    }
-
-    /**
-     * The next larger number of gateways or of ledger nodes. Where they own no regions, each kind gets a quarter of the
-     * nodes at most, or an overload would leave too few for the regions. All of a kind get equal work, so it takes on no
-     * node that is smaller than those it has.
-     */
-    static int grown(int count, Collection<String> present, ClusterState state) {
-        Collection<NodeRecord> members = state.members().values();
-        long more = (count + 1L) / 2;
-        if (members.size() >= MEMBERS_TO_SPECIALIZE) {
-            Set<String> central = state.centralNodes(List.of());
-            int smallest = members.stream()
-                    .filter(node -> present.contains(Spread.name(node)))
-                    .mapToInt(NodeRecord::getHosts)
-                    .min()
-                    .orElse(0);
-            long spare = members.stream()
-                    .filter(node -> node.getHosts() >= smallest && !central.contains(Spread.name(node)))
-                    .count();
-            more = Math.min(more, Math.min(spare, members.size() / 4 - count));
-        }
-        return count + (int) Math.max(0, more);
     }
 
     /** The regions that are being built. */

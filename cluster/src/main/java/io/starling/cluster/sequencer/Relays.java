@@ -36,8 +36,13 @@ final class Relays {
                                 .sum()
                         > MOST_DIRECT_HOSTS) {
             Set<String> central = state.centralNodes(voters);
-            // A node that was ever slow goes last.
+            Map<String, Long> slowUntil = new HashMap<>();
+            state.members()
+                    .values()
+                    .forEach(node -> slowUntil.merge(node.getMachine(), node.getSlowUntil(), Math::max));
+            // A node that was ever slow goes last, and so do the others that share its cores.
             Comparator<NodeRecord> fitness = Comparator.comparing(NodeRecord::getDrain)
+                    .thenComparingLong(node -> slowUntil.getOrDefault(node.getMachine(), 0L))
                     .thenComparingLong(NodeRecord::getSlowUntil)
                     .thenComparing(NodeRecord::getWaiting)
                     .thenComparing(node -> central.contains(Spread.name(node)))

@@ -67,10 +67,13 @@ final class Stragglers {
         long resting = state.members().values().stream()
                 .filter(node -> node.getSlowUntil() > state.snapshot())
                 .count();
+        // One report must not be enough, and it stands for several rounds where reports are far apart.
+        int enough = 2 * STRIKES * (1 + roster.patience().extraPeriods());
+        boolean loaded = present.stream().anyMatch(Stragglers::hasObjects);
         for (Presence presence : present) {
             String name = Spread.name(presence.record);
             NodeRecord member = Objects.requireNonNull(state.members().get(name));
-            if (central.contains(name) || hasObjects(presence)) {
+            if ((loaded && central.contains(name)) || hasObjects(presence)) {
                 // One that worked under the leader before this one needs only to get over the election.
                 boolean inherited =
                         member.getAdmission() <= firstVersion && state.snapshot() < firstSnapshot + ELECTION_MICROS;
@@ -81,10 +84,10 @@ final class Stragglers {
             boolean lags = calm && lagNanos(presence) > lagLimit && !hasSuspectRelay(member, relays);
             boolean late = warm && (presence.vitals.getLateNanos() > timerLimit || lags);
             int count = Math.max(0, strikes.getOrDefault(name, 0) + (late ? 2 : -1));
-            strikes.put(name, Math.min(count, 2 * STRIKES));
+            strikes.put(name, Math.min(count, enough));
             boolean known = member.getSlowUntil() > state.snapshot();
             boolean due = member.getSlowUntil() < state.snapshot() + FIRST_REST_MICROS / 2;
-            if (count >= 2 * STRIKES && due && (known || resting++ < present.size() / LEAST_MEMBERS)) {
+            if (count >= enough && due && (known || resting++ < present.size() / LEAST_MEMBERS)) {
                 LOG.warn(
                         "Taking work from {}: its timers run {} ms late, and its regions {} ms",
                         name,

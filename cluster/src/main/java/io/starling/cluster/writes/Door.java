@@ -103,6 +103,10 @@ final class Door {
         return rows;
     }
 
+    synchronized void stretch(int times) {
+        limit.stretch(times);
+    }
+
     synchronized void onGatewayLost(long nowNanos) {
         limit.onGatewayLost(nowNanos);
     }

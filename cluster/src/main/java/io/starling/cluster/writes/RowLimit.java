@@ -25,7 +25,8 @@ final class RowLimit {
     private long windowStartNanos;
     private long windowRows;
     private long windowLeastWaitNanos = Long.MAX_VALUE;
-    private boolean wasSlow;
+    private int slowWindows;
+    private int periods = 1;
 
     /** Hosts report seldom, so their rows finish in steps. The next step's rows must be under way already. */
     private long windowLargestStep;
@@ -37,6 +38,11 @@ final class RowLimit {
 
     long rows(long nowNanos) {
         return isRecovering(nowNanos) ? 2 * rows : rows;
+    }
+
+    /** Where hosts report this many times more seldom, it takes that much longer to tell overload from a stall. */
+    void stretch(int times) {
+        periods = times;
     }
 
     /** The other gateways take over its writes, on top of those that have piled up while it was silent. */
@@ -53,15 +59,14 @@ final class RowLimit {
         if (windowNanos < WINDOW_NANOS) {
             return;
         }
-        boolean slow = windowLeastWaitNanos > TOLERATED_WAIT_NANOS;
-        if (slow && wasSlow && !isRecovering(nowNanos)) {
+        slowWindows = windowLeastWaitNanos > TOLERATED_WAIT_NANOS ? slowWindows + 1 : 0;
+        if (slowWindows >= 2L * periods && !isRecovering(nowNanos)) {
             long enough = windowRows * TOLERATED_WAIT_NANOS / windowNanos + windowLargestStep;
             rows = Math.max(LEAST, Math.min(rows, enough));
         } else if (windowLeastWaitNanos < TOLERATED_WAIT_NANOS * 3 / 4) {
             // As far as the quickest rows had time to spare, so that refusals end as soon as the cluster has room.
             rows = Math.min(MOST, rows * TOLERATED_WAIT_NANOS / Math.max(1, windowLeastWaitNanos));
         }
-        wasSlow = slow;
         windowStartNanos = nowNanos;
         windowRows = 0;
         windowLargestStep = 0;

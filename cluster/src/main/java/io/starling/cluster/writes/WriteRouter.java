@@ -162,6 +162,7 @@ public final class WriteRouter implements Actor, WritePort {
     private void onView(View view) {
         lease.onView(view);
         news.onView(view);
+        door.stretch(1 + view.getExtraPeriods());
         if (view.getGatewaysCount() < gateways) {
             door.onGatewayLost(env.nanos());
         }
