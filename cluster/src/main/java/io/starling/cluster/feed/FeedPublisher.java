@@ -88,6 +88,12 @@ public final class FeedPublisher implements ShardWatcher {
                 && present.incarnation == message.getIncarnation()
                 && present.session >= message.getSession()) {
             present.heardNanos = env.nanos();
+            if (message.hasAmendment()
+                    && present.session == message.getSession()
+                    && present.amend(message.getAmendment(), areSharesLarge())) {
+                sessionsChanged = true;
+                scheduleStep();
+            }
         } else if (message.hasSubscribe()) {
             Subscription subscription = new Subscription(from, message, areSharesLarge(), env.nanos());
             subscriptions.put(from, subscription);

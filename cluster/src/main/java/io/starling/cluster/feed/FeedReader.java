@@ -9,6 +9,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedAmendment;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedProgress;
@@ -17,6 +18,7 @@ import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -29,8 +31,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Subscribes one host's regions at every shard, and moves them from snapshot to snapshot together.
  *
- * <p>There is one remedy for a new region, a new primary, a lost message and silence alike: a new session, which says
- * what the host has. The ledger node goes on from there.
+ * <p>There is one remedy for a new primary, a lost message and silence alike: a new session, which says what the host
+ * has. The ledger node goes on from there, but passes over the snapshots that were on their way. So a change of regions
+ * only amends the sessions.
  */
 public final class FeedReader {
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
@@ -56,6 +59,7 @@ public final class FeedReader {
     private final Map<String, Session> sessions = new TreeMap<>();
     private final long[] through = new long[Shards.COUNT];
     private final NavigableSet<Long> known = new TreeSet<>();
+    private List<String> relay = List.of();
     private long position;
 
     /** The regions cannot be made exact for the snapshots between their position and this one. */
@@ -74,6 +78,13 @@ public final class FeedReader {
 
     public void onView(View view) {
         periods = 1 + view.getExtraPeriods();
+        List<String> nextRelay =
+                view.getRelaysList().stream().map(group -> group.getNodes(0)).toList();
+        if (!nextRelay.equals(relay)) {
+            relay = nextRelay;
+            // What the old relay swallowed is about to come through the new one.
+            sessions.values().forEach(session -> session.agreedNanos = env.nanos());
+        }
         sources.onShards(view.getShardsList(), env.nanos());
         reconcile();
     }
@@ -95,7 +106,10 @@ public final class FeedReader {
             subscribe(from.node(), session.shards);
             return;
         }
-        session.heardNanos = env.nanos();
+        long now = env.nanos();
+        if (data.getAmendment() == session.amendment) {
+            session.agreedNanos = now;
+        }
         if (data.getSkipTo() > skipTo) {
             skipTo = data.getSkipTo();
             known.headSet(skipTo).clear();
@@ -109,7 +123,7 @@ public final class FeedReader {
         for (FeedProgress progress : data.getThroughList()) {
             Masks.forEach(progress.getShards(), shard -> {
                 through[shard] = progress.getSnapshot();
-                sources.onProgress(shard, session.heardNanos);
+                sources.onProgress(shard, now);
             });
             learn(progress.getSnapshot());
         }
@@ -135,10 +149,9 @@ public final class FeedReader {
 
     /** Applies what has arrived. Between calls, every ready region holds exactly the last announced snapshot. */
     public void advance() {
-        if (regionsChanged && !waitsForFeed()) {
+        if (regionsChanged) {
             reconcile();
         }
-        long before = position;
         long complete = Long.MAX_VALUE;
         for (long snapshot : through) {
             complete = Math.min(complete, snapshot);
@@ -153,9 +166,6 @@ public final class FeedReader {
                 moveTo(snapshot);
             }
         }
-        if (regionsChanged && position > before) {
-            reconcile();
-        }
         if (!regions.isEmpty() && sources.review(through, periods, env.nanos())) {
             reconcile();
         }
@@ -166,14 +176,6 @@ public final class FeedReader {
                 return;
             }
         }
-    }
-
-    /**
-     * A new session passes over a snapshot that was on its way, and the gateways then wait for the next that all hosts
-     * hold. Where snapshots are far apart, a host that serves therefore changes its sessions just after one.
-     */
-    private boolean waitsForFeed() {
-        return periods > 1 && regions.values().stream().anyMatch(region -> region.ready);
     }
 
     private long queuedBytes() {
@@ -235,7 +237,7 @@ public final class FeedReader {
     }
 
     private void keepUp(String node, Session session, long nowNanos) {
-        if (nowNanos - session.heardNanos > periods * SILENCE_NANOS) {
+        if (nowNanos - session.agreedNanos > periods * SILENCE_NANOS) {
             subscribe(node, session.shards);
         } else if (nowNanos - session.keptNanos > KEEP_NANOS) {
             session.keptNanos = nowNanos;
@@ -254,8 +256,13 @@ public final class FeedReader {
         }
         wanted.forEach((node, shards) -> {
             Session session = sessions.get(node);
-            if (session == null || session.shards != shards || regionsChanged) {
+            if (session == null || session.shards != shards) {
                 subscribe(node, shards);
+            } else if (regionsChanged) {
+                var amendment = FeedAmendment.newBuilder()
+                        .setNumber(++session.amendment)
+                        .addAllRegions(wantedRegions());
+                send(node, FeedMessage.newBuilder().setSession(session.number).setAmendment(amendment));
             }
         });
         regionsChanged = false;
@@ -265,11 +272,18 @@ public final class FeedReader {
         Session session = new Session(++lastSession, shards, env.nanos());
         sessions.put(node, session);
         FeedSubscribe.Builder subscribe = FeedSubscribe.newBuilder().addAllSince(Masks.group(shards, through));
-        regions.forEach((id, region) -> subscribe.addRegions(FeedRegion.newBuilder()
+        subscribe.addAllRegions(wantedRegions());
+        send(node, FeedMessage.newBuilder().setSession(session.number).setSubscribe(subscribe));
+    }
+
+    private List<FeedRegion> wantedRegions() {
+        List<FeedRegion> wanted = new ArrayList<>();
+        regions.forEach((id, region) -> wanted.add(FeedRegion.newBuilder()
                 .setId(id)
                 .setBounds(Boxes.toWire(region.box))
-                .setLoaded(region.loaded)));
-        send(node, FeedMessage.newBuilder().setSession(session.number).setSubscribe(subscribe));
+                .setLoaded(region.loaded)
+                .build()));
+        return wanted;
     }
 
     private void send(String node, FeedMessage.Builder message) {
@@ -283,13 +297,17 @@ public final class FeedReader {
         final long number;
         long shards;
         long received;
-        long heardNanos;
+        long amendment;
+
+        /** When the node last spoke and knew of all amendments. */
+        long agreedNanos;
+
         long keptNanos;
 
         Session(long number, long shards, long nowNanos) {
             this.number = number;
             this.shards = shards;
-            heardNanos = nowNanos;
+            agreedNanos = nowNanos;
             keptNanos = nowNanos;
         }
     }

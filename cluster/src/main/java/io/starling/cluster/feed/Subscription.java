@@ -5,6 +5,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedAmendment;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedProgress;
@@ -14,7 +15,10 @@ import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +45,8 @@ final class Subscription {
     long nextChange;
 
     private final List<FeedRows> rows = new ArrayList<>();
-    private final boolean bulky;
+    private boolean bulky;
+    private long amendment;
     private long followed;
     private long skipTo;
     private long advanced;
@@ -59,11 +64,30 @@ final class Subscription {
             shards |= since.getShards();
             Masks.forEach(since.getShards(), shard -> through[shard] = since.getSnapshot());
         }
-        for (FeedRegion region : message.getSubscribe().getRegionsList()) {
-            targets.add(new Target(region));
-            followed |= region.getLoaded();
+        setRegions(message.getSubscribe().getRegionsList(), large);
+    }
+
+    /** Returns false if it has taken that amendment or a later one. */
+    boolean amend(FeedAmendment next, boolean large) {
+        if (next.getNumber() <= amendment) {
+            return false;
         }
-        bulky = large && isLoading();
+        amendment = next.getNumber();
+        setRegions(next.getRegionsList(), large);
+        return true;
+    }
+
+    private void setRegions(List<FeedRegion> regions, boolean large) {
+        Map<Long, Target> kept = new HashMap<>();
+        targets.forEach(target -> kept.put(target.region, target));
+        targets.clear();
+        followed = 0;
+        for (FeedRegion region : regions) {
+            Target target = Objects.requireNonNullElseGet(kept.get(region.getId()), () -> new Target(region));
+            targets.add(target);
+            followed |= target.loaded;
+        }
+        bulky |= large && isLoading();
     }
 
     boolean wants(int shard) {
@@ -106,6 +130,7 @@ final class Subscription {
                 .addAllSnapshots(snapshots)
                 .setSkipTo(skipTo)
                 .setGone(gone)
+                .setAmendment(amendment)
                 .setDirect(bulky && (nowNanos - nextContentsNanos < DRAIN_NANOS || isLoading()));
         rows.clear();
         advanced = 0;

@@ -19,15 +19,18 @@ import java.util.function.Function;
 /**
  * Wraps a ledger, a query gateway or a region host, so that what it sends for each cut goes through the host's relay.
  *
- * <p>When a group's relay changes, messages may be lost or overtake earlier ones. Feeds and region sessions both number
- * their messages, and treat either as a gap.
+ * <p>When a group gets a new relay, the last parcels are sent again through that, and receivers drop those that they
+ * have. Feeds and region sessions both number their messages, and start anew if some are still missing.
  */
 public final class Relayed<A extends Actor> implements Actor {
     private final Env env;
     private final A actor;
     private final Bundles bundles;
-    private final Map<String, Address> relayByNode = new HashMap<>();
+    private final SentParcels sent = new SentParcels();
+    private final Arrivals arrivals = new Arrivals();
+    private Map<String, Address> relayByNode = Map.of();
     private List<Relay> groups = List.of();
+    private long parcels;
 
     private Relayed(Env env, Function<Env, A> constructor) {
         this.env = env;
@@ -42,19 +45,17 @@ public final class Relayed<A extends Actor> implements Actor {
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.hasBundle()) {
+            long now = env.nanos();
             for (Parcel parcel : message.getBundle().getParcelsList()) {
-                actor.onMessage(new Address(parcel.getFromNode(), parcel.getFromSlot()), open(parcel));
+                var sender = new Address(parcel.getFromNode(), parcel.getFromSlot());
+                if (arrivals.isNew(sender, parcel, now)) {
+                    actor.onMessage(sender, open(parcel));
+                }
             }
             return;
         }
         if (message.hasView() && !message.getView().getRelaysList().equals(groups)) {
-            groups = message.getView().getRelaysList();
-            relayByNode.clear();
-            for (Relay group : groups) {
-                boolean outward = isHost() && !group.getOutward().isEmpty();
-                Address relay = new Address(outward ? group.getOutward() : group.getNodes(0), Address.RELAY);
-                group.getNodesList().forEach(node -> relayByNode.put(node, relay));
-            }
+            onGroups(message.getView().getRelaysList());
         }
         actor.onMessage(from, message);
     }
@@ -63,16 +64,38 @@ public final class Relayed<A extends Actor> implements Actor {
     public void onIdle() {
         actor.onIdle();
         bundles.send();
+        sent.trim(env.nanos());
+    }
+
+    private void onGroups(List<Relay> next) {
+        Map<String, Address> before = relayByNode;
+        groups = next;
+        relayByNode = new HashMap<>();
+        for (Relay group : groups) {
+            boolean outward = isHost() && !group.getOutward().isEmpty();
+            Address relay = new Address(outward ? group.getOutward() : group.getNodes(0), Address.RELAY);
+            group.getNodesList().forEach(node -> relayByNode.put(node, relay));
+        }
+        Map<String, Address> changed = new HashMap<>(relayByNode);
+        changed.entrySet().removeAll(before.entrySet());
+        if (!changed.isEmpty()) {
+            sent.repeat(changed::get, bundles);
+        }
+        arrivals.forgetSilent(env.nanos());
     }
 
     private void send(Address to, Envelope message) {
+        String host = (isHost() ? env.self() : to).node();
         Address relay = null;
-        // A subscription goes directly: it is rare, and a host would wait long for one that a dead relay had taken.
+        // A subscription or its amendment goes directly: it is rare, and a host would wait long for one that a dead
+        // relay had taken.
         FeedMessage feed = message.getFeed();
         if (message.hasRegion()
-                || (message.hasFeed() && !feed.hasSubscribe() && !feed.getData().getDirect())) {
-            Address host = isHost() ? env.self() : to;
-            relay = relayByNode.get(host.node());
+                || (message.hasFeed()
+                        && !feed.hasSubscribe()
+                        && !feed.hasAmendment()
+                        && !feed.getData().getDirect())) {
+            relay = relayByNode.get(host);
         }
         if (relay == null) {
             env.send(to, message);
@@ -84,8 +107,12 @@ public final class Relayed<A extends Actor> implements Actor {
                 .setToNode(to.node())
                 .setToSlot(to.slot())
                 .setEnvelope(message.toByteString())
+                .setNumber(++parcels)
+                .setIncarnation(env.incarnation())
                 .build();
-        bundles.add(relay, parcel, snapshotOf(message));
+        long snapshot = snapshotOf(message);
+        bundles.add(relay, parcel, snapshot);
+        sent.add(parcel, host, snapshot, env.nanos());
     }
 
     private boolean isHost() {
@@ -101,7 +128,8 @@ public final class Relayed<A extends Actor> implements Actor {
     }
 
     private static Envelope open(Parcel parcel) {
-        CodedInputStream in = parcel.getEnvelope().newCodedInput();
+        CodedInputStream in =
+                (parcel.getRepeat().isEmpty() ? parcel.getEnvelope() : parcel.getRepeat()).newCodedInput();
         in.enableAliasing(true);
         try {
             return Envelope.parseFrom(in);

@@ -165,7 +165,7 @@ final class Gateways {
         busy += (now - busy) / 16;
         if (nowNanos - resizedNanos > SETTLE_NANOS) {
             resizedNanos = nowNanos;
-            if (busy > GROW_ABOVE_BUSY + Growth.fixedBusy(state)) {
+            if (busy > GROW_ABOVE_BUSY) {
                 count = Math.min(able, Growth.next(count, listed, voters, state));
                 // New gateways seem busy while they compile their code.
                 resizedNanos += SETTLE_NANOS;

@@ -8,17 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** When and how far the gateways or the ledger nodes grow in number. */
+/** How far the gateways or the ledger nodes grow in number. */
 final class Growth {
-    /** What each of them spends on a thousand hosts, whatever its load. More of them would only multiply that. */
-    private static final double BUSY_PER_THOUSAND = 0.25;
-
     private Growth() {}
-
-    /** The share of its time that each spends on the mere number of hosts. */
-    static double fixedBusy(ClusterState state) {
-        return BUSY_PER_THOUSAND * Math.min(1, state.members().size() / 1000.0);
-    }
 
     /**
      * The next larger number. Where they own no regions, each kind gets a quarter of the nodes at most, or an overload

@@ -19,6 +19,9 @@ final class LedgerNodes {
     private static final int LEAST = 6;
     private static final double GROW_ABOVE_BUSY = 0.35;
 
+    /** What each ledger node spends on feeding a thousand hosts. More ledger nodes would only multiply that. */
+    private static final double FEEDING_BUSY = 0.25;
+
     private static final double SHRINK_BELOW_BUSY = 0.08;
     private static final long RESIZE_NANOS = SECONDS.toNanos(10);
 
@@ -83,7 +86,8 @@ final class LedgerNodes {
             resizedNanos = nowNanos;
         } else if (nowNanos - resizedNanos > (moving ? OVERLOADED_RESIZE_NANOS : RESIZE_NANOS)) {
             resizedNanos = nowNanos;
-            if (busy > GROW_ABOVE_BUSY + Growth.fixedBusy(state) && count <= chosen.size()) {
+            double feeding = FEEDING_BUSY * Math.min(1, state.members().size() / 1000.0);
+            if (busy > GROW_ABOVE_BUSY + feeding && count <= chosen.size()) {
                 int next = Growth.next(count, state.membersAmong(List.copyOf(chosen)), voters, state);
                 change.setLedgerNodes(Math.min(Shards.COUNT / 2, next));
             } else if (busy < SHRINK_BELOW_BUSY && count > LEAST) {

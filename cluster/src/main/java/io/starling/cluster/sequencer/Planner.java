@@ -165,7 +165,11 @@ final class Planner {
     }
 
     private boolean mayMoveRegions(List<Presence> present, long nowNanos) {
-        return nowNanos - regionsDueNanos >= 0 && !isTakingOver(nowNanos) && !isCatchingUp(present, nowNanos);
+        // A member that a new leader has yet to hear from would seem to have nothing to do.
+        return present.size() == state.members().size()
+                && nowNanos - regionsDueNanos >= 0
+                && !isTakingOver(nowNanos)
+                && !isCatchingUp(present, nowNanos);
     }
 
     /** The first rounds over a large map are slow, since that code has never run here, and the city is waiting. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
 import io.starling.cluster.wire.RegionReport;
@@ -71,9 +72,17 @@ final class RegionLoads {
             if (host != null && host.heardNanos() != load.reportNanos) {
                 host.report().getRegionsList().stream()
                         .filter(report -> report.getId() == region.getId())
-                        .forEach(report -> load.take(report, host.heardNanos()));
+                        .forEach(report -> load.take(report, running(host.report()), host.heardNanos()));
             }
         }
+    }
+
+    /**
+     * The part of a host's working time in which it had a core. Among many nodes several share one, and moves that
+     * followed their waits would never end.
+     */
+    private double running(HostReport host) {
+        return roster.patience().isLarge() && host.getCpu() < host.getBusy() ? host.getCpu() / host.getBusy() : 1;
     }
 
     /** Fixes the whole that shares are taken of. */
@@ -171,7 +180,7 @@ final class RegionLoads {
         private boolean mature;
         private boolean known;
 
-        private void take(RegionReport next, long heardNanos) {
+        private void take(RegionReport next, double running, long heardNanos) {
             report = next;
             if (next.getLinesCount() != 1 || lines.getLinesCount() <= 1 || samples >= SAMPLES_TO_KEEP_LINES) {
                 lines = next;
@@ -181,7 +190,7 @@ final class RegionLoads {
             if (mature) {
                 samples++;
                 // The first reports still count the time that loading took.
-                busy += (next.getBusy() - busy) * (busy == 0 ? 1 : samples > 2 ? SMOOTHING : 0);
+                busy += (running * next.getBusy() - busy) * (busy == 0 ? 1 : samples > 2 ? SMOOTHING : 0);
                 objects = next.getObjects();
                 weight =
                         next.getObjects() + OBJECTS_PER_QUERY * Math.max(0, next.getQueries() - next.getGuestQueries());

@@ -28,6 +28,7 @@ public final class Sequencer implements Actor {
     private final NodeSettings settings;
     private final Consensus consensus;
     private final ClusterMeters meters;
+    private final Understudy understudy;
     private ClusterState state = new ClusterState();
     private Past past;
     private @Nullable Leader leader;
@@ -38,6 +39,7 @@ public final class Sequencer implements Actor {
         this.env = env;
         this.settings = settings;
         meters = new ClusterMeters(env.meters());
+        understudy = new Understudy(env, settings);
         past = new Past("", true, null);
         boolean mayVote = settings.roles().contains(NodeSettings.Role.VOTER);
         consensus = new RaftConsensus(env, settings.seeds(), mayVote, new Machine());
@@ -78,6 +80,8 @@ public final class Sequencer implements Actor {
         consensus.stretchTimers(patience.raftStretch(leading != null && env.nanos() - settledNanos < 0));
         if (leader != null) {
             leader.advance();
+        } else if (leading != null && patience.isLarge() && !patience.crowded()) {
+            understudy.rehearseIfDue(state, consensus, past);
         }
     }
 
