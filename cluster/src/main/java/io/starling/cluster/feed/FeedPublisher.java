@@ -58,7 +58,7 @@ public final class FeedPublisher implements ShardWatcher {
     private final TreeSet<Long> newSnapshots = new TreeSet<>();
     private final List<Target> loading = new ArrayList<>();
 
-    /** The sessions that have begun since the last step. */
+    /** The sessions that have begun or been amended since the last step. */
     private final Map<Address, Subscription> resuming = new LinkedHashMap<>();
 
     private BoxTree<Target> tree = treeOf(List.of());
@@ -88,9 +88,8 @@ public final class FeedPublisher implements ShardWatcher {
                 && present.incarnation == message.getIncarnation()
                 && present.session >= message.getSession()) {
             present.heardNanos = env.nanos();
-            if (message.hasAmendment()
-                    && present.session == message.getSession()
-                    && present.amend(message.getAmendment(), areSharesLarge())) {
+            if (present.session == message.getSession() && present.offer(message.getAmendment())) {
+                resuming.put(from, present);
                 sessionsChanged = true;
                 scheduleStep();
             }
@@ -216,6 +215,7 @@ public final class FeedPublisher implements ShardWatcher {
         if (sessionsChanged) {
             long beganNanos = env.nanos();
             resuming.values().removeIf(session -> !session.equals(subscriptions.get(session.host)));
+            resuming.values().forEach(session -> session.amend(areSharesLarge()));
             indexTargets();
             resume();
             restedNanos = 2 * env.nanos() - beganNanos;

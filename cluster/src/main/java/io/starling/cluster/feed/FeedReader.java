@@ -18,7 +18,6 @@ import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -31,9 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Subscribes one host's regions at every shard, and moves them from snapshot to snapshot together.
  *
- * <p>There is one remedy for a new primary, a lost message and silence alike: a new session, which says what the host
- * has. The ledger node goes on from there, but passes over the snapshots that were on their way. So a change of regions
- * only amends the sessions.
+ * <p>There is one remedy for a shard that has left a node, a lost message and silence alike: a new session, which says what the host
+ * has. The ledger node goes on from there, but passes over the snapshots that were on their way. So other regions
+ * or more shards only amend a session.
  */
 public final class FeedReader {
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
@@ -256,13 +255,10 @@ public final class FeedReader {
         }
         wanted.forEach((node, shards) -> {
             Session session = sessions.get(node);
-            if (session == null || session.shards != shards) {
+            if (session == null || !session.canGrowTo(shards)) {
                 subscribe(node, shards);
-            } else if (regionsChanged) {
-                var amendment = FeedAmendment.newBuilder()
-                        .setNumber(++session.amendment)
-                        .addAllRegions(wantedRegions());
-                send(node, FeedMessage.newBuilder().setSession(session.number).setAmendment(amendment));
+            } else if (regionsChanged || session.shards != shards) {
+                amend(node, session, shards);
             }
         });
         regionsChanged = false;
@@ -271,18 +267,24 @@ public final class FeedReader {
     private void subscribe(String node, long shards) {
         Session session = new Session(++lastSession, shards, env.nanos());
         sessions.put(node, session);
-        FeedSubscribe.Builder subscribe = FeedSubscribe.newBuilder().addAllSince(Masks.group(shards, through));
-        subscribe.addAllRegions(wantedRegions());
-        send(node, FeedMessage.newBuilder().setSession(session.number).setSubscribe(subscribe));
+        sources.onAsked(shards, env.nanos());
+        send(node, FeedMessage.newBuilder().setSession(session.number).setSubscribe(wanted(shards)));
     }
 
-    private List<FeedRegion> wantedRegions() {
-        List<FeedRegion> wanted = new ArrayList<>();
-        regions.forEach((id, region) -> wanted.add(FeedRegion.newBuilder()
+    private void amend(String node, Session session, long shards) {
+        session.shards = shards;
+        session.everShards |= shards;
+        var amendment =
+                FeedAmendment.newBuilder().setNumber(++session.amendment).setWanted(wanted(shards));
+        send(node, FeedMessage.newBuilder().setSession(session.number).setAmendment(amendment));
+    }
+
+    private FeedSubscribe.Builder wanted(long shards) {
+        FeedSubscribe.Builder wanted = FeedSubscribe.newBuilder().addAllSince(Masks.group(shards, through));
+        regions.forEach((id, region) -> wanted.addRegions(FeedRegion.newBuilder()
                 .setId(id)
                 .setBounds(Boxes.toWire(region.box))
-                .setLoaded(region.loaded)
-                .build()));
+                .setLoaded(region.loaded)));
         return wanted;
     }
 
@@ -296,6 +298,7 @@ public final class FeedReader {
     private static final class Session {
         final long number;
         long shards;
+        long everShards;
         long received;
         long amendment;
 
@@ -307,8 +310,14 @@ public final class FeedReader {
         Session(long number, long shards, long nowNanos) {
             this.number = number;
             this.shards = shards;
+            everShards = shards;
             agreedNanos = nowNanos;
             keptNanos = nowNanos;
+        }
+
+        /** Rows do not name their shard, so none can be taken out of a session while its rows may be on their way. */
+        boolean canGrowTo(long wanted) {
+            return (wanted & everShards) == shards;
         }
     }
 }

@@ -19,11 +19,16 @@ final class Sources {
 
     private static final long SILENCE_NANOS = MILLISECONDS.toNanos(200);
     private static final long COMMON_PATIENCE_NANOS = SECONDS.toNanos(1);
+
+    /** Each copy that is left in vain adds to the patience for the next, since all may be busy with such requests. */
+    private static final int MOST_EXTRA_PATIENCE = 3;
+
     private static final long DETOUR_NANOS = SECONDS.toNanos(5);
 
     /** By name, since the list of copies changes while a lost one is replaced. */
     private final @Nullable String[] detours = new String[Shards.COUNT];
 
+    private final int[] turns = new int[Shards.COUNT];
     private final int[] gone = new int[Shards.COUNT];
     private final long[] turnedNanos = new long[Shards.COUNT];
     private final long[] keptUpNanos = new long[Shards.COUNT];
@@ -62,15 +67,18 @@ final class Sources {
             if (excused || through[shard] == newest) {
                 spokeNanos[shard] = nowNanos;
             }
+            turns[shard] = Masks.has(lagging, shard) ? turns[shard] : 0;
+            long times = (long) periods * (1 + Math.min(turns[shard], MOST_EXTRA_PATIENCE));
             if (excused || !Masks.has(lagging, shard)) {
                 keptUpNanos[shard] = nowNanos;
                 if (!excused && detours[shard] != null && nowNanos - turnedNanos[shard] > DETOUR_NANOS) {
                     reset(shard, nowNanos);
                     changed = true;
                 }
-            } else if (nowNanos - keptUpNanos[shard] > periods * PATIENCE_NANOS
-                    || nowNanos - spokeNanos[shard] > periods * SILENCE_NANOS) {
+            } else if (nowNanos - keptUpNanos[shard] > times * PATIENCE_NANOS
+                    || nowNanos - spokeNanos[shard] > times * SILENCE_NANOS) {
                 turn(shard, nowNanos);
+                turns[shard]++;
                 changed = true;
             }
         }
@@ -93,6 +101,14 @@ final class Sources {
     boolean turnFromGone(int shard, long nowNanos) {
         turn(shard, nowNanos);
         return ++gone[shard] < shards.get(shard).getReplicasCount();
+    }
+
+    /** A new session starts these shards over, and they must not be left for the time that takes. */
+    void onAsked(long asked, long nowNanos) {
+        Masks.forEach(asked, shard -> {
+            spokeNanos[shard] = nowNanos;
+            keptUpNanos[shard] = nowNanos;
+        });
     }
 
     void onProgress(int shard, long nowNanos) {

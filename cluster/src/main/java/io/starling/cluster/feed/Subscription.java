@@ -11,6 +11,7 @@ import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.FeedRegion;
 import io.starling.cluster.wire.FeedRows;
+import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,7 +47,9 @@ final class Subscription {
 
     private final List<FeedRows> rows = new ArrayList<>();
     private boolean bulky;
+    private FeedAmendment offered = FeedAmendment.getDefaultInstance();
     private long amendment;
+    private long everWanted;
     private long followed;
     private long skipTo;
     private long advanced;
@@ -60,30 +63,40 @@ final class Subscription {
         session = message.getSession();
         heardNanos = nowNanos;
         nextContentsNanos = nowNanos;
-        for (FeedProgress since : message.getSubscribe().getSinceList()) {
-            shards |= since.getShards();
-            Masks.forEach(since.getShards(), shard -> through[shard] = since.getSnapshot());
-        }
-        setRegions(message.getSubscribe().getRegionsList(), large);
+        want(message.getSubscribe(), large);
     }
 
-    /** Returns false if it has taken that amendment or a later one. */
-    boolean amend(FeedAmendment next, boolean large) {
-        if (next.getNumber() <= amendment) {
-            return false;
-        }
-        amendment = next.getNumber();
-        setRegions(next.getRegionsList(), large);
-        return true;
+    /** Keeps the newest amendment for {@link #amend}, and returns false if this one is older. */
+    boolean offer(FeedAmendment next) {
+        boolean newer = next.getNumber() > offered.getNumber();
+        offered = newer ? next : offered;
+        return newer;
     }
 
-    private void setRegions(List<FeedRegion> regions, boolean large) {
+    /** Changes the shards and the targets, so no change may be routed until the subscribers are listed anew. */
+    void amend(boolean large) {
+        if (amendment < offered.getNumber()) {
+            amendment = offered.getNumber();
+            want(offered.getWanted(), large);
+        }
+    }
+
+    private void want(FeedSubscribe wanted, boolean large) {
+        long added = 0;
+        for (FeedProgress since : wanted.getSinceList()) {
+            long fresh = since.getShards() & ~everWanted;
+            added |= fresh;
+            Masks.forEach(fresh, shard -> through[shard] = since.getSnapshot());
+        }
+        everWanted |= added;
+        shards |= added;
         Map<Long, Target> kept = new HashMap<>();
         targets.forEach(target -> kept.put(target.region, target));
         targets.clear();
         followed = 0;
-        for (FeedRegion region : regions) {
+        for (FeedRegion region : wanted.getRegionsList()) {
             Target target = Objects.requireNonNullElseGet(kept.get(region.getId()), () -> new Target(region));
+            target.loaded |= region.getLoaded() & added;
             targets.add(target);
             followed |= target.loaded;
         }
@@ -162,7 +175,6 @@ final class Subscription {
         private Target(FeedRegion wanted) {
             region = wanted.getId();
             box = Boxes.of(wanted.getBounds());
-            loaded = wanted.getLoaded();
         }
 
         Subscription subscription() {

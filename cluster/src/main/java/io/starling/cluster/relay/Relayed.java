@@ -1,16 +1,19 @@
 package io.starling.cluster.relay;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.Parcel;
 import io.starling.cluster.wire.Relay;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +48,7 @@ public final class Relayed<A extends Actor> implements Actor {
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.hasBundle()) {
-            long now = env.nanos();
-            for (Parcel parcel : message.getBundle().getParcelsList()) {
-                var sender = new Address(parcel.getFromNode(), parcel.getFromSlot());
-                if (arrivals.isNew(sender, parcel, now)) {
-                    actor.onMessage(sender, open(parcel));
-                }
-            }
+            deliver(message.getBundle(), env.nanos());
             return;
         }
         if (message.hasView() && !message.getView().getRelaysList().equals(groups)) {
@@ -67,6 +64,17 @@ public final class Relayed<A extends Actor> implements Actor {
         sent.trim(env.nanos());
     }
 
+    private void deliver(Bundle bundle, long nowNanos) {
+        for (Parcel parcel : bundle.getParcelsList()) {
+            var sender = new Address(parcel.getFromNode(), parcel.getFromSlot());
+            if (!parcel.getRepeats().isEmpty()) {
+                deliver(open(Bundle.parser(), parcel.getRepeats(), parcel), nowNanos);
+            } else if (arrivals.isNew(sender, parcel, nowNanos)) {
+                actor.onMessage(sender, open(Envelope.parser(), parcel.getEnvelope(), parcel));
+            }
+        }
+    }
+
     private void onGroups(List<Relay> next) {
         Map<String, Address> before = relayByNode;
         groups = next;
@@ -79,7 +87,7 @@ public final class Relayed<A extends Actor> implements Actor {
         Map<String, Address> changed = new HashMap<>(relayByNode);
         changed.entrySet().removeAll(before.entrySet());
         if (!changed.isEmpty()) {
-            sent.repeat(changed::get, bundles);
+            sent.repeat(changed, bundles);
         }
         arrivals.forgetSilent(env.nanos());
     }
@@ -127,13 +135,12 @@ public final class Relayed<A extends Actor> implements Actor {
         return snapshot;
     }
 
-    private static Envelope open(Parcel parcel) {
-        CodedInputStream in =
-                (parcel.getRepeat().isEmpty() ? parcel.getEnvelope() : parcel.getRepeat()).newCodedInput();
+    private static <T> T open(Parser<T> parser, ByteString bytes, Parcel parcel) {
+        CodedInputStream in = bytes.newCodedInput();
         in.enableAliasing(true);
         try {
-            return Envelope.parseFrom(in);
-        } catch (IOException e) {
+            return parser.parseFrom(in);
+        } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("A relay passed on a broken message from " + parcel.getFromNode(), e);
         }
     }

@@ -1,16 +1,19 @@
 package io.starling.cluster.relay;
 
 import io.starling.cluster.env.Address;
+import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Parcel;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The parcels that an actor has lately given to relays. A relay that fails takes some of them with it. */
 final class SentParcels {
     /** Longer than it takes to remove a silent relay and to tell its senders. */
-    private static final long KEPT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+    private static final long KEPT_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
 
     private static final long MOST_BYTES = 24 << 20;
 
@@ -31,17 +34,28 @@ final class SentParcels {
         }
     }
 
-    /** Sends again, in their order, the parcels of the hosts that have a new relay. */
-    void repeat(Function<String, @Nullable Address> newRelayOf, Bundles bundles) {
+    /**
+     * Sends again the parcels of the hosts that have a new relay. Each receiver's go inside one, since that relay has not
+     * compiled its code yet.
+     */
+    void repeat(Map<String, Address> newRelayByHost, Bundles bundles) {
+        Map<Address, Bundle.Builder> byReceiver = new LinkedHashMap<>();
+        Map<Address, Sent> last = new HashMap<>();
         for (Sent sent : kept) {
-            Address relay = newRelayOf.apply(sent.host);
-            if (relay != null) {
-                Parcel again = sent.parcel.toBuilder()
-                        .clearEnvelope()
-                        .setRepeat(sent.parcel.getEnvelope())
-                        .build();
-                bundles.add(relay, again, sent.snapshot);
+            if (newRelayByHost.containsKey(sent.host)) {
+                var receiver = new Address(sent.parcel.getToNode(), sent.parcel.getToSlot());
+                byReceiver
+                        .computeIfAbsent(receiver, unused -> Bundle.newBuilder())
+                        .addParcels(sent.parcel);
+                last.put(receiver, sent);
             }
         }
+        byReceiver.forEach((receiver, repeats) -> {
+            Sent sent = Objects.requireNonNull(last.get(receiver));
+            Parcel.Builder outer = sent.parcel.toBuilder()
+                    .clearEnvelope()
+                    .setRepeats(repeats.build().toByteString());
+            bundles.add(Objects.requireNonNull(newRelayByHost.get(sent.host)), outer.build(), sent.snapshot);
+        });
     }
 }

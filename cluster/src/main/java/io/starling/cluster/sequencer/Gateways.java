@@ -26,6 +26,9 @@ final class Gateways {
     private static final double GROW_ABOVE_BUSY = 0.4;
     private static final double SHRINK_BELOW_BUSY = 0.1;
 
+    /** What each gateway spends on hearing from a thousand hosts. */
+    private static final double GATHERING_BUSY = 0.14;
+
     /** Long enough for clients to learn of a change and move their queries. */
     private static final long SETTLE_NANOS = SECONDS.toNanos(10);
 
@@ -133,13 +136,16 @@ final class Gateways {
         List<NodeRecord> fit =
                 able.stream().filter(node -> !state.isResting(node)).toList();
         var central = state.centralNodes(voters);
+        var busier = state.centralNodes(List.of());
         return Spread.names(Spread.pick(
                 fit.isEmpty() ? able : fit,
                 count,
                 Comparator.<NodeRecord, Boolean>comparing(node -> !isPinned(node))
-                        .thenComparing(node -> choosy && voters.contains(Spread.name(node)))
+                        .thenComparing(node -> choosy && roster.isLeader(node) && !serves(node))
                         .thenComparingInt(node -> choosy ? -node.getHosts() : 0)
                         .thenComparing(NodeRecord::getDuty)
+                        // A voter that only follows has less to do than a ledger node.
+                        .thenComparing(node -> choosy && busier.contains(Spread.name(node)))
                         .thenComparing(node -> central.contains(Spread.name(node)))));
     }
 
@@ -165,7 +171,7 @@ final class Gateways {
         busy += (now - busy) / 16;
         if (nowNanos - resizedNanos > SETTLE_NANOS) {
             resizedNanos = nowNanos;
-            if (busy > GROW_ABOVE_BUSY) {
+            if (busy > GROW_ABOVE_BUSY + GATHERING_BUSY * Growth.crowding(state)) {
                 count = Math.min(able, Growth.next(count, listed, voters, state));
                 // New gateways seem busy while they compile their code.
                 resizedNanos += SETTLE_NANOS;

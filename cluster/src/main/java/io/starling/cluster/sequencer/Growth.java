@@ -12,6 +12,11 @@ import java.util.Set;
 final class Growth {
     private Growth() {}
 
+    /** From 0 to 1: how much of their time goes on the mere number of hosts, which more of them would only multiply. */
+    static double crowding(ClusterState state) {
+        return Math.min(1, state.members().size() / 1000.0);
+    }
+
     /**
      * The next larger number. Where they own no regions, each kind gets a quarter of the nodes at most, or an overload
      * would leave too few for the regions.
@@ -29,7 +34,7 @@ final class Growth {
 
     /**
      * All of a kind get equal work, so it takes on no node that is smaller than those it has. They are spread over the
-     * zones, so it grows only as far as each zone has such nodes without a role.
+     * zones, so it grows only as far as each zone has such nodes without a role, and one more to replace a lost one.
      */
     private static int spare(Collection<NodeRecord> present, List<String> voters, ClusterState state) {
         Set<String> central = state.centralNodes(voters);
@@ -40,6 +45,6 @@ final class Growth {
                 .filter(node -> node.getHosts() >= smallest && !central.contains(Spread.name(node)))
                 .filter(node -> !state.isResting(node))
                 .forEach(node -> byZone.computeIfPresent(node.getZone(), (zone, count) -> count + 1));
-        return byZone.isEmpty() ? 0 : byZone.size() * Collections.min(byZone.values());
+        return byZone.isEmpty() ? 0 : byZone.size() * (Collections.min(byZone.values()) - 1);
     }
 }

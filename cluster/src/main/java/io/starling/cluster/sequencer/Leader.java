@@ -67,7 +67,7 @@ final class Leader {
         this.consensus = consensus;
         this.meters = meters;
         long now = env.nanos();
-        roster = new Roster(state, cutTimes, past.leader(), past.cold(), settings.feedMicros(), now);
+        roster = new Roster(state, cutTimes, settings, past.leader(), past.cold(), now);
         commits = new Commits(state, roster);
         settlement = new Settlement(state, roster);
         clock = new SnapshotClock(state, roster, past.lastCut());

@@ -19,7 +19,7 @@ final class LedgerNodes {
     private static final int LEAST = 6;
     private static final double GROW_ABOVE_BUSY = 0.35;
 
-    /** What each ledger node spends on feeding a thousand hosts. More ledger nodes would only multiply that. */
+    /** What each ledger node spends on feeding a thousand hosts. */
     private static final double FEEDING_BUSY = 0.25;
 
     private static final double SHRINK_BELOW_BUSY = 0.08;
@@ -66,6 +66,8 @@ final class LedgerNodes {
                     count,
                     Comparator.<NodeRecord, Boolean>comparing(node -> !choosy && !chosen.contains(Spread.name(node)))
                             .thenComparing(Gateways::serves)
+                            .thenComparing(
+                                    node -> choosy && roster.isLeader(node) && !chosen.contains(Spread.name(node)))
                             .thenComparingInt(node -> -node.getHosts())
                             .thenComparing(node -> !chosen.contains(Spread.name(node)))
                             .thenComparing(state::isResting)
@@ -86,7 +88,7 @@ final class LedgerNodes {
             resizedNanos = nowNanos;
         } else if (nowNanos - resizedNanos > (moving ? OVERLOADED_RESIZE_NANOS : RESIZE_NANOS)) {
             resizedNanos = nowNanos;
-            double feeding = FEEDING_BUSY * Math.min(1, state.members().size() / 1000.0);
+            double feeding = FEEDING_BUSY * Growth.crowding(state);
             if (busy > GROW_ABOVE_BUSY + feeding && count <= chosen.size()) {
                 int next = Growth.next(count, state.membersAmong(List.copyOf(chosen)), voters, state);
                 change.setLedgerNodes(Math.min(Shards.COUNT / 2, next));

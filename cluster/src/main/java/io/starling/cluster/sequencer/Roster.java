@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.api.v1.DrainRequest;
+import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
@@ -47,6 +48,7 @@ final class Roster {
     private final Set<String> leavers = new HashSet<>();
     private final Set<String> exiting = new HashSet<>();
     private final long startNanos;
+    private final String leader;
     private final String formerLeader;
     private final long feedMicros;
 
@@ -59,8 +61,9 @@ final class Roster {
      * Starts to listen.
      *
      * @param formerLeader the leader whose silence caused this one's election, or empty */
-    Roster(ClusterState state, CutTimes cuts, String formerLeader, boolean cold, long feedMicros, long nowNanos) {
-        this.feedMicros = feedMicros;
+    Roster(ClusterState state, CutTimes cuts, NodeSettings settings, String formerLeader, boolean cold, long nowNanos) {
+        leader = settings.name();
+        feedMicros = settings.feedMicros();
         this.state = state;
         this.cuts = cuts;
         this.formerLeader = formerLeader;
@@ -120,6 +123,10 @@ final class Roster {
     /** What has been heard from the newest process of this name, member or not. */
     Optional<Presence> heardFrom(String node) {
         return Optional.ofNullable(heard.get(node));
+    }
+
+    boolean isLeader(NodeRecord member) {
+        return Spread.name(member).equals(leader);
     }
 
     /** The members that have been heard from. */

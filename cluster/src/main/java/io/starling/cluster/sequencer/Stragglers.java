@@ -10,6 +10,7 @@ import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,7 @@ final class Stragglers {
     private static final long FIRST_REST_MICROS = MINUTES.toMicros(1);
     private static final long REST_MICROS = MINUTES.toMicros(5);
     private static final long WARM_UP_MICROS = SECONDS.toMicros(45);
+    private static final long NEW_RELAY_MICROS = SECONDS.toMicros(10);
     private static final long ELECTION_MICROS = SECONDS.toMicros(4);
 
     private final ClusterState state;
@@ -43,6 +45,12 @@ final class Stragglers {
     private final long firstSnapshot;
     private final Map<String, Integer> strikes = new HashMap<>();
     private final Map<Peer, Long> warmAt = new HashMap<>();
+    private final Set<Peer> relaying = new HashSet<>();
+
+    /** By machine. A new relay slows its whole machine while it compiles its code, and so would its successor. */
+    private final Map<String, Long> graceUntil = new HashMap<>();
+
+    private boolean reviewed;
     private int leaderStrikes;
 
     Stragglers(ClusterState state, Roster roster) {
@@ -59,6 +67,8 @@ final class Stragglers {
             return;
         }
         warmAt.keySet().removeIf(peer -> !state.isMember(peer));
+        relaying.removeIf(peer -> !state.isMember(peer));
+        graceUntil.values().removeIf(until -> until < state.snapshot());
         Relays relays = new Relays(state, voters, roster.patience());
         Set<String> central = state.centralNodes(voters);
         long timerLimit = limit(present.stream().map(member -> member.vitals.getLateNanos())) + TIMER_MARGIN_NANOS;
@@ -79,8 +89,12 @@ final class Stragglers {
                         member.getAdmission() <= firstVersion && state.snapshot() < firstSnapshot + ELECTION_MICROS;
                 warmAt.putIfAbsent(member.getPeer(), state.snapshot() + (inherited ? ELECTION_MICROS : WARM_UP_MICROS));
             }
+            if (relays.isRelay(member) && relaying.add(member.getPeer()) && reviewed) {
+                graceUntil.put(member.getMachine(), state.snapshot() + NEW_RELAY_MICROS);
+            }
             // A process is slow at its first work anyway, while it compiles its code.
-            boolean warm = state.snapshot() > warmAt.getOrDefault(member.getPeer(), Long.MAX_VALUE);
+            boolean warm = state.snapshot() > warmAt.getOrDefault(member.getPeer(), Long.MAX_VALUE)
+                    && !graceUntil.containsKey(member.getMachine());
             boolean lags = calm && lagNanos(presence) > lagLimit && !hasSuspectRelay(member, relays);
             boolean late = warm && (presence.vitals.getLateNanos() > timerLimit || lags);
             int count = Math.max(0, strikes.getOrDefault(name, 0) + (late ? 2 : -1));
@@ -97,6 +111,7 @@ final class Stragglers {
                 change.addJoined(member.toBuilder().setSlowUntil(state.snapshot() + restMicros));
             }
         }
+        reviewed = true;
     }
 
     /**
