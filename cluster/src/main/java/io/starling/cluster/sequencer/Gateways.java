@@ -22,12 +22,7 @@ final class Gateways {
     private static final int ALL_UP_TO = 8;
     private static final int LEAST = 6;
 
-    // Of the threads for queries, which are the one part of a gateway that more cores do not help.
-    private static final double GROW_ABOVE_BUSY = 0.4;
-    private static final double SHRINK_BELOW_BUSY = 0.1;
-
-    /** What each gateway spends on hearing from a thousand hosts. */
-    private static final double GATHERING_BUSY = 0.14;
+    private static final double SHRINK_BELOW_LOAD = 0.25;
 
     /** Long enough for clients to learn of a change and move their queries. */
     private static final long SETTLE_NANOS = SECONDS.toNanos(10);
@@ -36,13 +31,14 @@ final class Gateways {
     private final Roster roster;
     private final Map<Peer, Long> listedNanos = new HashMap<>();
     private final long startNanos;
-    private double busy;
+    private final GatewayLoad load;
     private int count;
     private long resizedNanos;
 
     Gateways(ClusterState state, Roster roster, long nowNanos) {
         this.state = state;
         this.roster = roster;
+        load = new GatewayLoad(state, roster);
         count = Math.max(LEAST, listed().size());
         startNanos = nowNanos;
         resizedNanos = nowNanos;
@@ -143,9 +139,11 @@ final class Gateways {
                 Comparator.<NodeRecord, Boolean>comparing(node -> !isPinned(node))
                         .thenComparing(node -> choosy && roster.isLeader(node) && !serves(node))
                         .thenComparingInt(node -> choosy ? -node.getHosts() : 0)
+                        // A voter has less to do than a ledger node, unless it leads.
+                        .thenComparing(node -> choosy && busier.contains(Spread.name(node)) && !serves(node))
+                        .thenComparing(node -> choosy && roster.isLeader(node))
+                        .thenComparing(node -> choosy && voters.contains(Spread.name(node)))
                         .thenComparing(NodeRecord::getDuty)
-                        // A voter that only follows has less to do than a ledger node.
-                        .thenComparing(node -> choosy && busier.contains(Spread.name(node)))
                         .thenComparing(node -> central.contains(Spread.name(node)))));
     }
 
@@ -162,20 +160,14 @@ final class Gateways {
 
     private void resize(int able, List<String> voters, long nowNanos) {
         List<NodeRecord> listed = listed();
-        double now = listed.stream()
-                .map(node -> roster.of(Spread.name(node)))
-                .mapToDouble(presence ->
-                        presence == null ? 0 : presence.vitals.getGateway().getBusy())
-                .average()
-                .orElse(0);
-        busy += (now - busy) / 16;
+        double now = load.measure(listed, nowNanos);
         if (nowNanos - resizedNanos > SETTLE_NANOS) {
             resizedNanos = nowNanos;
-            if (busy > GROW_ABOVE_BUSY + GATHERING_BUSY * Growth.crowding(state)) {
+            if (now > 1) {
                 count = Math.min(able, Growth.next(count, listed, voters, state));
                 // New gateways seem busy while they compile their code.
                 resizedNanos += SETTLE_NANOS;
-            } else if (busy < SHRINK_BELOW_BUSY) {
+            } else if (now < SHRINK_BELOW_LOAD) {
                 count = Math.max(LEAST, count - 1);
             }
         }

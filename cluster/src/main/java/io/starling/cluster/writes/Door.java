@@ -26,6 +26,7 @@ final class Door {
     private final Queue<Served> unindexed = new ArrayDeque<>();
     private final RowLimit limit;
     private long newestSnapshot;
+    private long offered;
     private long rows;
     private long bytes;
     private long servedRows;
@@ -56,6 +57,7 @@ final class Door {
 
     /** Returns null for overload. A request's own size never keeps it out, or a large one could wait for ever. */
     synchronized @Nullable Ticket admit(int writes, long nowNanos) {
+        offered += writes;
         if (rows >= limit.rows(nowNanos) || bytes >= MOST_BYTES) {
             shedding = true;
             refusedNanos = nowNanos;
@@ -97,6 +99,11 @@ final class Door {
 
     synchronized boolean shedding() {
         return shedding;
+    }
+
+    /** All writes that have come, whether or not they were let in. */
+    synchronized long offered() {
+        return offered;
     }
 
     synchronized long rows() {

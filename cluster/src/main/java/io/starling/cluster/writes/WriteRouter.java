@@ -154,6 +154,7 @@ public final class WriteRouter implements Actor, WritePort {
             reported = WritesReport.newBuilder()
                     .setSettled(settled)
                     .setShedding(shedding)
+                    .setOffered(door.offered())
                     .build();
             tellAgent(Report.newBuilder().setWrites(reported));
         }
