@@ -15,8 +15,11 @@ import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.Parcel;
 import io.starling.cluster.wire.Relay;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -84,10 +87,12 @@ public final class Relayed<A extends Actor> implements Actor {
             Address relay = new Address(outward ? group.getOutward() : group.getNodes(0), Address.RELAY);
             group.getNodesList().forEach(node -> relayByNode.put(node, relay));
         }
-        Map<String, Address> changed = new HashMap<>(relayByNode);
-        changed.entrySet().removeAll(before.entrySet());
-        if (!changed.isEmpty()) {
-            sent.repeat(changed, bundles);
+        // A host that is missing from a list of groups has been removed.
+        Set<String> rerouted = new HashSet<>(groups.isEmpty() ? before.keySet() : relayByNode.keySet());
+        rerouted.removeIf(host -> Objects.equals(before.get(host), relayByNode.get(host)));
+        if (!rerouted.isEmpty()) {
+            sent.repeat(rerouted, relayByNode, bundles);
+            bundles.send(); // A message that now goes directly must not overtake them.
         }
         arrivals.forgetSilent(env.nanos());
     }

@@ -4,10 +4,11 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Parcel;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** The parcels that an actor has lately given to relays. A relay that fails takes some of them with it. */
@@ -35,27 +36,28 @@ final class SentParcels {
     }
 
     /**
-     * Sends again the parcels of the hosts that have a new relay. Each receiver's go inside one, since that relay has not
-     * compiled its code yet.
+     * Sends again the parcels of some hosts. Each receiver's go inside one, since a new relay has not compiled its code yet.
+     *
+     * @param relayByHost the hosts' present relays. One that has none is reached directly.
      */
-    void repeat(Map<String, Address> newRelayByHost, Bundles bundles) {
-        Map<Address, Bundle.Builder> byReceiver = new LinkedHashMap<>();
-        Map<Address, Sent> last = new HashMap<>();
+    void repeat(Set<String> hosts, Map<String, Address> relayByHost, Bundles bundles) {
+        Map<Address, List<Sent>> byReceiver = new LinkedHashMap<>();
         for (Sent sent : kept) {
-            if (newRelayByHost.containsKey(sent.host)) {
+            if (hosts.contains(sent.host)) {
                 var receiver = new Address(sent.parcel.getToNode(), sent.parcel.getToSlot());
                 byReceiver
-                        .computeIfAbsent(receiver, unused -> Bundle.newBuilder())
-                        .addParcels(sent.parcel);
-                last.put(receiver, sent);
+                        .computeIfAbsent(receiver, unused -> new ArrayList<>())
+                        .add(sent);
             }
         }
         byReceiver.forEach((receiver, repeats) -> {
-            Sent sent = Objects.requireNonNull(last.get(receiver));
-            Parcel.Builder outer = sent.parcel.toBuilder()
+            Bundle.Builder inner = Bundle.newBuilder();
+            repeats.forEach(sent -> inner.addParcels(sent.parcel));
+            Sent last = repeats.get(repeats.size() - 1);
+            Parcel.Builder outer = last.parcel.toBuilder()
                     .clearEnvelope()
-                    .setRepeats(repeats.build().toByteString());
-            bundles.add(Objects.requireNonNull(newRelayByHost.get(sent.host)), outer.build(), sent.snapshot);
+                    .setRepeats(inner.build().toByteString());
+            bundles.add(relayByHost.getOrDefault(last.host, receiver), outer.build(), last.snapshot);
         });
     }
 }

@@ -150,10 +150,17 @@ final class ClusterState {
         return shards.stream().anyMatch(shard -> shard.getShard().getReplicasCount() > Replicas.COPIES);
     }
 
+    /** The nodes that should keep a copy of some shard. */
+    Set<String> keepers() {
+        Set<String> nodes = new HashSet<>();
+        shards.forEach(shard -> nodes.addAll(shard.getShard().getReplicasList()));
+        return nodes;
+    }
+
     /** The voters, gateways and ledger nodes, which all the others wait for. */
     Set<String> centralNodes(List<String> voters) {
-        Set<String> central = new HashSet<>(voters);
-        shards.forEach(shard -> central.addAll(shard.getShard().getReplicasList()));
+        Set<String> central = keepers();
+        central.addAll(voters);
         members.values().stream().filter(Gateways::serves).map(Spread::name).forEach(central::add);
         return central;
     }

@@ -39,7 +39,7 @@ final class LedgerNodes {
     LedgerNodes(ClusterState state, Roster roster, long nowNanos) {
         this.state = state;
         this.roster = roster;
-        state.shards().forEach(shard -> chosen.addAll(shard.getShard().getReplicasList()));
+        chosen.addAll(state.keepers());
         resizedNanos = nowNanos;
     }
 

@@ -23,19 +23,19 @@ final class Relays {
     /** Up to here the messages are few enough, and are not worth two more hops. */
     private static final int MOST_DIRECT_HOSTS = 32;
 
+    /** A ledger of this many nodes has a load whose bytes would cost a relay more than their messages cost the senders. */
+    private static final int HEAVY_LEDGER_NODES = 12;
+
+    private static final int MOST_DIRECT_HOSTS_IF_HEAVY = 128;
     private static final int SMALLEST_LIMIT = 12;
 
     private final Map<Integer, Relay> byGroup = new TreeMap<>();
     private final List<Relay> all;
 
     Relays(ClusterState state, List<String> voters, Patience patience) {
+        Set<String> central = state.centralNodes(voters);
         // In a crowd, each hop through a relay would queue for a core again.
-        if (!patience.crowded()
-                && state.members().values().stream()
-                                .mapToInt(NodeRecord::getHosts)
-                                .sum()
-                        > MOST_DIRECT_HOSTS) {
-            Set<String> central = state.centralNodes(voters);
+        if (!patience.crowded() && hosts(state, Set.of()) > MOST_DIRECT_HOSTS && !isHeavy(state, central)) {
             Map<String, Long> slowUntil = new HashMap<>();
             state.members()
                     .values()
@@ -53,6 +53,17 @@ final class Relays {
                     .forEach((group, nodes) -> byGroup.put(group, choose(nodes, fitness)));
         }
         all = List.copyOf(byGroup.values());
+    }
+
+    private static boolean isHeavy(ClusterState state, Set<String> central) {
+        return state.keepers().size() >= HEAVY_LEDGER_NODES && hosts(state, central) <= MOST_DIRECT_HOSTS_IF_HEAVY;
+    }
+
+    private static int hosts(ClusterState state, Set<String> except) {
+        return state.members().values().stream()
+                .filter(node -> !except.contains(Spread.name(node)))
+                .mapToInt(NodeRecord::getHosts)
+                .sum();
     }
 
     /** The nodes that relay for the group, towards its hosts and from them. */

@@ -18,7 +18,6 @@ import io.starling.cluster.wire.View;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +48,7 @@ final class Views {
     /** While copies move, hosts hear of them only with a new primary. In a large cluster each telling holds up a cut. */
     private List<Shard> shardsForHosts = List.of();
 
+    private Set<String> keepersForHosts = Set.of();
     private long resendNanos;
 
     Views(Env env, ClusterState state, Roster roster, Consensus consensus) {
@@ -90,11 +90,11 @@ final class Views {
     void onReconfigured() {
         addressees.keySet().retainAll(state.members().keySet());
         List<Shard> shards = state.shards().stream().map(ShardRecord::getShard).toList();
-        Set<String> ledgerNodes = keepersOf(shards);
+        Set<String> ledgerNodes = state.keepers();
         if (!roster.patience().isLarge() || !state.hasSpareCopies() || !hasSameEpochs(shards)) {
             shardsForHosts = shards;
+            keepersForHosts = ledgerNodes;
         }
-        Set<String> formerLedgerNodes = keepersOf(shardsForHosts);
         List<Region> regions =
                 state.regions().values().stream().map(RegionRecord::getRegion).toList();
         Map<String, List<Region>> regionsByOwner = regions.stream()
@@ -113,7 +113,7 @@ final class Views {
             boolean central = gateway || ledgerNodes.contains(name);
             Content content = new Content(
                     member.getPeer(),
-                    central || formerLedgerNodes.contains(name) ? shards : shardsForHosts,
+                    central || keepersForHosts.contains(name) ? shards : shardsForHosts,
                     gateway ? regions : regionsByOwner.getOrDefault(name, List.of()),
                     gateways,
                     central ? relays.all() : relays.of(member),
@@ -161,12 +161,6 @@ final class Views {
                 send(addressee.content.peer.getNode(), leadFor(addressee, true, now));
             }
         }
-    }
-
-    private static Set<String> keepersOf(List<Shard> shards) {
-        Set<String> nodes = new HashSet<>();
-        shards.forEach(shard -> nodes.addAll(shard.getReplicasList()));
-        return nodes;
     }
 
     private boolean hasSameEpochs(List<Shard> shards) {
