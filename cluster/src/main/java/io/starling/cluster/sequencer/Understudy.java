@@ -54,26 +54,30 @@ final class Understudy {
         lane = lane != null ? lane : env.newLane("understudy");
         StateImage image = state.image();
         var stage = new Stage(env, List.copyOf(consensus.voters()));
-        lane.submit(() -> rehearse(image, stage, past), () -> rehearsing = false);
+        Runnable job = () -> {
+            try {
+                rehearse(image, stage, settings, past);
+            } catch (InvalidProtocolBufferException | RuntimeException e) {
+                LOG.warn("A rehearsal failed, so this node may be slower to take the lead", e);
+            }
+        };
+        lane.submit(job, () -> rehearsing = false);
     }
 
-    private void rehearse(StateImage image, Stage stage, Sequencer.Past past) {
-        try {
-            ClusterState state = ClusterState.of(image);
-            var leader = new Leader(stage, settings, state, stage, past, new ClusterMeters(new NoMeters()));
-            for (NodeRecord member : state.members().values()) {
-                leader.onHeartbeat(Spread.name(member), Heartbeat.parseFrom(heartbeatOf(member, stage.nanos())));
-            }
-            leader.advance();
-            for (ByteString proposal : stage.proposals) {
-                StateEntry entry = StateEntry.parseFrom(proposal).toBuilder()
-                        .setReconfiguration(Reconfiguration.getDefaultInstance())
-                        .build();
-                state.apply(entry);
-                leader.onApplied(entry);
-            }
-        } catch (InvalidProtocolBufferException | RuntimeException e) {
-            LOG.warn("A rehearsal failed, so this node may be slower to take the lead", e);
+    static void rehearse(StateImage image, Stage stage, NodeSettings settings, Sequencer.Past past)
+            throws InvalidProtocolBufferException {
+        ClusterState state = ClusterState.of(image);
+        var leader = new Leader(stage, settings, state, stage, past, new ClusterMeters(new NoMeters()));
+        for (NodeRecord member : state.members().values()) {
+            leader.onHeartbeat(Spread.name(member), Heartbeat.parseFrom(heartbeatOf(member, stage.nanos())));
+        }
+        leader.advance();
+        for (ByteString proposal : stage.proposals) {
+            StateEntry entry = StateEntry.parseFrom(proposal).toBuilder()
+                    .setReconfiguration(Reconfiguration.getDefaultInstance())
+                    .build();
+            state.apply(entry);
+            leader.onApplied(entry);
         }
     }
 
@@ -89,10 +93,10 @@ final class Understudy {
     }
 
     /** A world in which time stands still, and nothing that a leader does has an effect. */
-    private static final class Stage extends ForwardingEnv implements Consensus {
+    static final class Stage extends ForwardingEnv implements Consensus {
         final List<ByteString> proposals = new ArrayList<>();
 
-        private final List<ByteString> sent = new ArrayList<>();
+        final List<ByteString> sent = new ArrayList<>();
         private final RandomGenerator random = new SplittableRandom(0);
         private final List<String> voters;
         private final long nanos;

@@ -193,6 +193,40 @@ class FeedTest {
         assertThat(reached).containsAll(fed.subList(2, fed.size()));
     }
 
+    @Test
+    void aHostMissesNoSnapshotWhenItsRegionsChange() {
+        startWithRegion();
+        world.network().delay(World.millis(15), World.millis(25));
+        cutFor(10);
+        fed.clear();
+
+        for (int change = 0; change < 10; change++) {
+            onHost(this::replaceRegion);
+            cutFor(20);
+        }
+
+        assertThat(regions.values()).hasSize(4).allMatch(region -> region.ready);
+        assertThat(reached).containsAll(fed.subList(0, fed.size() - 4));
+    }
+
+    @Test
+    void aLostPrimarysShardsJoinTheSessionsThatThereAre() {
+        startWithRegion();
+        List<String> renewed = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            if (message.getFeed().getSubscribe().getSinceCount() > 0) {
+                renewed.add(to.node());
+            }
+            return message;
+        });
+
+        world.network().cut("a", "host");
+        cutFor(60);
+
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(renewed).isEmpty();
+    }
+
     private void startWithRegion() {
         start(1);
         onHost(() -> reader.onView(view(1)));

@@ -1,71 +1,24 @@
 package io.starling.cluster.sequencer;
 
 import static io.starling.cluster.sequencer.TestCluster.ledgerNodes;
+import static io.starling.cluster.sequencer.TestCluster.loadedNodes;
 import static io.starling.cluster.sequencer.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
-import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargeClusterTest {
-    @Test
-    void manyHostsAreReachedThroughAFewRelaysThatMayFail() {
-        var cluster = new TestCluster(40, node -> "machine" + node / 2, node -> "");
-        cluster.place(1500, 10);
-        // The others are voters, gateways or ledger nodes.
-        cluster.await(s -> loadedNodes(s) >= 29);
-        Set<String> inward = new TreeSet<>();
-        Set<String> outward = new TreeSet<>();
-        Map<String, Integer> heard = new TreeMap<>();
-        Set<Long> cuts = new TreeSet<>();
-        cluster.world.runFor(World.millis(3_000));
-        cluster.world.network().tap((from, to, message) -> {
-            if (to.slot() == Address.RELAY && message.hasBundle()) {
-                (from.slot() >= Address.FIRST_HOST ? outward : inward).add(to.node());
-            } else if (to.slot() >= Address.FIRST_HOST && (message.hasBundle() || message.hasFeed())) {
-                heard.merge(to.node(), 1, Integer::sum);
-            } else if (message.getSequencer().getLead().hasCut()) {
-                cuts.add(message.getSequencer().getLead().getCut().getSnapshot());
-            }
-            return message;
-        });
-        cluster.world.runFor(World.millis(2_000));
-        assertThat(inward).hasSizeBetween(3, 4);
-        assertThat(outward).hasSameSizeAs(inward).isNotEqualTo(inward);
-        assertThat(heard.values())
-                .as("messages to each host, from six ledger nodes")
-                .hasSizeGreaterThanOrEqualTo(29)
-                .allMatch(messages -> messages < 2 * cuts.size());
-        assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(1L);
-
-        outward.removeAll(inward);
-        int losses = 0;
-        for (Set<String> relays : List.of(inward, outward)) {
-            String relay = relays.stream()
-                    .filter(node -> node.length() > 2)
-                    .findFirst()
-                    .orElseThrow();
-            cluster.world.node(relay).crash();
-            int left = 40 - ++losses;
-            cluster.await(s -> s.getNodesCount() == left);
-            assertThat(cluster.place(1500, 10)).containsOnly(Outcome.APPLIED);
-            assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(1L + losses);
-        }
-    }
-
     @Test
     void aFewPublicNodesAreGatewaysAndTheRestPointToThem() {
         var cluster = new TestCluster(12, TestCluster::name, node -> "", 0, 12);
@@ -178,6 +131,42 @@ class LargeClusterTest {
     }
 
     @Test
+    void gatewaysWithManyWritesGetHelp() {
+        var cluster = new TestCluster(10, TestCluster::name, node -> "", 0, 10);
+        cluster.await(s -> gateways(s).size() == 6);
+        cluster.world.network().tap((from, to, message) -> {
+            if (!message.getSequencer().getHeartbeat().hasWrites()) {
+                return message;
+            }
+            var inflated = message.toBuilder();
+            // A million a second.
+            inflated.getSequencerBuilder()
+                    .getHeartbeatBuilder()
+                    .getWritesBuilder()
+                    .setOffered(cluster.world.nanos() / 1000);
+            return inflated.build();
+        });
+
+        cluster.await(s -> gateways(s).size() == 9);
+    }
+
+    @Test
+    void aRoleGrowsOnlyAsFarAsEachZoneHasNodesToSpare() {
+        // Zone z2 has nine nodes, of which one or two vote, two are gateways and two keep copies.
+        var cluster =
+                new TestCluster(60, TestCluster::name, node -> node < 27 ? "z" + node % 3 : "z" + node % 2, 0, 60);
+        cluster.await(s -> gateways(s).size() == 6);
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.8f : 0));
+        cluster.world.runFor(World.millis(75_000));
+
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(gateways(status))
+                .hasSizeBetween(9, 14)
+                .doesNotContainAnyElementsOf(ledgerNodes(status))
+                .doesNotContainAnyElementsOf(voters(status));
+    }
+
+    @Test
     void aNodeThatJoinsUnderLoadStartsWithOneRegion() {
         var cluster = new TestCluster(3);
         cluster.place(40_000, 10);
@@ -211,14 +200,6 @@ class LargeClusterTest {
     private static long regionsOf(ClusterStatus status, String node) {
         return status.getRegionsList().stream()
                 .filter(region -> region.getOwner().equals(node))
-                .count();
-    }
-
-    private static long loadedNodes(ClusterStatus status) {
-        return status.getRegionsList().stream()
-                .filter(region -> region.getPhase().equals("serving") && region.getObjects() > 0)
-                .map(RegionStatus::getOwner)
-                .distinct()
                 .count();
     }
 

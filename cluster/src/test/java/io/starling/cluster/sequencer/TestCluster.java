@@ -7,6 +7,7 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
@@ -71,6 +72,14 @@ final class TestCluster {
                 .flatMap(shard -> shard.getReplicasList().stream())
                 .distinct()
                 .toList();
+    }
+
+    static long loadedNodes(ClusterStatus status) {
+        return status.getRegionsList().stream()
+                .filter(region -> region.getPhase().equals("serving") && region.getObjects() > 0)
+                .map(RegionStatus::getOwner)
+                .distinct()
+                .count();
     }
 
     void start(int node) {
