@@ -37,10 +37,10 @@ predecessor did (`e282086`), and the load was then fresh 12 s after the restart.
 
 ## What failed
 
-**A lost relay among 1,000 nodes is still too slow.** One loss left its group stale for 11.4 s, until their regions were rebuilt, because the changes that
+**A lost relay among 1,000 nodes stayed too slow.** One loss left its group stale for 11.4 s, until their regions were rebuilt, because the changes that
 they had missed were forgotten after 2 s. Copies now keep them for 6 s at that size (`e55bf24`). Three relays' machines were then cut off in one run, with
 seed 1117, and the spells were 9.2, 3.4 and 2.9 s. None of 18,704 answers was wrong, and 3.3 million writes were refused. So forgetting was at most a part of the cause.
 The removal alone takes over a second, and the successor is a node on one core that has never run a relay's code and has none of its connections.
-Untried: removing a silent relay as early as a gateway, keeping a second relay warm, and feeding the group directly meanwhile.
+[62](62-a-lost-relay.md) found the causes.
 
 Timers that are 8 ms later than the others' were taken for a slow node. That rested a ledger node that was only busy with a slow one's primaries. The margin is now 11 ms, where it had been 15.
