@@ -20,7 +20,7 @@ These machines took about 1.5 times the CPU of those in 58. A fault is `SIGSTOP`
 | 0.5 to 1 s went on finding gaps, resuming feeds and installing 20,000 queries again | The relay had taken messages with it | Senders repeat their last 850 ms through the new relay. |
 | Every ledger node resumed all shards for all hosts when one was lost | Any change made a new session | New regions and added shards only amend a session. |
 | Gateways and ledger nodes stood still for 30 to 80 ms at each change of the map | The tree of 1,800 boxes sorted its edges again at every level | They are sorted once. |
-| A new leader took 550 ms to its first cut | Its code had never run | Followers rehearse that cut every 10 s. It then took under 100 ms. |
+| A new leader took 550 ms to its first cut | Its code had never run | Followers rehearse that cut every 10 s. It then took about 100 ms. |
 | A new leader of 200 moved 91 regions at once | It took the hosts that it had yet to hear for idle | It balances once it has heard all. This may be the unexplained 2.3 s of [82](82-the-final-check.md). |
 | Writes were refused 2 s after an election | Reports that had queued at the leader looked like late hosts | Their age and delay are taken off. |
 | Cuts stopped for 300 ms | The leader encoded the status for each caller | It encodes it once. |

@@ -76,7 +76,7 @@ final class Leader {
         views = new Views(env, state, roster, consensus);
         views.onReconfigured();
         proposedNanos = now - Pace.UNWATCHED_NANOS;
-        announcedNanos = now - (1 + roster.patience().extraPeriods()) * ANNOUNCE_NANOS;
+        announcedNanos = now - roster.patience().periods() * ANNOUNCE_NANOS;
         wakeNanos = now;
     }
 
@@ -166,7 +166,7 @@ final class Leader {
             wakeIn(proposedNanos + waitNanos - now);
             return;
         }
-        if (now - announcedNanos >= (1 + roster.patience().extraPeriods()) * ANNOUNCE_NANOS) {
+        if (now - announcedNanos >= roster.patience().periods() * ANNOUNCE_NANOS) {
             announcedNanos = now;
             views.announce(state.members().keySet());
             views.announce(consensus.voters());

@@ -57,6 +57,11 @@ record Patience(int members, long feedMicros) {
         return 1 + (newLeader || crowded() ? extraPeriods() : (extraPeriods() + 1) / 2);
     }
 
+    /** How many times their usual time the routine timers take. */
+    int periods() {
+        return 1 + extraPeriods();
+    }
+
     /** How many periods longer than usual the hosts' routine timers run. */
     int extraPeriods() {
         return (int) Math.max(members / MEMBERS_PER_EXTRA_PERIOD, queueMicros() / FEED_MICROS_PER_EXTRA_PERIOD);

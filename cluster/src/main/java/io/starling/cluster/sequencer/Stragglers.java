@@ -78,7 +78,7 @@ final class Stragglers {
                 .filter(node -> node.getSlowUntil() > state.snapshot())
                 .count();
         // One report must not be enough, and it stands for several rounds where reports are far apart.
-        int enough = 2 * STRIKES * (1 + roster.patience().extraPeriods());
+        int enough = 2 * STRIKES * roster.patience().periods();
         boolean loaded = present.stream().anyMatch(Stragglers::hasObjects);
         for (Presence presence : present) {
             String name = Spread.name(presence.record);

@@ -103,7 +103,7 @@ final class Views {
                 .map(gateway -> state.members().get(gateway.getNode()))
                 .toList();
         Patience patience = roster.patience();
-        resendNanos = (1 + patience.extraPeriods()) * RESEND_NANOS;
+        resendNanos = patience.periods() * RESEND_NANOS;
         centrals.clear();
         unconfirmed.clear();
         Relays relays = new Relays(state, consensus.voters(), patience);
