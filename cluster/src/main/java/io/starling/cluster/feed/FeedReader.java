@@ -106,6 +106,7 @@ public final class FeedReader {
             return;
         }
         long now = env.nanos();
+        session.amendable = data.getAmendable();
         if (data.getAmendment() == session.amendment) {
             session.agreedNanos = now;
         }
@@ -255,10 +256,13 @@ public final class FeedReader {
         }
         wanted.forEach((node, shards) -> {
             Session session = sessions.get(node);
-            if (session == null || !session.canGrowTo(shards)) {
-                subscribe(node, shards);
-            } else if (regionsChanged || session.shards != shards) {
+            if (session != null && session.shards == shards && !regionsChanged) {
+                return;
+            }
+            if (session != null && session.canGrowTo(shards)) {
                 amend(node, session, shards);
+            } else {
+                subscribe(node, shards);
             }
         });
         regionsChanged = false;
@@ -300,6 +304,7 @@ public final class FeedReader {
         long shards;
         long everShards;
         long received;
+        boolean amendable;
         long amendment;
 
         /** When the node last spoke and knew of all amendments. */
@@ -317,7 +322,7 @@ public final class FeedReader {
 
         /** Rows do not name their shard, so none can be taken out of a session while its rows may be on their way. */
         boolean canGrowTo(long wanted) {
-            return (wanted & everShards) == shards;
+            return amendable && (wanted & everShards) == shards;
         }
     }
 }

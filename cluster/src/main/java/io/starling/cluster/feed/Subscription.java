@@ -144,6 +144,7 @@ final class Subscription {
                 .setSkipTo(skipTo)
                 .setGone(gone)
                 .setAmendment(amendment)
+                .setAmendable(true)
                 .setDirect(bulky && (nowNanos - nextContentsNanos < DRAIN_NANOS || isLoading()));
         rows.clear();
         advanced = 0;

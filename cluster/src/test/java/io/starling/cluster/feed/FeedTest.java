@@ -227,6 +227,30 @@ class FeedTest {
         assertThat(renewed).isEmpty();
     }
 
+    @Test
+    void nodesThatIgnoreAmendmentsGetNewSessions() {
+        start(1);
+        world.network().tap((from, to, message) -> {
+            var old = message.toBuilder();
+            if (message.getFeed().hasData()) {
+                old.getFeedBuilder().getDataBuilder().clearAmendable().clearAmendment();
+            }
+            old.getFeedBuilder().clearAmendment();
+            return old.build();
+        });
+        onHost(() -> reader.onView(view(1)));
+        onHost(this::replaceRegion);
+        cutFor(20);
+
+        onHost(this::replaceRegion);
+        cutFor(10);
+        assertThat(regions.values()).hasSize(2).allMatch(region -> region.ready);
+
+        world.network().cut("a", "host");
+        cutFor(35);
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
     private void startWithRegion() {
         start(1);
         onHost(() -> reader.onView(view(1)));
