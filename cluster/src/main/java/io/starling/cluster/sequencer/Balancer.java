@@ -70,7 +70,8 @@ final class Balancer {
                 .add(record));
     }
 
-    void plan() {
+    /** Takes whether small regions may merge. */
+    void plan(boolean merging) {
         if (draft.hosts.isEmpty()) {
             return;
         }
@@ -82,7 +83,9 @@ final class Balancer {
         // A split also gets a region off its host, and one that is too large might not load anywhere whole.
         dearestFirst.forEach(this::divide);
         dearestFirst.forEach(this::evacuate);
-        dearestFirst.forEach(this::merge);
+        if (merging) {
+            dearestFirst.forEach(this::merge);
+        }
         supply(dearestFirst);
         level();
     }

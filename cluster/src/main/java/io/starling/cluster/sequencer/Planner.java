@@ -30,6 +30,9 @@ final class Planner {
     /** After a loss or a change of primaries, the hosts need this long to resume their feeds and catch up. */
     private static final long CALM_NANOS = MILLISECONDS.toNanos(1_500);
 
+    /** Without a zone, a third of the regions are too small. They are left for this long, in case it returns. */
+    private static final long RETURN_NANOS = SECONDS.toNanos(60);
+
     private static final long LATE_NANOS = MILLISECONDS.toNanos(100);
 
     /** Each step of a recovery waits for a feed, so for this long a cluster that is no crowd is fed more often. */
@@ -54,6 +57,7 @@ final class Planner {
     private long repairedNanos;
     private long balancedNanos;
     private long regionsDueNanos;
+    private long removedNanos;
     private long repairedVersion;
 
     /** When the leader was last new, removed a member, or lacked a region. */
@@ -82,6 +86,7 @@ final class Planner {
         repairedNanos = nowNanos;
         lossNanos = nowNanos;
         regionsDueNanos = nowNanos;
+        removedNanos = nowNanos - RETURN_NANOS;
         balancedNanos = nowNanos - BALANCE_NANOS;
     }
 
@@ -95,7 +100,10 @@ final class Planner {
     Reconfiguration plan(long nowNanos) {
         Reconfiguration.Builder change = Reconfiguration.newBuilder();
         roster.plan(change, silences.overdue(nowNanos), nowNanos);
-        lossNanos = change.getRemovedCount() > 0 ? nowNanos : lossNanos;
+        if (change.getRemovedCount() > 0) {
+            lossNanos = nowNanos;
+            removedNanos = nowNanos;
+        }
         loads.newcomers.admit(change);
         gateways.admit(change);
         Relays.admit(state, change);
@@ -157,7 +165,8 @@ final class Planner {
         if (regions.hasHoles()) {
             lossNanos = nowNanos;
         } else if (!change.hasLastRegion() && mayMoveRegions(present, nowNanos)) {
-            new Balancer(new RegionDraft(state, loads, consensus.voters(), change), loads).plan();
+            boolean merging = !roster.patience().isLarge() || nowNanos - removedNanos > RETURN_NANOS;
+            new Balancer(new RegionDraft(state, loads, consensus.voters(), change), loads).plan(merging);
             // A round over a large map holds up a cut, so one that found nothing to do is not repeated at once.
             int idlePeriods = change.hasLastRegion() ? 0 : roster.patience().extraPeriods();
             regionsDueNanos = nowNanos + 2 * BALANCE_NANOS * idlePeriods;

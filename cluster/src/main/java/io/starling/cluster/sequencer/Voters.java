@@ -55,12 +55,13 @@ final class Voters {
         absent.forEach(voter -> roster.expectedBack(voter, nowNanos).ifPresent(able::add));
         Function<NodeRecord, Will> will = node -> Will.of(node, voters, state);
         boolean choosy = state.members().size() >= Spread.MEMBERS_TO_BE_CHOOSY;
-        Set<String> central = state.centralNodes(List.of());
+        Set<String> keepers = state.keepers();
         Comparator<NodeRecord> preference = Comparator.<NodeRecord>comparingInt(node -> choosy ? -size(node) : 0)
+                // A leader that shares its machine with a ledger makes every cut late.
+                .thenComparing(node -> choosy && keepers.contains(Spread.name(node)))
                 .thenComparing(node -> !voters.contains(Spread.name(node)))
                 .thenComparing(node -> !Spread.name(node).equals(self))
-                .thenComparing(Gateways::serves)
-                .thenComparing(node -> choosy && central.contains(Spread.name(node)));
+                .thenComparing(Gateways::serves);
         List<NodeRecord> picked = Spread.pick(
                 able.stream().filter(node -> will.apply(node) == Will.WILLING).toList(), MANY, preference);
         if (picked.size() < MANY || (Spread.isShort(picked) && Spread.machines(able) > 1)) {

@@ -57,6 +57,23 @@ class LargeClusterTest {
     }
 
     @Test
+    void theVotersOfManyNodesKeepNoCopies() {
+        var cluster = new TestCluster(8);
+        IntStream.range(8, 30).forEach(cluster::start);
+
+        cluster.await(s -> s.getNodesCount() == 30
+                && s.getProblemsCount() == 0
+                && voters(s).size() == 5
+                && voters(s).stream().noneMatch(ledgerNodes(s)::contains));
+        cluster.world.runFor(World.millis(20_000));
+        List<String> settled = voters(cluster.await(s -> true));
+        cluster.world.runFor(World.millis(20_000));
+
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(voters(status)).isEqualTo(settled).doesNotContainAnyElementsOf(ledgerNodes(status));
+    }
+
+    @Test
     void aLostLedgerNodesSuccessorGetsItsPrimariesInRounds() {
         var cluster = new TestCluster(40);
         cluster.place(2000, 10);

@@ -16,12 +16,14 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class RelaysTest {
+    /** Three gateways, six ledger nodes and five voters. */
+    private static final int CENTRAL_NODES = 14;
+
     @Test
     void manyHostsAreReachedThroughAFewRelaysThatMayFail() {
         var cluster = new TestCluster(40, node -> "machine" + node / 2, node -> "");
         cluster.place(1500, 10);
-        // The others are voters, gateways or ledger nodes.
-        cluster.await(s -> loadedNodes(s) >= 29);
+        cluster.await(s -> loadedNodes(s) == 40 - CENTRAL_NODES);
         Set<String> inward = new TreeSet<>();
         Set<String> outward = new TreeSet<>();
         Map<String, Integer> heard = new TreeMap<>();
@@ -42,7 +44,7 @@ class RelaysTest {
         assertThat(outward).hasSameSizeAs(inward).isNotEqualTo(inward);
         assertThat(heard.values())
                 .as("messages to each host, from six ledger nodes")
-                .hasSizeGreaterThanOrEqualTo(29)
+                .hasSizeGreaterThanOrEqualTo(40 - CENTRAL_NODES)
                 .allMatch(messages -> messages < 2 * cuts.size());
         assertThat(cluster.seqsNear(10)).hasSize(1500).containsOnly(1L);
 
@@ -65,7 +67,7 @@ class RelaysTest {
     void aLostRelaysGroupKeepsItsFeedsAndItsMachineGoesAtOnce() {
         var cluster = new TestCluster(60, node -> "machine" + node / 3, node -> "");
         cluster.place(3000, 10);
-        cluster.await(s -> loadedNodes(s) >= 49);
+        cluster.await(s -> loadedNodes(s) == 60 - CENTRAL_NODES);
         cluster.world.runFor(World.millis(15_000));
         Set<String> inward = new TreeSet<>();
         List<String> subscribers = new ArrayList<>();
