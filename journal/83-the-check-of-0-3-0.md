@@ -4,6 +4,8 @@ The promises were checked again at `3855ad4`, at the full load, in three runs th
 unmarked late result or an answer from a minority.** 200 nodes met every target for a loss. 1,000 nodes missed those for the leader, a gateway and a zone,
 and were still mostly stale 25 s after the zone had returned, when the load ended.
 
+After two more changes, the run of 1,000 nodes with faults was [made again](#again-at-a7823c9), once, on smaller machines. **It kept every promise too, and missed every goal for staleness.**
+
 ## The machines
 
 There were 200 virtual machines (AMD EPYC, OpenJDK 17) in three zones, 27 with four cores and 173 with two. [The last check](82-the-final-check.md) had 140 with one core, so
@@ -73,8 +75,45 @@ One more start of 200 nodes gave no figures: a mistake in a script left a seed n
 
 ## Not checked
 
-- Changes after `3855ad4`.
-- Whether 1,000 nodes would have recovered from the zone's return under a longer load, and a power cut of them.
+- Changes after `a7823c9`. At that commit, only the run of the last section was made.
+- Whether 1,000 nodes would have recovered from the zone's return under a longer load, at either commit, and a power cut of them.
 - Lost, full or slow disks, a shard without copies, a slow machine in a central role, lossy and one-way links, clocks that jump, draining, upgrades, backups and TLS.
 - The other scenarios, `--density 5`, 30 minutes, and the targets for cores and memory of a small cluster.
 - The bench's final count says little about lost writes, since later reports replace them. The evidence for the power cut is that of `verify`.
+
+## Again, at a7823c9
+
+`6c4b1f4` and `a7823c9` followed. The second keeps votes off ledger nodes, and merges no regions for a minute after a loss. The run had 1,000 nodes, seed 83505, and 120 s after a warm-up of 70.
+**The 173 small machines had one core, not two**, so the figures cannot show what the changes gained or cost. All else about the machines was as above.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| Writes survive, and apply as they were answered | 24,632 applied, 3,147 refused and 618 unknown writes of `verify`. The oracle counted all 4,000,000 objects. | Kept |
+| One claim wins | 2,094 races | Kept |
+| Answers are exact | 54,520 standing results and 24,061 one-shot answers of `verify`, and 15,495 answers of the bench | Kept |
+| A result is fresh or marked | 35,816 claims of freshness | Kept |
+| A minority refuses | 2,002 exchanges with two cut-off gateways, which were not ready 0.8 s after their last ack | Kept |
+| The Java client agrees | 4,194 results, and 1,999 sums of changes | Kept |
+
+Three machines were cut off 12 s apart, and returned together. Then a zone without the leader was cut off for 13 s. The columns are as above.
+
+| Fault | Stale | No acks | Copies short |
+|---|---|---|---|
+| Goal for one machine | 2 | 2 | 60 |
+| The leader | **2.3** | 0.7 | |
+| A gateway | **3.0** | 0.2 | |
+| A ledger node | **3.5**, then 1.0 | 0.2 | 15 |
+| All three return (goal: none stale) | **1.5** | 0.2 | |
+| A zone is cut off (goal: 5) | **11.7** | 0.6 | 9 |
+| It returns (goal: none stale) | **3.8**, then spells of up to **2.9** until the end | 0.6 | |
+
+- The stale share was 40%, and 13.1 million of 240 million writes were not applied. The bench's longest gap in acks was 1.2 s. "No acks" is that of `verify`'s Java client: single gateways
+  on the majority's side gave none for up to 1.2 s without the leader, and 2.3 s without the zone.
+- The cluster was late before any fault. In the 15 s before the first, single seconds had a p99 freshness of **261 to 490** ms at the worst client, and the stale share was 8%. In the warm-up,
+  queries were stale for up to 9.7 s, and 1.7 million writes were not applied.
+- It had not settled when the load ended, 37 s after the zone's return. The stale share from 5 s after the return was 47%. Gateways, ledger nodes and some 300 regions moved in that time.
+- Both parts of `a7823c9` acted. The status was read every second under load, and showed a voter with copies only once, 19 s after the zone's return. That was not the leader, whose machine was about 50% busy.
+  There were 1,762 regions when the zone was lost, and as many until the end.
+- Without the zone, a node on a one-core machine became a ledger node, and kept copies until 25 s after the return. Whether that prolonged the staleness was not tested.
+
+Not checked at this commit: the loss of a relay or of a region's owner alone, a power cut, 200 nodes, a run without faults, merges once the minute is over, and the upgrade that `6c4b1f4` mends.
