@@ -62,4 +62,8 @@ Without faults, single seconds of the last 1,000-node run had a p99 freshness of
 - **Removing a relay sooner, alone,** did not prevent the worst run of all, with 17 s.
 - **Gateways grew to 14** in that run, since new ones seem busy while they compile, and each multiplies the hosts' frames. They took ledger nodes, and the ledger
   moved onto the leader. Roles now grow only onto spare nodes, and gateways wait twice as long after growing. Six, nine and fourteen gave much the same p99.
+- **One good run was not the rule.** [The final check](83-the-check-of-0-3-0.md) cut machines off, with `verify` beside the bench, and missed 2 s in five of eight single losses. In its first run the new
+  leader was also a ledger node, so votes now move off those. Its second run had smaller machines, and does not show whether that helped.
+- **Amendments broke the upgrade from 0.2.0**, whose nodes ignore them. [The local check](84-the-local-check-of-0-3-0.md) found that, and nodes now say that they take them.
+- **A zone among 1,000 nodes** stays the worst gap. Copies, gateways and a third of the regions all move at once, twice. Untried: keeping copies off small nodes, and taking a returning zone back one role at a time.
 - **Not cured:** the network of some machines paused for 200 to 300 ms every few seconds, and every query then waits for up to 220 ms.
