@@ -25,7 +25,7 @@ CPU grows less than the load: 28 to 33 cores, against 8 on 20 nodes at a fifth o
 
 ## With chosen roles, again
 
-These machines took about twice the CPU of those above. The load rose from nothing in 110 to 120 s, and all but 24 nodes joined in the first 25 s.
+These are other machines, and more of them, so the cores do not compare with those above. The load rose from nothing in 110 to 120 s, and all but 24 nodes joined in the first 25 s.
 The commits were rebased afterwards.
 
 | | Nodes | Code | Seed | While it rose | At the end |

@@ -7,7 +7,7 @@ A relay's machine that was lost left its group stale for 3 to 11 s, and a lost l
 new feed session with its cause, and each gap between snapshots, and every machine logged its CPU twice a second.
 
 All runs are at the full load on 200 machines: 21 to 27 with four cores, and the rest with one core and five or six nodes.
-These machines took about 1.5 times the CPU of those in 58. A fault is `SIGSTOP` to a machine's nodes, and in the first run a partition.
+Each commit ran on other machines. A fault is `SIGSTOP` to a machine's nodes, and in the first run a partition.
 
 ## What the logs showed
 
@@ -54,6 +54,11 @@ The longest stale spell at one client, in seconds, one run for each row. Those w
 | `a333c95` | 9107 | 0.7, **1.2**, 0.7 | 0.6 | **1.7** | 0.4 |
 
 Without faults, single seconds of the last 1,000-node run had a p99 freshness of 190 to 350 ms, around the goal of 250. [The final check](83-the-check-of-0-3-0.md) had two cores on each small machine.
+
+## The cost
+
+It is not known. With 1,000 nodes, nine ledger nodes and six gateways, 0.2.0 took 40 to 45 cores in the first run, and `a76ef11` took 47 to 52 in two runs on other machines. Machines differ by more than that, and no
+two versions ran on the same ones. On one machine with five nodes, both 0.2.0 and `3855ad4` took 10.5 to 11.5 cores, where 0.2.0 had once taken 7.4.
 
 ## What failed, and wrong guesses
 
