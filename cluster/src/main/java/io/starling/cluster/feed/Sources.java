@@ -105,10 +105,7 @@ final class Sources {
 
     /** A new session starts these shards over, and they must not be left for the time that takes. */
     void onAsked(long asked, long nowNanos) {
-        Masks.forEach(asked, shard -> {
-            spokeNanos[shard] = nowNanos;
-            keptUpNanos[shard] = nowNanos;
-        });
+        Masks.forEach(asked, shard -> waitAnew(shard, nowNanos));
     }
 
     void onProgress(int shard, long nowNanos) {
@@ -122,12 +119,15 @@ final class Sources {
         int present = replicas.indexOf(nodeOf(shard));
         detours[shard] = present < 0 ? null : replicas.get((present + 1) % replicas.size());
         turnedNanos[shard] = nowNanos;
-        spokeNanos[shard] = nowNanos;
-        keptUpNanos[shard] = nowNanos;
+        waitAnew(shard, nowNanos);
     }
 
     private void reset(int shard, long nowNanos) {
         detours[shard] = null;
+        waitAnew(shard, nowNanos);
+    }
+
+    private void waitAnew(int shard, long nowNanos) {
         spokeNanos[shard] = nowNanos;
         keptUpNanos[shard] = nowNanos;
     }

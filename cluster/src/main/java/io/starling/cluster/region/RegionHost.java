@@ -22,7 +22,9 @@ import org.slf4j.LoggerFactory;
 /** Runs the regions that the view gives to one thread: it connects their feeds to their indexes and reports on them. */
 public final class RegionHost implements Actor {
     private static final Logger LOG = LoggerFactory.getLogger(RegionHost.class);
-    private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** The time between reports, unless the view stretches it. */
+    public static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** After a change of its regions the sequencer waits for a host's reports, so they keep their quickest pace. */
     private static final long CHANGING_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -131,7 +131,6 @@ final class Gateways {
         boolean choosy = state.members().size() >= Spread.MEMBERS_TO_BE_CHOOSY;
         List<NodeRecord> fit =
                 able.stream().filter(node -> !state.isResting(node)).toList();
-        var central = state.centralNodes(voters);
         var busier = state.centralNodes(List.of());
         return Spread.names(Spread.pick(
                 fit.isEmpty() ? able : fit,
@@ -144,7 +143,8 @@ final class Gateways {
                         .thenComparing(node -> choosy && roster.isLeader(node))
                         .thenComparing(node -> choosy && voters.contains(Spread.name(node)))
                         .thenComparing(NodeRecord::getDuty)
-                        .thenComparing(node -> central.contains(Spread.name(node)))));
+                        .thenComparing(
+                                node -> busier.contains(Spread.name(node)) || voters.contains(Spread.name(node)))));
     }
 
     /** A subscriber that stays although it was pointed elsewhere keeps its gateway. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import static io.starling.cluster.region.RegionHost.REPORT_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.LinkedHashSet;
@@ -10,7 +11,6 @@ import java.util.stream.Stream;
 final class LateHosts {
     private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
     private static final int BEHIND_FEEDS = 4;
-    private static final long REPORT_NANOS = MILLISECONDS.toNanos(200);
 
     /** One host in this many may be behind without holding back the writes, since balancing relieves it. */
     private static final int HOSTS_PER_LAGGARD = 16;

@@ -113,8 +113,7 @@ final class Planner {
                 || nowNanos - repairedNanos > (1 + 2 * extraPeriods) * REPAIR_NANOS;
         // While nodes keep joining, repairs go on between their entries.
         boolean joinsOnly = change.getRemovedCount() == 0
-                && change.getJoinedList().stream()
-                        .noneMatch(node -> state.members().containsKey(Spread.name(node)));
+                && change.getJoinedList().stream().noneMatch(node -> state.hasMember(Spread.name(node)));
         if (!joinsOnly || !due || roster.gathering(nowNanos) || isFounding()) {
             return change.build();
         }

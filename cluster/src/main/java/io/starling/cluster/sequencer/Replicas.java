@@ -189,7 +189,7 @@ final class Replicas {
 
     private int liveCopies(ShardRecord shard) {
         return (int) shard.getShard().getReplicasList().stream()
-                .filter(state.members()::containsKey)
+                .filter(state::hasMember)
                 .count();
     }
 

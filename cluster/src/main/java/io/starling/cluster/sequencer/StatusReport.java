@@ -65,14 +65,14 @@ final class StatusReport {
             problems.add(thin + " shards have fewer than " + Replicas.COPIES + " up-to-date copies.");
         }
         voters.stream()
-                .filter(voter -> !state.members().containsKey(voter))
+                .filter(voter -> !state.hasMember(voter))
                 .forEach(voter -> problems.add("Voter " + voter + " is down."));
         // The group hears of a newly wanted voter only at the next round of balancing.
         Stream<String> unseated =
                 planner.voters.wanted(voters, nowNanos).stream().filter(node -> !voters.contains(node));
         Stream.concat(laggingVoters.stream(), unseated)
                 .distinct()
-                .filter(state.members()::containsKey)
+                .filter(state::hasMember)
                 .forEach(voter -> problems.add("Voter " + voter + " is not up to date yet."));
         reviewSpread();
         state.regions().values().forEach(region -> status.addRegions(describe(region)));

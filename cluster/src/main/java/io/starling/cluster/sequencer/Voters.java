@@ -49,9 +49,8 @@ final class Voters {
     List<String> wanted(List<String> voters, long nowNanos) {
         List<NodeRecord> able = new ArrayList<>();
         state.members().values().stream().filter(NodeRecord::getMayVote).forEach(able::add);
-        List<String> absent = voters.stream()
-                .filter(voter -> !state.members().containsKey(voter))
-                .toList();
+        List<String> absent =
+                voters.stream().filter(voter -> !state.hasMember(voter)).toList();
         absent.forEach(voter -> roster.expectedBack(voter, nowNanos).ifPresent(able::add));
         Function<NodeRecord, Will> will = node -> Will.of(node, voters, state);
         boolean choosy = state.members().size() >= Spread.MEMBERS_TO_BE_CHOOSY;

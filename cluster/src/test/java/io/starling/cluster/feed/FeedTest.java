@@ -121,8 +121,7 @@ class FeedTest {
         cutFor(3);
         long stuckAt = announced;
         Held region = new Held(new Box(0, 0, 9, 9));
-        regions.put(++lastId, region);
-        onHost(() -> reader.open(lastId, region.box, region));
+        onHost(() -> open(region));
         cutFor(10);
 
         assertThat(announced).isEqualTo(stuckAt);
@@ -324,8 +323,10 @@ class FeedTest {
         if (regions.remove(lastId - 3) != null) {
             reader.close(lastId - 3);
         }
-        Held region =
-                new Held(new Box(random.nextInt(5), random.nextInt(5), random.nextInt(5, 10), random.nextInt(5, 10)));
+        open(new Held(new Box(random.nextInt(5), random.nextInt(5), random.nextInt(5, 10), random.nextInt(5, 10))));
+    }
+
+    private void open(Held region) {
         regions.put(++lastId, region);
         reader.open(lastId, region.box, region);
     }
