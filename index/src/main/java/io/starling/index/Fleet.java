@@ -178,26 +178,13 @@ final class Fleet {
             expiry.schedule(slot, report.expires);
         }
         long oldPlace = table.place(slot);
-        table.setReport(slot, report, speedClass(slot, report, isNew));
+        table.setReport(slot, report, SpeedClasses.of(report));
         size += isNew ? 1 : 0;
         if (newLabels) {
             grids.refile(slot);
         } else {
             grids.follow(slot, oldPlace);
         }
-    }
-
-    private int speedClass(int slot, ObjectState report, boolean isNew) {
-        if (report.speedMicros != ObjectState.NO_SPEED) {
-            return SpeedClasses.ofReported(report);
-        }
-        if (isNew) {
-            return SpeedClasses.STILL;
-        }
-        long elapsedMicros = report.reported - table.reported(slot);
-        return elapsedMicros > 0
-                ? SpeedClasses.ofTravel(table.place(slot), report, elapsedMicros)
-                : table.speedClass(slot);
     }
 
     private void drop(int slot) {

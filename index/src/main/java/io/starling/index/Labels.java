@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
+import io.starling.model.IndexBytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +38,13 @@ final class Labels {
 
     /** For each slot, the one before and the one after it in its set's list. */
     private final LongPages neighbours = new LongPages();
+
+    private long bytes;
+
+    /** About what the tags and sets take. */
+    long bytes() {
+        return bytes;
+    }
 
     LabelSet set(int number) {
         return sets[number];
@@ -210,6 +218,7 @@ final class Labels {
             sets = Arrays.copyOf(sets, 2 * number + 2);
         }
         sets[number] = set;
+        bytes += IndexBytes.ofSet(encoded.length, set.tags.length);
         setsByBytes.put(UnsafeByteOperations.unsafeWrap(encoded), set);
         return number;
     }
@@ -227,6 +236,7 @@ final class Labels {
         setsByBytes.remove(UnsafeByteOperations.unsafeWrap(set.encoded));
         Arrays.fill(verdicts, 0);
         sets[set.number] = FREE;
+        bytes -= IndexBytes.ofSet(set.encoded.length, set.tags.length);
         freeNumbers.add(set.number);
     }
 
@@ -236,7 +246,9 @@ final class Labels {
         int count = 0;
         for (String name : distinct) {
             Tag tag = tags.computeIfAbsent(name, Tag::new);
-            tag.users++;
+            if (tag.users++ == 0) {
+                bytes += IndexBytes.ofLabels(name.length(), 1);
+            }
             acquired[count++] = tag;
         }
         return acquired;
@@ -246,6 +258,7 @@ final class Labels {
         for (Tag tag : released) {
             if (--tag.users == 0) {
                 tags.remove(tag.name);
+                bytes -= IndexBytes.ofLabels(tag.name.length(), 1);
             }
         }
     }

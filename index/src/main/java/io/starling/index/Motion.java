@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Trig;
@@ -15,7 +16,7 @@ final class Motion {
         long ifMoving = -(long) report.speedMicros >> 63;
         return report.headingE7 == ObjectState.NO_HEADING
                 ? NONE
-                : Packed.of(report.speedMicros, report.headingE7) & ifMoving;
+                : Packed.of(Math.min(report.speedMicros, Limits.SPEED * 1_000_000), report.headingE7) & ifMoving;
     }
 
     /** Metres a second. */

@@ -1,6 +1,7 @@
 package io.starling.index;
 
 import io.starling.api.v1.Query;
+import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import java.util.List;
@@ -74,6 +75,11 @@ public final class RegionIndex {
 
     public int objects() {
         return fleet.size();
+    }
+
+    /** About how much heap its objects and their labels take. */
+    public long bytes() {
+        return (long) objects() * IndexBytes.OBJECT + fleet.labels.bytes();
     }
 
     public int queries() {

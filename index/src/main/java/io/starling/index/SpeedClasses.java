@@ -1,8 +1,6 @@
 package io.starling.index;
 
 import io.starling.model.ObjectState;
-import io.starling.model.geo.Sphere;
-import io.starling.model.geo.Trig;
 
 /** Classes objects by speed. The class affects only cost: a search goes by the velocities that a grid really holds. */
 final class SpeedClasses {
@@ -13,17 +11,11 @@ final class SpeedClasses {
 
     private SpeedClasses() {}
 
-    /** Classes an object by the speed that it reported. */
-    static int ofReported(ObjectState report) {
-        return ofSpeed(report.speedMicros, report.headingE7 == ObjectState.NO_HEADING ? DRIFT_MICROS - 1 : 0);
-    }
-
-    /** Classes an object by how far it has come since its last report. */
-    static int ofTravel(long from, ObjectState report, long elapsedMicros) {
-        double east = ((double) report.lonE7 - Packed.lon(from)) * Trig.cos(report.latE7);
-        double north = (double) report.latE7 - Packed.lat(from);
-        double meters = Math.sqrt(east * east + north * north) * Sphere.METERS_PER_E7;
-        return ofSpeed((int) (meters * 1e12 / (double) elapsedMicros), DRIFT_MICROS - 1);
+    /** Depends on nothing but the ledger's record, so every copy of a region shows the same class. */
+    static int of(ObjectState report) {
+        int ifDerived = report.speedMicros >> 31;
+        int ifNoHeading = report.headingE7 == ObjectState.NO_HEADING ? -1 : 0;
+        return ofSpeed(report.speedMicros ^ ifDerived, (DRIFT_MICROS - 1) & (ifDerived | ifNoHeading));
     }
 
     private static int ofSpeed(int speedMicros, int stillMicros) {

@@ -27,7 +27,7 @@ final class FullScan {
                 continue;
             }
             boolean moving = report.speedMicros() > 0 && report.headingE7() != ObjectState.NO_HEADING;
-            double travel = moving ? report.speedMicros() * 1e-6 * query.getAheadSeconds() : 0;
+            double travel = moving ? Math.min(report.speedMicros() * 1e-6, 70) * query.getAheadSeconds() : 0;
             at.travel(report.lonE7(), report.latE7(), report.headingE7(), travel);
             double meters = metersIfInside(query, reachMeters, at);
             if (meters >= 0) {

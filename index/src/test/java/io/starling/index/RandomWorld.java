@@ -173,9 +173,9 @@ final class RandomWorld {
 
     private int speedMicros() {
         return switch (random.nextInt(8)) {
-            case 0 -> ObjectState.NO_SPEED;
+            case 0 -> random.nextBoolean() ? ObjectState.NO_SPEED : ~random.nextInt(90_000_000);
             case 1, 2 -> 0;
-            case 3 -> 70_000_000;
+            case 3 -> random.nextBoolean() ? 70_000_000 : 2_000_000_000;
             case 4 -> random.nextInt(100_000);
             default -> random.nextInt(35_000_000);
         };

@@ -52,17 +52,17 @@ class RegionIndexTest {
     }
 
     @Test
-    void theSpeedClassComesFromTheReportOrElseFromSuccessivePlaces() {
+    void theSpeedClassComesFromTheReportedOrDerivedSpeed() {
         long tag = region.watch(nearest(1), ANYWHERE, false);
-        int[] speedsMicros = {0, 5_000_000, 12_000_000, 25_000_000, 70_000_000};
+        int[] speedsMicros = {0, 5_000_000, 12_000_000, 25_000_000, 90_000_000};
         for (int speedClass = 0; speedClass < speedsMicros.length; speedClass++) {
             region.put(moving(1, LAT, speedsMicros[speedClass], 0, ObjectState.NEVER), true);
             region.settle(0);
             assertThat(members(tag).get(0).getSpeedClass()).isEqualTo(speedClass);
         }
-        region.put(moving(1, LAT + 2_000, ObjectState.NO_SPEED, 2_000_000, ObjectState.NEVER), true);
+        region.put(moving(1, LAT, ~11_000_000, 2_000_000, ObjectState.NEVER), true);
         region.settle(2_000_000);
-        assertThat(members(tag).get(0).getSpeedClass()).as("22 m in 2 s").isEqualTo(2);
+        assertThat(members(tag).get(0).getSpeedClass()).isEqualTo(2);
     }
 
     @Test

@@ -31,8 +31,11 @@ public final class Limits {
 
     public static final int AHEAD_SECONDS = 120;
 
-    /** Faster objects count as this fast, in metres a second. */
+    /** Look-ahead counts faster objects as this fast, in metres a second. */
     public static final int SPEED = 70;
+
+    /** A higher speed is stored as this one. */
+    public static final int STORED_SPEED = 2_000;
 
     /** Ten years. */
     public static final int TTL_SECONDS = 315_360_000;

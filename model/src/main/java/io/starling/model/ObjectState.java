@@ -24,7 +24,10 @@ public final class ObjectState {
     public int lonE7;
     public int latE7;
 
-    /** Micrometres a second, at most 70 m/s, or {@link #NO_SPEED}. */
+    /**
+     * Micrometres a second. It is negative if the report gave none: the complement of the speed from the last place to
+     * this one, or {@link #NO_SPEED}. That one sets the speed class, and moves nothing.
+     */
     public int speedMicros;
 
     /** Clockwise from north, within 180 degrees of zero, or {@link #NO_HEADING}. */
@@ -33,7 +36,7 @@ public final class ObjectState {
     public long epoch;
     public long seq;
 
-    /** The snapshot that applied the last report. */
+    /** When the last report's age began: its fix time, or else the snapshot that applied it. */
     public long reported;
 
     /** The first snapshot from which the object is absent, or {@link #NEVER}. */

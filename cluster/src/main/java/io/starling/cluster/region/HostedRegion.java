@@ -155,6 +155,7 @@ final class HostedRegion implements RegionSink {
                 .setReady(isReady())
                 .setLost(isLost())
                 .setObjects(index.objects())
+                .setBytes(index.bytes())
                 .setQueries(index.queries())
                 .setGuestQueries(index.guestQueries())
                 .setBusy(busy.get());
