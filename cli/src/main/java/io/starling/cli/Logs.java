@@ -1,8 +1,10 @@
 package io.starling.cli;
 
+import io.starling.server.disk.OwnerOnly;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -14,6 +16,7 @@ import java.util.logging.Level;
 import java.util.logging.LogManager;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
 
 /** Where log lines go. SLF4J, Netty and gRPC all end in the JDK's logging, which can rotate files by itself. */
 public final class Logs {
@@ -34,6 +37,11 @@ public final class Logs {
     /** Writes {@code file.0}, and keeps the lines before those in {@code file.1}. */
     static void toFile(Path file) throws IOException {
         sendTo(new FileHandler(file.toString().replace("%", "%%"), FILE_BYTES, FILES, true));
+        // New files are private by the launcher's umask.
+        IntStream.range(0, FILES)
+                .mapToObj(number -> Path.of(file + "." + number))
+                .filter(Files::exists)
+                .forEach(OwnerOnly::restrict);
     }
 
     private static void sendTo(Handler handler) {

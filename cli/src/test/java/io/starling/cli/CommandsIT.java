@@ -13,6 +13,7 @@ import io.starling.client.WriteResult;
 import io.starling.client.WriteResults;
 import io.starling.client.Writes;
 import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,11 @@ class CommandsIT extends EndToEnd {
         String target = "127.0.0.1:" + (starling.port + 14);
         String peer = "127.0.0.1:" + (starling.port + 15);
         starling.run("certs 127.0.0.1");
+        for (String name : List.of("backup", "certs/ca.key", "cluster/node-0/log.0", "cluster/node-0/out")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve(name))))
+                    .as(name)
+                    .isEqualTo("rw-------");
+        }
         starling.start("node --found --dir alone --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --name " + peer
                 + " --seeds " + peer + " --api " + target);
         String secured = " --timeout 60 --ca certs/ca.crt --server " + target + " --token ";

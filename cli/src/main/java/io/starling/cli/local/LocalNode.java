@@ -1,5 +1,6 @@
 package io.starling.cli.local;
 
+import io.starling.server.disk.OwnerOnly;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +32,7 @@ record LocalNode(Path folder) {
 
     /** Starts a process that outlives this one and its terminal. Each shell replaces itself, so the id is the JVM's. */
     Process start(List<String> options, Launch launch) throws IOException {
-        Files.createDirectories(folder);
+        OwnerOnly.restrict(Files.createDirectories(folder));
         var command = new ArrayList<>(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
         if (launch.yields()) {
             command.addAll(List.of("nice", "-n", "19"));

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A folder of real files. */
@@ -22,10 +23,11 @@ public final class FileDisk implements Disk {
 
     private final Path folder;
 
-    /** Creates the folder and any missing parents. What it holds is durable on return. */
+    /** Creates the folder and any missing parents, for its owner alone. What it holds is durable on return. */
     public FileDisk(Path folder) {
         this.folder = folder.toAbsolutePath();
         run("create", this.folder, () -> createDurably(this.folder));
+        OwnerOnly.restrict(this.folder);
         // A process that was killed may have left a rename that can be seen, but that a power cut would still undo.
         run("sync", this.folder, () -> syncFolder(this.folder));
     }
@@ -34,7 +36,7 @@ public final class FileDisk implements Disk {
         Path parent = folder.getParent();
         if (parent != null && !Files.isDirectory(folder)) {
             createDurably(parent);
-            Files.createDirectories(folder);
+            Files.createDirectories(folder, OwnerOnly.FOLDER);
             syncFolder(parent);
         }
     }
@@ -58,7 +60,7 @@ public final class FileDisk implements Disk {
     public File open(String name) {
         Path path = folder.resolve(name);
         return get("open", path, () -> {
-            FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
+            FileChannel channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), OwnerOnly.FILE);
             // An empty file is new, or was left by a process that died just before this sync.
             if (channel.size() == 0) {
                 syncFolder(folder);

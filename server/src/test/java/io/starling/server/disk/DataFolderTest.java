@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,22 @@ class DataFolderTest {
             assertThat(read.flip()).isEqualTo(ByteBuffer.wrap(bytes, 0, 1_000_000));
             assertThat(data.diskOf("ledger").list()).containsExactly("log");
             assertThat(data.diskOf("sequencer").list()).isEmpty();
+        }
+    }
+
+    @Test
+    void onlyTheOwnerCanReadAFolderWhetherItIsNewOrNot() throws IOException {
+        for (Path old : List.of(folder, Files.createDirectory(folder.resolve("ledger")))) {
+            Files.setPosixFilePermissions(old, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
+        try (var data = DataFolder.open(folder, "ours", "a:1")) {
+            data.diskOf("ledger").open("log").close();
+            data.diskOf("sequencer").open("raft").close();
+        }
+        for (String name : List.of("", "identity", "ledger", "ledger/log", "sequencer", "sequencer/raft")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve(name))))
+                    .as(name)
+                    .endsWith("------");
         }
     }
 
