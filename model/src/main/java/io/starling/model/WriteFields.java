@@ -22,7 +22,7 @@ import java.util.Map;
 
 /**
  * One {@link Write} after another, read where it lies. Parsing each into a message would be a quarter of a node's
- * garbage, so an update makes no object here. The getters mean what the message's do.
+ * garbage, so an update makes no object here. The getters mean what the message's do, but a speed or heading of -1 is absent.
  */
 public final class WriteFields {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -65,7 +65,17 @@ public final class WriteFields {
         } catch (Cursor.Broken | InvalidProtocolBufferException broken) {
             throw BadInput.of("the entry is no valid Write: %s", String.valueOf(broken.getMessage()));
         }
+        dropIfUnknown(Write.SPEED_FIELD_NUMBER);
+        dropIfUnknown(Write.HEADING_FIELD_NUMBER);
         return this;
+    }
+
+    /** Phones send -1 for a speed or heading that they do not know. */
+    private void dropIfUnknown(int number) {
+        if (real(number) == -1) {
+            numbers[number] = 0;
+            present &= ~(1 << number);
+        }
     }
 
     /** The id is a range of these, in valid UTF-8. */

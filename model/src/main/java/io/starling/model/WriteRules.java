@@ -60,10 +60,12 @@ public final class WriteRules {
         QueryRules.checkPlace("", write.getLon(), write.getLat());
         if (!(write.getSpeed() >= 0 && Double.isFinite(write.getSpeed()))) {
             throw BadInput.of(
-                    "speed must be a finite number of 0 or more, but is %s; leave it out if unknown", write.getSpeed());
+                    "speed must be a finite number of 0 or more, but is %s; leave it out or give -1 if unknown",
+                    write.getSpeed());
         }
         if (!(write.getHeading() >= 0 && write.getHeading() <= 360)) {
-            throw BadInput.of("heading must be from 0 to 360, but is %s; leave it out if unknown", write.getHeading());
+            throw BadInput.of(
+                    "heading must be from 0 to 360, but is %s; leave it out or give -1 if unknown", write.getHeading());
         }
         if (write.hasTtlSeconds() && !(write.getTtlSeconds() > 0 && write.getTtlSeconds() <= Limits.TTL_SECONDS)) {
             throw BadInput.of(

@@ -1,13 +1,23 @@
 package io.starling.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.TextFormat;
 import io.starling.api.v1.Write;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteRulesTest {
+    @Test
+    void aSpeedOrHeadingOfMinusOneIsAbsent() throws TextFormat.ParseException {
+        var write = WriteFields.of(TextFormat.parse("id:'a' seq:1 lon:-1 lat:2 speed:-1 heading:-1", Write.class));
+        WriteRules.check(write);
+        assertThat(write.hasSpeed() || write.hasHeading()).isFalse();
+        assertThat(write.getLon()).isEqualTo(-1);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             seq:1 lon:1 lat:2                                  | id must have 1 to 64 bytes
@@ -16,7 +26,7 @@ class WriteRulesTest {
             id:'a' seq:1 lon:nan lat:2                         | lon must be from -180 to 180
             id:'a' seq:1 lon:52 lat:130                        | swapped
             id:'a' seq:9223372036854775808 lon:1 lat:2         | but is 9223372036854775808
-            id:'a' seq:1 lon:1 lat:2 speed:-1                  | speed must be
+            id:'a' seq:1 lon:1 lat:2 speed:-2                  | speed must be
             id:'a' seq:1 lon:1 lat:2 heading:nan               | heading must be
             id:'a' seq:1 lon:1 lat:2 ttl_seconds:0             | ttlSeconds must be above 0
             id:'a' seq:1 lon:1 lat:2 tags{values:''}           | each entry of tags
