@@ -4,6 +4,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
 import io.starling.cluster.consensus.RaftCodec.Endpoint;
 import io.starling.cluster.env.Address;
@@ -15,6 +16,8 @@ import io.starling.cluster.wire.RaftIdentity;
 import io.starling.cluster.wire.RaftPacket;
 import io.starling.cluster.wire.RaftPacket.Kind;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -27,6 +30,7 @@ final class RaftLink {
     private final RaftIdentity identity;
     private Claim floor;
     private final Map<String, Long> appendedNanos = new HashMap<>();
+    private final Map<Endpoint, RaftPacket> withheld = new LinkedHashMap<>();
 
     /** No log that is older than {@code floor} gets this node's help in an election, its own included. */
     RaftLink(Env env, RaftIdentity identity, Claim floor) {
@@ -81,8 +85,38 @@ final class RaftLink {
         } else if (packet.getKind() == Kind.PRE_VOTE && packet.getTerm() > term + 1) {
             // The library ignores this term, so the longest log could be refused for its term for ever.
             node.toFollower(packet.getTerm());
+        } else if (packet.getKind() == Kind.APPENDED && packet.getTerm() == term && isEvenVoter(node, sender)) {
+            awaitMajority(node, sender, packet);
         } else {
             node.handle(RaftCodec.decode(sender, packet));
+        }
+    }
+
+    private static boolean isEvenVoter(RaftNodeImpl node, Endpoint sender) {
+        return node.state().leaderState() != null
+                && node.state().votingMemberCount() % 2 == 0
+                && node.state().isVotingMember(sender);
+    }
+
+    /** The library commits with half of an even roster, so it hears of an entry only once a majority has it. */
+    private void awaitMajority(RaftNodeImpl node, Endpoint sender, RaftPacket acknowledgement) {
+        RaftState state = node.state();
+        withheld.put(sender, acknowledgement);
+        withheld.entrySet()
+                .removeIf(held -> held.getValue().getTerm() != state.term() || !state.isVotingMember(held.getKey()));
+        long[] lengths = state.remoteVotingMembers().stream()
+                .mapToLong(voter -> withheld.containsKey(voter)
+                        ? withheld.get(voter).getLogIndex()
+                        : state.leaderState().getFollowerState(voter).matchIndex())
+                .sorted()
+                .toArray();
+        long safe = Math.max(state.commitIndex(), lengths[lengths.length / 2]);
+        for (Endpoint voter : List.copyOf(withheld.keySet())) {
+            RaftPacket held = withheld.get(voter);
+            if (held != null && held.getLogIndex() <= safe) {
+                withheld.remove(voter);
+                node.handle(RaftCodec.decode(voter, held));
+            }
         }
     }
 

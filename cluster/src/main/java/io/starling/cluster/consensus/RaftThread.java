@@ -99,6 +99,9 @@ final class RaftThread extends Clock implements RaftNodeExecutor {
         } catch (RuntimeException e) {
             failure = e;
             throw e;
+        } catch (Error e) {
+            failure = new IllegalStateException(e);
+            throw failure;
         }
     }
 

@@ -74,6 +74,7 @@ final class Group {
         final Consensus consensus;
         int applied;
         boolean leading;
+        Runnable onApply = () -> {};
 
         Replica(Env env) {
             consensus = new RaftConsensus(env, seedless.contains(env.self().node()) ? List.of() : seeds, true, this);
@@ -97,6 +98,7 @@ final class Group {
 
         @Override
         public void apply(ByteString entry, boolean ofThisTerm) {
+            onApply.run();
             long number = entry.asReadOnlyByteBuffer().getLong();
             if (applied == history.size()) {
                 history.add(number);

@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftConsensusTest {
     private static final List<String> ALL = List.of("a", "b", "c", "d", "e", "f");
@@ -91,6 +92,21 @@ class RaftConsensusTest {
             assertThat(disk.bytes()).isLessThan(20_000);
         }
         assertThat(group.world.node("f").disk(Address.SEQUENCER).list()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anErrorWhileAnEntryIsAppliedStopsTheNode(boolean onLeader) {
+        Group group = running(1, 3);
+        Group.Replica victim = group.replicas.values().stream()
+                .filter(replica -> replica.applied > 0 && replica.leading == onLeader)
+                .findFirst()
+                .orElseThrow();
+        victim.onApply = () -> {
+            throw new OutOfMemoryError("planted");
+        };
+
+        assertThatThrownBy(() -> group.world.runFor(millis(100))).hasStackTraceContaining("OutOfMemoryError: planted");
     }
 
     @Test
