@@ -1,0 +1,56 @@
+package io.starling.cluster.env;
+
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Report;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells a gateway's actor from which snapshot on a read sees every write that was acknowledged before it arrived. A cut
+ * echoes the time, on this node's clock, of a heartbeat that the leader had before it proposed the cut.
+ */
+public final class ReadBarrier {
+    /** A request may have gone to a leader that has since been lost. */
+    private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final Env env;
+    private long floor;
+    private long askedNanos;
+    private boolean wanted;
+    private long wantedNanos;
+
+    public ReadBarrier(Env env) {
+        this.env = env;
+    }
+
+    public void onCut(Cut cut) {
+        wanted = false;
+        if (cut.getFloor() != 0) {
+            floor = cut.getFloor();
+            askedNanos = cut.getAskedNanos();
+        }
+    }
+
+    /** Whether {@link #floor} is no older than any snapshot that was committed at that time. */
+    public boolean hasPassed(long arrivedNanos) {
+        return floor != 0 && askedNanos - arrivedNanos > 0;
+    }
+
+    /** The oldest snapshot from which a read that has passed may be answered. */
+    public long floor() {
+        return floor;
+    }
+
+    /** Asks for a cut soon, which an idle cluster would not make. It may be called at every turn. */
+    public void want() {
+        if (!wanted || env.nanos() - wantedNanos >= ASK_AGAIN_NANOS) {
+            wanted = true;
+            wantedNanos = env.nanos();
+            env.send(
+                    new Address(env.self().node(), Address.AGENT),
+                    Envelope.newBuilder()
+                            .setReport(Report.newBuilder().setBarrier(true))
+                            .build());
+        }
+    }
+}
