@@ -143,6 +143,12 @@ final class OneShots {
             awaitingMap.add(shot);
             return;
         }
+        long partBytes = routes.size() * QueryMemory.partBytesOf(shot.search);
+        if (heldBytes + partBytes > mostHeldBytes) {
+            fail(shot, "The queries under way would exceed " + (mostHeldBytes >> 20) + " MiB. Ask for less at once.");
+            return;
+        }
+        hold(shot, partBytes);
         boolean onePart = routes.size() == 1;
         Install.Kind kind = onePart ? Install.Kind.ONCE : Install.Kind.ONE_SHOT;
         shot.parts = new ArrayList<>(routes.size());
@@ -214,7 +220,7 @@ final class OneShots {
         shot.partsHeard = 0;
     }
 
-    private void hold(OneShot shot, int bytes) {
+    private void hold(OneShot shot, long bytes) {
         shot.heldBytes += bytes;
         heldBytes += bytes;
     }

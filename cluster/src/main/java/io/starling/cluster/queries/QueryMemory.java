@@ -68,7 +68,7 @@ final class QueryMemory {
         return QUERY_BYTES + search.encodedBytes() + partBytesOf(search);
     }
 
-    private static long partBytesOf(Search search) {
+    static long partBytesOf(Search search) {
         return PART_BYTES
                 + (long) PART_BYTES_PER_ENCODED_BYTE * search.encodedBytes()
                 + (long) MEMBER_BYTES * search.k() * (search.looksAhead() ? 2 : 1);
