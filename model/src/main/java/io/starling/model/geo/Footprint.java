@@ -1,13 +1,8 @@
 package io.starling.model.geo;
 
-import static io.starling.model.geo.Trig.HALF_TURN_E7;
-
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Nearest;
-import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The reported places from which an object can be in a query's result. */
 public sealed interface Footprint {
@@ -18,7 +13,7 @@ public sealed interface Footprint {
      */
     boolean touches(Box box, double nearestMeters);
 
-    /** The query is valid. */
+    /** The query is valid. Its polygons are prepared, which takes milliseconds if they are large. */
     static Footprint of(Query query) {
         double travelMeters = Sphere.TOP_SPEED * query.getAheadSeconds();
         if (query.hasNearest()) {
@@ -36,29 +31,7 @@ public sealed interface Footprint {
                     travelMeters,
                     false);
         }
-        List<Box> boxes = new ArrayList<>();
-        for (Polygon polygon : query.getWithin().getPolygonsList()) {
-            addWidened(Box.around(polygon.getRings(0)), travelMeters, boxes);
-        }
-        return new Boxes(boxes);
-    }
-
-    /** Adds the places within a trip of the box, as a second box too where they reach the 180th meridian. */
-    private static void addWidened(Box box, double meters, List<Box> boxes) {
-        Box globe = Box.GLOBE;
-        double latReach = Sphere.latReachE7(meters) + 1;
-        double lonReach = Sphere.lonReachE7(Math.max(-box.south(), box.north()), meters + 0.02);
-        int south = (int) Math.max(globe.south(), box.south() - latReach);
-        int north = (int) Math.min(globe.north(), box.north() + latReach);
-        double west = box.west() - lonReach;
-        double east = box.east() + lonReach;
-        boxes.add(new Box((int) Math.max(globe.west(), west), south, (int) Math.min(globe.east(), east), north));
-        if (west <= globe.west()) {
-            boxes.add(new Box((int) (west + 2 * HALF_TURN_E7), south, globe.east(), north));
-        }
-        if (east >= globe.east()) {
-            boxes.add(new Box(globe.west(), south, (int) (east - 2 * HALF_TURN_E7), north));
-        }
+        return new Area(Polygons.of(query.getWithin()), query.getAheadSeconds());
     }
 
     /** The footprint of a nearest query or a circle. */
@@ -73,15 +46,10 @@ public sealed interface Footprint {
     }
 
     /** The footprint of polygons. */
-    record Boxes(List<Box> boxes) implements Footprint {
+    record Area(Polygons polygons, double aheadSeconds) implements Footprint {
         @Override
         public boolean touches(Box box, double nearestMeters) {
-            for (Box part : boxes) {
-                if (part.overlaps(box)) {
-                    return true;
-                }
-            }
-            return false;
+            return polygons.touches(box, aheadSeconds);
         }
     }
 }

@@ -1,0 +1,152 @@
+package io.starling.model.geo;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.v1.Area;
+import io.starling.api.v1.Ring;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The union of polygons with holes, boundaries included, prepared for quick and exact tests. It never changes, so any
+ * thread may make or use it. A pole is one place, and the 180th meridian one line.
+ */
+public final class Polygons {
+    /** How much of a box is inside. */
+    public enum Overlap {
+        NONE,
+        /** Perhaps all or none after all. */
+        SOME,
+        ALL
+    }
+
+    private static final int NORTH_POLE = 1;
+    private static final int SOUTH_POLE = 2;
+    private static final Box NOWHERE = new Box(0, 0, 0, 0);
+
+    private final EdgeTree edges;
+
+    /** The poles that an outer ring reaches. */
+    private final int poles;
+
+    private Polygons(EdgeTree edges, int poles) {
+        this.edges = edges;
+        this.poles = poles;
+    }
+
+    /** Prepares a valid area. With n corners that takes time in n log n, and memory in n. */
+    public static Polygons of(Area area) {
+        List<List<long[]>> polygons = area.getPolygonsList().stream()
+                .map(polygon ->
+                        polygon.getRingsList().stream().map(Polygons::rounded).toList())
+                .toList();
+        int poles = 0;
+        for (List<long[]> polygon : polygons) {
+            poles |= polesOf(Box.around(polygon.get(0)));
+        }
+        return new Polygons(EdgeTreeBuilder.build(polygons), poles);
+    }
+
+    /** Reads what {@link #toBytes} wrote, for the cost of a copy. */
+    public static Polygons fromBytes(ByteString bytes) {
+        LongBuffer words =
+                bytes.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+        int poles = (int) words.get();
+        long[] nodes = new long[(int) words.get()];
+        long[] corners = new long[words.get(nodes).remaining()];
+        words.get(corners);
+        return new Polygons(new EdgeTree(nodes, corners), poles);
+    }
+
+    public ByteString toBytes() {
+        ByteBuffer bytes = ByteBuffer.allocate(bytes()).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.asLongBuffer().put(poles).put(edges.nodes.length).put(edges.nodes).put(edges.corners);
+        return UnsafeByteOperations.unsafeWrap(bytes.array());
+    }
+
+    /** Its size when written, and nearly that in memory. */
+    public int bytes() {
+        return Long.BYTES * (2 + edges.nodes.length + edges.corners.length);
+    }
+
+    /** A box that holds all of its corners. */
+    public Box bounds() {
+        return edges.isEmpty() ? NOWHERE : edges.bounds();
+    }
+
+    public boolean contains(int lonE7, int latE7) {
+        if (Math.abs(latE7) == Box.GLOBE.north()) {
+            return (poles & (latE7 > 0 ? NORTH_POLE : SOUTH_POLE)) != 0;
+        }
+        return edges.contains(Place.of(lonE7, latE7))
+                || (Math.abs(lonE7) == Box.GLOBE.east() && edges.contains(Place.of(-lonE7, latE7)));
+    }
+
+    public Overlap overlap(Box box) {
+        if ((poles & polesOf(box)) != 0 || edges.hasEdgeIn(box)) {
+            return Overlap.SOME;
+        }
+        if (edges.contains(Place.of(box.west(), box.south()))) {
+            return Overlap.ALL;
+        }
+        boolean acrossMeridian = (box.west() == Box.GLOBE.west() && hasEdgeOn(Box.GLOBE.east(), box))
+                || (box.east() == Box.GLOBE.east() && hasEdgeOn(Box.GLOBE.west(), box));
+        return acrossMeridian ? Overlap.SOME : Overlap.NONE;
+    }
+
+    /** Whether an object that is reported in the box can be inside that much later. It is sometimes true in vain. */
+    public boolean touches(Box box, double aheadSeconds) {
+        for (Box each : reachable(box, aheadSeconds)) {
+            if (overlap(each) != Overlap.NONE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns polygons that give the same answer for every object reported in the box. They have the edges that pass
+     * within such an object's reach, and a few more for each doubling of the others.
+     */
+    public Polygons piece(Box box, double aheadSeconds) {
+        List<Box> boxes = reachable(box, aheadSeconds);
+        if (boxes.get(0).contains(bounds())) {
+            return this;
+        }
+        return new Polygons(EdgeTreeBuilder.build(edges.simplifiedFor(boxes)), poles);
+    }
+
+    /**
+     * Returns its corners if it is one short ring that is clear of the poles and the 180th meridian, so that
+     * {@link Edges#holdsEach} can judge it. Else null.
+     */
+    public long @Nullable [] shortRing() {
+        Box globe = Box.GLOBE;
+        Box inland = new Box(globe.west() + 1, globe.south() + 1, globe.east() - 1, globe.north() - 1);
+        return edges.isOneRun() && poles == 0 && inland.contains(bounds()) ? edges.corners.clone() : null;
+    }
+
+    private boolean hasEdgeOn(int lonE7, Box box) {
+        return edges.hasEdgeIn(new Box(lonE7, box.south(), lonE7, box.north()));
+    }
+
+    private static List<Box> reachable(Box box, double aheadSeconds) {
+        return box.widenedBy(Sphere.TOP_SPEED * aheadSeconds);
+    }
+
+    private static int polesOf(Box box) {
+        return (box.north() == Box.GLOBE.north() ? NORTH_POLE : 0)
+                | (box.south() == Box.GLOBE.south() ? SOUTH_POLE : 0);
+    }
+
+    private static long[] rounded(Ring ring) {
+        long[] corners = new long[ring.getLonLatCount() / 2];
+        Arrays.setAll(
+                corners, i -> Place.of(Degrees.toE7(ring.getLonLat(2 * i)), Degrees.toE7(ring.getLonLat(2 * i + 1))));
+        return corners;
+    }
+}
