@@ -2,8 +2,13 @@ package io.starling.index;
 
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Query;
+import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Edges;
+import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Projection;
+import io.starling.model.geo.Sphere;
+import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +24,7 @@ final class AreaQuery extends StandingQuery {
     private static final int WAS = 1;
     private static final int IS = 2;
 
-    /** A smaller disc has few hits to save. */
-    private static final double BEADS_FROM_METERS = 200;
+    private static final int PIECE_MEMBERS = 8_000;
 
     // A circle has neither. The usual small polygon has only its corners, which saves four cache misses in each turn.
     private final long @Nullable [] corners;
@@ -34,15 +38,18 @@ final class AreaQuery extends StandingQuery {
     /** The first result is only counted, not reported. */
     boolean quiet;
 
+    boolean countOnly;
+    boolean onRequest;
+
     private boolean searched;
     private int gatheredSlots;
     private int members;
 
-    AreaQuery(Query query, LabelFilter labelFilter, boolean moves) {
+    AreaQuery(Query query, @Nullable Polygons area, LabelFilter labelFilter, boolean moves) {
         this.moves = moves;
         sampleOneIn = query.getSampleOneIn();
         double innerMeters;
-        if (query.hasCircle()) {
+        if (area == null) {
             Circle circle = query.getCircle();
             corners = null;
             polygons = null;
@@ -50,16 +57,16 @@ final class AreaQuery extends StandingQuery {
             outerMeters = circle.getMeters();
             innerMeters = outerMeters - Plane.slackMeters(cosLat, outerMeters);
         } else {
-            Polygons area = new Polygons(query.getWithin());
-            corners = area.plainCorners();
+            corners = area.shortRing();
             polygons = corners == null ? area : null;
             turnWords = corners == null ? turnWords : corners;
-            start(query, labelFilter, area.centreLonE7(), area.centreLatE7());
-            outerMeters = area.outerMeters();
-            innerMeters = area.innerMeters();
-            if (outerMeters > BEADS_FROM_METERS && innerMeters < outerMeters / 4) {
-                beads = area.beads();
-            }
+            Box box = area.bounds();
+            start(query, labelFilter, (int) (((long) box.west() + box.east()) / 2), (box.south() + box.north()) / 2);
+            // The straight line in longitude and latitude is no shorter than the great circle.
+            double width =
+                    ((double) box.east() - box.west()) * Trig.cos(Math.max(box.south(), Math.min(box.north(), 0)));
+            outerMeters = Math.hypot(width, box.north() - box.south()) / 2 * Sphere.METERS_PER_E7 + 0.04;
+            innerMeters = -1;
         }
         coreMeters = moves ? -1 : innerMeters;
     }
@@ -70,14 +77,16 @@ final class AreaQuery extends StandingQuery {
             announced = true;
             bench.writer.reset();
         }
+        int before = members;
         for (int i = 0; i < changes.size(); i++) {
             apply(changes.getInt(i), bench);
         }
         boolean wasGathered = isGathered();
-        if (!wasGathered) {
+        boolean wasPaused = paused;
+        if (!wasGathered && !paused) {
             gather(bench);
         }
-        if (!bench.writer.isEmpty() || wasGathered != isGathered()) {
+        if (!bench.writer.isEmpty() || wasGathered != isGathered() || members != before || paused != wasPaused) {
             bench.writer.end(tag, members, 0, isGathered());
         }
     }
@@ -85,6 +94,11 @@ final class AreaQuery extends StandingQuery {
     @Override
     boolean isGathered() {
         return gatheredSlots == ALL_SLOTS;
+    }
+
+    @Override
+    long bytes() {
+        return 500L + (polygons == null ? 0 : polygons.bytes());
     }
 
     @Override
@@ -108,14 +122,14 @@ final class AreaQuery extends StandingQuery {
         }
         long judged = judgedPlace(place, motion, projection);
         return corners != null
-                ? Ring.holdsEach(corners, judged, judged) != 0
+                ? Edges.holdsEach(corners, judged, judged) != 0
                 : polygons != null && polygons.contains(Packed.lon(judged), Packed.lat(judged));
     }
 
     /** Adds {@link #WAS} if it contains the change's old state, and {@link #IS} if the new. */
     private int containsEach(ChangeLog log, int change, Projection projection) {
         if (corners != null) {
-            return Ring.holdsEach(
+            return Edges.holdsEach(
                     corners,
                     judgedPlace(log.oldPlace(change), log.oldMotion(change), projection),
                     judgedPlace(log.place(change), log.motion(change), projection));
@@ -155,10 +169,12 @@ final class AreaQuery extends StandingQuery {
         int member = accepted & containsEach(log, change, bench.projection);
         if (member == WAS) {
             members--;
-            bench.writer.left(slot);
+            if (!countOnly && (isGathered() || !quiet)) {
+                bench.writer.left(slot);
+            }
         } else if (member == IS) {
             enter(slot, bench);
-        } else if (moves && member != 0) {
+        } else if (moves && member != 0 && !countOnly) {
             fleet.table.raise(slot, ObjectTable.HELD);
             bench.writer.moved(slot, memberMeters(slot, bench));
         }
@@ -189,7 +205,8 @@ final class AreaQuery extends StandingQuery {
 
     private void scan(Workbench bench) {
         int slots = bench.fleet.table.slots();
-        for (; gatheredSlots < slots && bench.scanBudget > 0; gatheredSlots++) {
+        int most = onRequest ? members + PIECE_MEMBERS : Integer.MAX_VALUE;
+        for (; gatheredSlots < slots && bench.scanBudget > 0 && members < most; gatheredSlots++) {
             bench.scanBudget--;
             if (admits(gatheredSlots, bench.fleet) && holds(gatheredSlots, bench)) {
                 enter(gatheredSlots, bench);
@@ -199,6 +216,7 @@ final class AreaQuery extends StandingQuery {
         if (gatheredSlots == slots) {
             gatheredSlots = ALL_SLOTS;
         }
+        paused = onRequest && !quiet && !countOnly && !isGathered();
     }
 
     private boolean holds(int slot, Workbench bench) {
@@ -212,7 +230,7 @@ final class AreaQuery extends StandingQuery {
         if (moves) {
             bench.fleet.table.raise(slot, ObjectTable.HELD);
         }
-        if (isGathered() || !quiet) {
+        if (!countOnly && (isGathered() || !quiet)) {
             bench.writer.entered(slot, memberMeters(slot, bench));
         }
     }

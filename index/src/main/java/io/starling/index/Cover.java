@@ -1,6 +1,5 @@
 package io.starling.index;
 
-import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 
 /**
@@ -31,27 +30,7 @@ final class Cover {
         return Plane.isFlat(query.lonE7, query.cosLat, query.listedMeters);
     }
 
-    /** A query has one cover, or one for each of its beads. */
-    static int count(StandingQuery query) {
-        return Math.max(1, query.beads.size());
-    }
-
-    static void write(StandingQuery query, int index, int[] into) {
-        if (!query.beads.isEmpty()) {
-            Box bead = query.beads.get(index);
-            // The two units cover the rounding of the centre, and that of a projected place.
-            double halfWidth = ((double) bead.east() - bead.west()) / 2 + 2;
-            double halfHeight = ((double) bead.north() - bead.south()) / 2 + 2;
-            double radius = StrictMath.hypot(halfWidth * query.cosLat, halfHeight) * 1.0001;
-            write(
-                    query,
-                    (int) (((long) bead.west() + bead.east()) / 2),
-                    (bead.south() + bead.north()) / 2,
-                    radius,
-                    0,
-                    into);
-            return;
-        }
+    static void write(StandingQuery query, int[] into) {
         double flatMeters = (query.listedMeters + Plane.slackMeters(query.cosLat, query.listedMeters)) * 1.0001 + 0.01;
         double coreShare = Math.max(0, query.coreMeters()) / flatMeters * 0.9999;
         write(query, query.lonE7, query.latE7, flatMeters / Sphere.METERS_PER_E7, coreShare * coreShare, into);

@@ -3,6 +3,7 @@ package io.starling.index;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -21,6 +22,7 @@ final class NearestQuery extends StandingQuery {
 
     int k;
     double limitMeters;
+    private double maxMeters;
 
     private long[] candidates = Ranking.create(USUAL_CANDIDATES);
     private double guardMeters;
@@ -34,9 +36,23 @@ final class NearestQuery extends StandingQuery {
         Nearest nearest = query.getNearest();
         start(query, labelFilter, Degrees.toE7(nearest.getLon()), Degrees.toE7(nearest.getLat()));
         k = nearest.getK();
-        limitMeters = nearest.hasMaxMeters() ? Math.min(reachMeters, nearest.getMaxMeters()) : reachMeters;
+        maxMeters = nearest.hasMaxMeters() ? nearest.getMaxMeters() : Double.POSITIVE_INFINITY;
         wanted = k + (int) Math.sqrt(k) + 2;
         heldFlags = ObjectTable.heldAhead(aheadSeconds);
+        move(lonE7, latE7, reachMeters);
+    }
+
+    @Override
+    long bytes() {
+        return 400 + 8L * candidates.length;
+    }
+
+    void move(int toLonE7, int toLatE7, double reachMeters) {
+        lonE7 = toLonE7;
+        latE7 = toLatE7;
+        cosLat = Trig.cos(toLatE7);
+        announced = false;
+        limitMeters = Math.min(reachMeters, maxMeters);
         Ranking.truncate(candidates, 0);
         turnWords = candidates;
         guardMeters = 0;

@@ -13,4 +13,7 @@ public interface PartialSink {
      * @param change holds an encoded {@code starling.v1.Change} in the given range, until this call returns
      */
     void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length);
+
+    /** Follows a change that held a piece of an unfinished first result, after which the query waits to be asked for more. */
+    default void pieceEnded(long tag) {}
 }

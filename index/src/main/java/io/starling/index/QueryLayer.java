@@ -36,14 +36,12 @@ final class QueryLayer {
             wide.add(query);
             return;
         }
-        for (int i = 0; i < Cover.count(query); i++) {
-            Cover.write(query, i, cover);
-            QueryCells cells = cellsFor(query, cover);
-            cells.add(cover);
-            cells.leastSeconds = Math.min(cells.leastSeconds, query.aheadSeconds);
-            cells.mostSeconds = Math.max(cells.mostSeconds, query.aheadSeconds);
-            cells.areaCovers += query instanceof AreaQuery ? 1 : 0;
-        }
+        Cover.write(query, cover);
+        QueryCells cells = cellsFor(query, cover);
+        cells.add(cover);
+        cells.leastSeconds = Math.min(cells.leastSeconds, query.aheadSeconds);
+        cells.mostSeconds = Math.max(cells.mostSeconds, query.aheadSeconds);
+        cells.areaCovers += query instanceof AreaQuery ? 1 : 0;
     }
 
     void remove(StandingQuery query, int[] cover) {
@@ -51,14 +49,12 @@ final class QueryLayer {
             wide.remove(query);
             return;
         }
-        for (int i = 0; i < Cover.count(query); i++) {
-            Cover.write(query, i, cover);
-            QueryCells cells = cellsFor(query, cover);
-            cells.remove(cover);
-            cells.areaCovers -= query instanceof AreaQuery ? 1 : 0;
-            if (cells.isEmpty()) {
-                (cells.slices == 0 ? present : ahead).remove(cells);
-            }
+        Cover.write(query, cover);
+        QueryCells cells = cellsFor(query, cover);
+        cells.remove(cover);
+        cells.areaCovers -= query instanceof AreaQuery ? 1 : 0;
+        if (cells.isEmpty()) {
+            (cells.slices == 0 ? present : ahead).remove(cells);
         }
     }
 

@@ -4,6 +4,7 @@ import io.starling.api.v1.Query;
 import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Polygons;
 import java.util.List;
 
 /**
@@ -46,7 +47,17 @@ public final class RegionIndex {
      * @param moves whether a circle or area reports its members' new reports and labels, as nearest queries always do
      */
     public int watch(Query query, double reachMeters, boolean moves, long tag) {
-        return queries.watch(query, reachMeters, moves, tag);
+        return queries.watch(query, query.hasWithin() ? Polygons.of(query.getWithin()) : null, reachMeters, moves, tag);
+    }
+
+    /** Starts a query whose shape, which it need not have, is given as prepared polygons or this region's piece of them. */
+    public int watch(Query query, Polygons area, boolean moves, long tag) {
+        return queries.watch(query, area, Double.POSITIVE_INFINITY, moves, tag);
+    }
+
+    /** Gives a nearest query a new centre, reach and tag. It starts afresh, with a reset. */
+    public void move(int handle, int lonE7, int latE7, double reachMeters, long tag) {
+        queries.move(handle, lonE7, latE7, reachMeters, tag);
     }
 
     public void unwatch(int handle) {
@@ -58,9 +69,38 @@ public final class RegionIndex {
      * with the same snapshot, to answer new queries at once. The sink must not call this index.
      */
     public void settle(long snapshot, PartialSink sink) {
+        settle(snapshot, Long.MAX_VALUE, sink);
+    }
+
+    /** Settles, but spends only about this long on first results. Those that must wait are {@link #gathering}. */
+    public void settle(long snapshot, long budgetNanos, PartialSink sink) {
         fleet.advance(snapshot, queries.size());
-        queries.settle(sink);
+        queries.settle(snapshot, budgetNanos, sink);
         fleet.forgetChanges();
+    }
+
+    /** Leaves the members out of all of a new circle's or area's changes. They come only when the count changes. */
+    public void countOnly(int handle) {
+        queries.area(handle).countOnly = true;
+    }
+
+    /** Makes a new circle or area wait for {@link #gatherMore} after each piece of a large first result. */
+    public void gatherOnRequest(int handle) {
+        queries.area(handle).onRequest = true;
+    }
+
+    /** Asks for one more piece. */
+    public void gatherMore(int handle) {
+        queries.gatherMore(handle);
+    }
+
+    public QueryCost cost(int handle) {
+        return queries.cost(handle);
+    }
+
+    /** Returns the queries that take the most time, dearest first. It reads every query. */
+    public List<QueryCost> dearest(int most) {
+        return queries.dearest(most);
     }
 
     /** Leaves the members out of a new circle's or area's changes, up to and with the first that is complete. */

@@ -2,11 +2,14 @@ package io.starling.index;
 
 import io.starling.api.v1.Query;
 import io.starling.model.Invariant;
+import io.starling.model.geo.Polygons;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A region's standing queries by handle, and the order of their work in a settle. */
@@ -36,6 +39,8 @@ final class StandingQueries {
     private final IntArrayList unlisted = new IntArrayList();
 
     private int ungathered;
+    private long snapshot;
+    private final IntArrayList endedPieces = new IntArrayList();
 
     /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -79,7 +84,7 @@ final class StandingQueries {
         return byHandle[handle];
     }
 
-    int watch(Query source, double reachMeters, boolean moves, long tag) {
+    int watch(Query source, @Nullable Polygons area, double reachMeters, boolean moves, long tag) {
         LabelFilter filter = fleet.labels.acquire(source.getFilter());
         StandingQuery query;
         if (source.hasNearest()) {
@@ -87,7 +92,7 @@ final class StandingQueries {
             nearest.start(source, filter, reachMeters);
             query = nearest;
         } else {
-            query = new AreaQuery(source, filter, moves);
+            query = new AreaQuery(source, area, filter, moves);
         }
         int handle = freeHandles.isEmpty() ? size : freeHandles.popInt();
         if (handle == byHandle.length) {
@@ -125,7 +130,47 @@ final class StandingQueries {
         }
     }
 
-    void settle(PartialSink sink) {
+    AreaQuery area(int handle) {
+        return (AreaQuery) get(handle);
+    }
+
+    void move(int handle, int lonE7, int latE7, double reachMeters, long tag) {
+        NearestQuery query = (NearestQuery) get(handle);
+        matcher.unlist(query);
+        guests -= isGuest(query) ? 1 : 0;
+        query.move(lonE7, latE7, reachMeters);
+        guests += isGuest(query) ? 1 : 0;
+        query.tag = tag;
+        gathering.add(handle);
+    }
+
+    void gatherMore(int handle) {
+        AreaQuery query = area(handle);
+        if (query.paused) {
+            query.paused = false;
+            query.unfinished = true;
+            ungathered++;
+            gathering.add(handle);
+        }
+    }
+
+    QueryCost cost(int handle) {
+        StandingQuery query = get(handle);
+        query.charge(0, snapshot);
+        return new QueryCost(handle, query.tag, (long) query.recentNanos, query.bytes());
+    }
+
+    List<QueryCost> dearest(int most) {
+        return IntStream.range(0, handles())
+                .filter(handle -> byHandle[handle] != null)
+                .mapToObj(this::cost)
+                .sorted(Comparator.comparingLong(cost -> -cost.nanosPerSecond()))
+                .limit(most)
+                .toList();
+    }
+
+    void settle(long next, long budgetNanos, PartialSink sink) {
+        snapshot = next;
         Hits hits = bench.hits;
         listNewCovers();
         for (int i = 0; i < gathering.size(); i++) {
@@ -135,7 +180,7 @@ final class StandingQueries {
         }
         gathering.clear();
         matcher.matchChanges();
-        bench.renewBudgets();
+        bench.renewBudgets(budgetNanos);
         ungathered = 0;
         for (int from = 0; from < hits.awakeCount(); from += BATCH) {
             int to = Math.min(hits.awakeCount(), from + BATCH);
@@ -148,6 +193,8 @@ final class StandingQueries {
             }
         }
         bench.writer.flush(sink);
+        endedPieces.forEach((int handle) -> sink.pieceEnded(get(handle).tag));
+        endedPieces.clear();
         hits.clear();
         if (!isGathering()) {
             bench.writer.trim();
@@ -185,10 +232,17 @@ final class StandingQueries {
 
     private void takeTurn(StandingQuery query) {
         IntArrayList changes = bench.hits.take(query.handle);
-        if (query.announced || query.aheadSeconds == 0 || fleet.gridChoice.isReady()) {
+        boolean wasPaused = query.paused;
+        long budget = bench.nanosLeft;
+        if (query.announced || (budget > 0 && (query.aheadSeconds == 0 || fleet.gridChoice.isReady()))) {
+            bench.nanosLeft -= query.announced ? 0 : 5_000;
             query.settle(changes, bench);
         }
-        query.unfinished = !query.isGathered();
+        query.charge(200L * changes.size() + budget - bench.nanosLeft, snapshot);
+        if (query.paused && !wasPaused) {
+            endedPieces.add(query.handle);
+        }
+        query.unfinished = !query.isGathered() && !query.paused;
         if (query.unfinished) {
             ungathered++;
             gathering.add(query.handle);

@@ -2,13 +2,11 @@ package io.starling.index;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
-import io.starling.model.geo.Box;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /** What all shapes of query have in common: a centre, a filter, a look-ahead time and a place in the cells' lists. */
 abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
@@ -34,6 +32,12 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** Whether its last turn left its first result incomplete. */
     boolean unfinished;
 
+    /** It waits to be asked for the next piece of its first result. */
+    boolean paused;
+
+    double recentNanos;
+    private long chargedAt;
+
     /** Few of the objects that have its filter's rarest tag match, so it is better listed under the whole filter. */
     boolean picky;
 
@@ -41,9 +45,6 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     double listedMeters = UNLISTED;
 
     Tag[] anchors = NO_TAGS;
-
-    /** For a long thin area, boxes under which it is listed in place of its disc. */
-    List<Box> beads = List.of();
 
     /** The array that its turn reads, if there is one, for fetching it ahead without a call that is hard to predict. */
     long[] turnWords = NO_WORDS;
@@ -59,6 +60,7 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         announced = false;
         unfinished = false;
         picky = false;
+        recentNanos = 0;
         excludedIds = query.getExcludeCount() == 0
                 ? NO_IDS
                 : query.getExcludeList().stream()
@@ -69,6 +71,14 @@ abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
 
     /** Applies the changes, does any searching that is due, and reports if the result has changed. */
     abstract void settle(IntArrayList changes, Workbench bench);
+
+    abstract long bytes();
+
+    /** Adds to a sum of costs that fades within about a second. */
+    final void charge(long nanos, long snapshot) {
+        recentNanos = recentNanos / (1 + (double) (snapshot - chargedAt) / 1e6) + (double) nanos;
+        chargedAt = snapshot;
+    }
 
     /** Whether the first result is complete. */
     abstract boolean isGathered();

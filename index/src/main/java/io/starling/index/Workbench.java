@@ -26,6 +26,7 @@ final class Workbench {
     int searchBudget;
 
     int scanBudget;
+    long nanosLeft;
 
     Workbench(Fleet fleet) {
         this.fleet = fleet;
@@ -34,7 +35,8 @@ final class Workbench {
         areaSearch = new AreaSearch(fleet);
     }
 
-    void renewBudgets() {
+    void renewBudgets(long nanos) {
+        nanosLeft = Math.max(1, nanos);
         searchBudget = GATHERING_BUDGET;
         scanBudget = GATHERING_BUDGET;
     }

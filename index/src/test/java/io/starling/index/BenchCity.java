@@ -7,6 +7,7 @@ import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -177,7 +178,7 @@ final class BenchCity {
     }
 
     private static Query polygon(int corners, IntFunction<double[]> cornerAt) {
-        var ring = io.starling.api.v1.Ring.newBuilder();
+        var ring = Ring.newBuilder();
         for (int i = 0; i < corners; i++) {
             double[] corner = cornerAt.apply(i);
             ring.addLonLat(lonE7(corner[0]) / 1e7).addLonLat(latE7(corner[1]) / 1e7);

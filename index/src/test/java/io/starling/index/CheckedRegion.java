@@ -69,6 +69,18 @@ final class CheckedRegion {
         return nextTag++;
     }
 
+    /** Returns the query's new tag. */
+    long move(long tag, int lonE7, int latE7, double reachMeters) {
+        Subscriber old = subscribers.remove(tag);
+        Query.Builder query = old.query.toBuilder();
+        query.getNearestBuilder().setLon(lonE7 / 1e7).setLat(latE7 / 1e7);
+        Subscriber moved = new Subscriber(query.build(), reachMeters, true);
+        moved.handle = old.handle;
+        index.move(old.handle, lonE7, latE7, reachMeters, nextTag);
+        subscribers.put(nextTag, moved);
+        return nextTag++;
+    }
+
     void unwatch(long tag) {
         index.unwatch(subscribers.remove(tag).handle);
     }

@@ -5,6 +5,7 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Projection;
@@ -88,7 +89,7 @@ final class FullScan {
     }
 
     /** Returns 1 inside, 0 on the ring and -1 outside, by a ray to the north. */
-    private static int side(io.starling.api.v1.Ring ring, long x, long y) {
+    private static int side(Ring ring, long x, long y) {
         int side = -1;
         for (int i = 0; i + 2 < ring.getLonLatCount(); i += 2) {
             long ax = Degrees.toE7(ring.getLonLat(i)) - x;

@@ -62,6 +62,12 @@ class RandomRegionTest {
             double reachMeters = random.nextInt(4) == 0 ? world.meters() : Double.POSITIVE_INFINITY;
             region.watch(world.query(fleet), reachMeters, random.nextBoolean());
         }
+        for (long tag : List.copyOf(region.subscribers.keySet())) {
+            if (region.subscribers.get(tag).query.hasNearest() && random.nextInt(8) == 0) {
+                int[] to = world.place();
+                region.move(tag, to[0], to[1], random.nextInt(4) == 0 ? world.meters() : Double.POSITIVE_INFINITY);
+            }
+        }
         List<Long> tags = new ArrayList<>(region.subscribers.keySet());
         while (tags.size() > queries) {
             region.unwatch(tags.remove(random.nextInt(tags.size())));

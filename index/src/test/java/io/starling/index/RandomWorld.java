@@ -6,6 +6,7 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
@@ -133,8 +134,8 @@ final class RandomWorld {
         return area.build();
     }
 
-    private io.starling.api.v1.Ring ring(int[] centre, double radiusE7) {
-        var ring = io.starling.api.v1.Ring.newBuilder();
+    private Ring ring(int[] centre, double radiusE7) {
+        var ring = Ring.newBuilder();
         int corners = random.nextInt(3, random.nextInt(4) == 0 ? 120 : 9);
         double step = (random.nextBoolean() ? 2 : -2) * Math.PI / corners;
         double thinness = random.nextInt(3) == 0 ? 0.04 : 1;
@@ -151,7 +152,7 @@ final class RandomWorld {
         return ring.addLonLat(ring.getLonLat(0)).addLonLat(ring.getLonLat(1)).build();
     }
 
-    private int[] place() {
+    int[] place() {
         if (random.nextDouble() < pileShare) {
             return wrap((long) spot[0] + random.nextInt(2), spot[1]);
         }

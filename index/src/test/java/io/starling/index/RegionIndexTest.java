@@ -88,6 +88,25 @@ class RegionIndexTest {
     }
 
     @Test
+    void aResultThatIsGatheredOnRequestWaitsAfterEachPiece() {
+        for (int key = 0; key < 20_000; key++) {
+            putWithin(key, 1_000);
+        }
+        int handle = region.index.watch(circle(1_000), ANYWHERE, false, 0);
+        region.index.gatherOnRequest(handle);
+        int[] members = {0};
+        int pieces = 0;
+        for (; members[0] < 20_000; pieces++) {
+            for (int i = 0; i < 3; i++) {
+                region.index.settle(0, (tag, count, meters, complete, bytes, at, length) -> members[0] = count);
+            }
+            assertThat(region.index.gathering()).isFalse();
+            region.index.gatherMore(handle);
+        }
+        assertThat(pieces).isEqualTo(3);
+    }
+
+    @Test
     void manyAreasThatStartTogetherTakeTurns() {
         for (int key = 0; key < 1_000; key++) {
             putWithin(key, 1_000);
