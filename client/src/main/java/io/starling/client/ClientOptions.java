@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientOptions {
     final List<String> servers;
     boolean pinned;
+    boolean live = true;
     boolean tls;
 
     @Nullable
@@ -50,6 +51,15 @@ public final class ClientOptions {
     /** Uses only the given servers, as behind a load balancer or to test one node. */
     public ClientOptions pinned(boolean pinned) {
         this.pinned = pinned;
+        return this;
+    }
+
+    /**
+     * Whether the writes are live traffic, as by default. Pass false for a restore or a file's load, which goes as fast as
+     * the cluster takes it: its waits and refusals then make nobody's results stale.
+     */
+    public ClientOptions live(boolean live) {
+        this.live = live;
         return this;
     }
 

@@ -2,6 +2,7 @@ package io.starling.client;
 
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.starling.api.WriteHeaders;
 import java.lang.System.Logger.Level;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,13 @@ abstract class Loop {
     }
 
     private final @Nullable String token;
+    private final boolean live;
     private long tickedNanos;
     private long awakeSinceNanos;
 
     Loop(ClientOptions options) {
         this.token = options.token;
+        this.live = options.live;
     }
 
     /** Nanoseconds since this loop was made. Any thread may ask. */
@@ -85,6 +88,9 @@ abstract class Loop {
         var headers = new Metadata();
         if (token != null) {
             headers.put(AUTHORIZATION, "Bearer " + token);
+        }
+        if (!live) {
+            headers.put(WriteHeaders.LIVE, "false");
         }
         return headers;
     }

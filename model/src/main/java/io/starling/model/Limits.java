@@ -51,6 +51,9 @@ public final class Limits {
     /** One line of an HTTP write. The body may have any length. */
     public static final int WRITE_LINE_BYTES = 1 << 20;
 
+    /** The least patience that a gRPC write stream may declare, in milliseconds. */
+    public static final int LEAST_PATIENCE_MS = 20;
+
     /** The heap is divided by this to give the bytes that a node buffers for all its callers together. */
     public static final int HEAP_PARTS = 3;
 

@@ -57,7 +57,7 @@ public final class ReplayCommand implements Callable<Integer> {
             }
             return 0;
         }
-        try (var client = server.connect()) {
+        try (var client = server.connect(factor <= 1)) {
             System.out.println(new Player(client, factor, Output.progress()).play(steps));
         }
         return 0;

@@ -34,7 +34,7 @@ public final class RestoreCommand implements Callable<Integer> {
         BackupFile.Summary summary = BackupFile.read(file, part -> {});
         System.out.println(file + " is whole: " + summary.objects() + " objects at snapshot " + summary.snapshot());
         if (!checkOnly) {
-            try (var client = server.connect()) {
+            try (var client = server.connect(false)) {
                 System.out.println("Restored: " + Backups.restore(client, file, summary, addMarks, Output.progress()));
             }
         }

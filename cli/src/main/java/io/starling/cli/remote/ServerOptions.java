@@ -49,7 +49,12 @@ final class ServerOptions {
 
     /** A client for long work. Fails now if the cluster does not answer, instead of waiting for it without a word. */
     StarlingClient connect() {
-        var client = StarlingClient.connect(options().retryFor(Duration.ofSeconds(30)));
+        return connect(true);
+    }
+
+    /** @param live false for writes that go as fast as the cluster takes them */
+    StarlingClient connect(boolean live) {
+        var client = StarlingClient.connect(options().live(live).retryFor(Duration.ofSeconds(30)));
         try {
             await(client.status());
             return client;

@@ -1,6 +1,5 @@
 package io.starling.cli.formats;
 
-import io.netty.channel.EventLoopGroup;
 import io.starling.api.v1.ExportPart;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
@@ -10,7 +9,6 @@ import io.starling.cluster.node.Node;
 import io.starling.server.api.Access;
 import io.starling.server.api.ApiServer;
 import io.starling.server.disk.DataFolder;
-import io.starling.server.net.Sockets;
 import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
@@ -20,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** A cluster of one node in this process. A folder serves only one name, so that is fixed, and nothing listens there. */
 final class FixtureNode implements AutoCloseable {
@@ -30,7 +27,6 @@ final class FixtureNode implements AutoCloseable {
     final StarlingClient client;
     private final DataFolder folder;
     private final ThreadPlatform platform;
-    private final EventLoopGroup loop = Sockets.newGroup("fixture-api", 1);
     private final ApiServer server;
 
     FixtureNode(Path data) throws IOException {
@@ -43,7 +39,7 @@ final class FixtureNode implements AutoCloseable {
                 NAME, List.of(NAME), "127.0.0.1:7000", "machine", "", 1, EnumSet.allOf(NodeSettings.Role.class));
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = ApiServer.start(
-                Node.start(settings, platform).ports().orElseThrow(), anyPort, Access.open(), null, loop, () -> "");
+                Node.start(settings, platform).ports().orElseThrow(), anyPort, Access.open(), null, 1, () -> "");
         client = StarlingClient.connect(
                 ClientOptions.servers("127.0.0.1:" + server.address().getPort())
                         .pinned(true)
@@ -66,7 +62,6 @@ final class FixtureNode implements AutoCloseable {
     public void close() throws IOException {
         client.close();
         server.close();
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         platform.close();
         folder.close();
     }

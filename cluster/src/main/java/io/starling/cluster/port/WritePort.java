@@ -13,11 +13,22 @@ public interface WritePort {
      * Checks and packs the writes on the caller's thread, after which their bytes may change. Replies exactly once, on
      * any thread, with an encoded {@link WriteReply}. Requests from one thread reach each shard in order.
      */
-    void write(Writes writes, Consumer<ByteString> reply);
+    void write(Writes writes, Arrival arrival, Consumer<ByteString> reply);
 
-    default void write(WriteRequest request, Consumer<WriteReply> reply) {
-        write(Writes.of(request), encoded -> reply.accept(Encodings.parse(WriteReply.parser(), encoded)));
+    default void write(WriteRequest request, Arrival arrival, Consumer<WriteReply> reply) {
+        write(Writes.of(request), arrival, encoded -> reply.accept(Encodings.parse(WriteReply.parser(), encoded)));
     }
+
+    /** For live writes that have not waited anywhere. */
+    default void write(WriteRequest request, Consumer<WriteReply> reply) {
+        write(request, Arrival.live(nanos()), reply);
+    }
+
+    /** The clock of arrivals. Any thread may read it. */
+    long nanos();
+
+    /** Says where writes wait from now on. Until then they wait nowhere, so call it before a port is bound. */
+    void attach(Intake intake);
 
     /** Looks up a valid id, at a snapshot that covers every write acknowledged before the call. */
     void get(String id, Reply<GetReply> reply);

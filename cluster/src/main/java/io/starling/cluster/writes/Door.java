@@ -1,9 +1,9 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.port.Arrival;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.Queue;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,12 @@ final class Door {
     /** Long enough for the leader to hear of a refusal. */
     private static final long SHEDDING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private final Set<Ticket> open = new LinkedHashSet<>();
+    /** How many live requests are open, by the newest snapshot that had been heard of when they may have arrived. */
+    private final TreeMap<Long, Integer> open = new TreeMap<>();
+
+    /** Snapshots by when they were heard of, from the newest that no unread write is older than. */
+    private final TreeMap<Long, Long> heard = new TreeMap<>();
+
     private final Queue<Served> unindexed = new ArrayDeque<>();
     private final RowLimit limit;
     private long newestSnapshot;
@@ -53,19 +58,27 @@ final class Door {
 
     Door(long nowNanos) {
         limit = new RowLimit(nowNanos);
+        heard.put(Long.MIN_VALUE, 0L);
     }
 
     /** Returns null for overload. A request's own size never keeps it out, or a large one could wait for ever. */
-    synchronized @Nullable Ticket admit(int writes, long nowNanos) {
+    synchronized @Nullable Ticket admit(int writes, Arrival arrival, long nowNanos) {
         offered += writes;
-        if (rows >= limit.rows(nowNanos) || bytes >= MOST_BYTES) {
-            shedding = true;
-            refusedNanos = nowNanos;
+        boolean live = arrival.kind() == Arrival.Kind.LIVE;
+        if (arrival.refusal().isPresent() || rows >= limit.rows(nowNanos) || bytes >= MOST_BYTES) {
+            if (live || arrival.kind() == Arrival.Kind.OVERDUE) {
+                shedding = true;
+                refusedNanos = nowNanos;
+            }
             return null;
         }
-        var ticket = new Ticket(nowNanos, newestSnapshot, writes + ROWS_PER_REQUEST);
+        long known = live
+                ? heard.floorEntry(Math.max(arrival.earliestNanos(), heard.firstKey()))
+                        .getValue()
+                : Long.MAX_VALUE;
+        var ticket = new Ticket(nowNanos, known, writes + ROWS_PER_REQUEST);
         rows += ticket.rows;
-        open.add(ticket);
+        open.merge(known, 1, Integer::sum);
         return ticket;
     }
 
@@ -89,12 +102,17 @@ final class Door {
 
     /** None of the request's writes can apply at a later snapshot any more. */
     synchronized void onSettled(Ticket ticket) {
-        open.remove(ticket);
+        open.computeIfPresent(ticket.newestSnapshot, (snapshot, count) -> count == 1 ? null : count - 1);
     }
 
     /** The newest snapshot such that every request that arrived before it was heard of is settled. */
     synchronized long settled() {
-        return open.isEmpty() ? newestSnapshot : open.iterator().next().newestSnapshot;
+        return Math.min(heard.firstEntry().getValue(), open.isEmpty() ? Long.MAX_VALUE : open.firstKey());
+    }
+
+    /** Every live request that reached the machine before this time has come to the door. */
+    synchronized void onHanded(long handedNanos) {
+        heard.headMap(heard.floorKey(Math.max(handedNanos, heard.firstKey()))).clear();
     }
 
     synchronized boolean shedding() {
@@ -124,6 +142,7 @@ final class Door {
             servedRows = 0;
         }
         newestSnapshot = snapshot;
+        heard.put(nowNanos, snapshot);
         long finished = 0;
         long leastWaitNanos = Long.MAX_VALUE;
         while (!unindexed.isEmpty() && unindexed.element().snapshot <= indexedSnapshot) {

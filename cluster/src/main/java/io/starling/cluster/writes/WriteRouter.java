@@ -10,6 +10,8 @@ import io.starling.cluster.env.Lease;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.Pacer;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
@@ -52,6 +54,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final List<Exporter> exporters = new ArrayList<>();
     private final Accounts accounts;
     private WritesReport reported = WritesReport.getDefaultInstance();
+    private volatile @Nullable Intake intake;
     private long admission;
     private int gateways;
     private boolean sendDue;
@@ -72,7 +75,17 @@ public final class WriteRouter implements Actor, WritePort {
     }
 
     @Override
-    public void write(Writes request, Consumer<ByteString> reply) {
+    public long nanos() {
+        return env.nanos();
+    }
+
+    @Override
+    public void attach(Intake next) {
+        intake = next;
+    }
+
+    @Override
+    public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
         int count = request.count();
         if (count == 0) {
             reply.accept(new EncodedReply(request).finish());
@@ -80,12 +93,13 @@ public final class WriteRouter implements Actor, WritePort {
         }
         long nowNanos = env.nanos();
         Optional<String> outage = lease.refusal(nowNanos);
-        Door.Ticket ticket = outage.isPresent() ? null : door.admit(count, nowNanos);
+        Door.Ticket ticket = outage.isPresent() ? null : door.admit(count, arrival, nowNanos);
         if (ticket == null) {
             accounts.refused.accept(count);
             reply.accept(EncodedReply.refusal(
                     request,
-                    outage.orElse("The cluster is overloaded. Send the writes again after the delay."),
+                    outage.or(arrival::refusal)
+                            .orElse("The cluster is overloaded. Send the writes again after the delay."),
                     outage.isPresent() ? UNAVAILABLE_RETRY_MS : PackedRequest.RETRY_AFTER_MS));
             return;
         }
@@ -184,7 +198,10 @@ public final class WriteRouter implements Actor, WritePort {
     private void onCut(Cut cut) {
         lease.onCut(cut);
         news.onCut(cut);
-        door.onCut(cut.getSnapshot(), cut.getIndexed(), env.nanos());
+        long nowNanos = env.nanos();
+        door.onCut(cut.getSnapshot(), cut.getIndexed(), nowNanos);
+        Intake sockets = intake;
+        door.onHanded(sockets == null ? nowNanos : sockets.handedNanos());
         accounts.openRows.accept((double) door.rows());
         lookups.advance();
     }

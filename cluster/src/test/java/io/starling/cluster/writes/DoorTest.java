@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.port.Arrival;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
@@ -36,8 +37,9 @@ class DoorTest {
             }
             nowNanos += MILLI;
             door.onCut(nowNanos, reportedSnapshot == 0 ? nowNanos : reportedSnapshot, nowNanos);
+            door.onHanded(nowNanos);
             for (int j = 0; j < offered; j++) {
-                Door.Ticket ticket = door.admit(ROWS, nowNanos);
+                Door.Ticket ticket = door.admit(ROWS, Arrival.live(nowNanos), nowNanos);
                 if (ticket == null) {
                     refused++;
                 } else {

@@ -4,7 +4,6 @@ import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -13,7 +12,7 @@ import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.http.HttpApi;
-import io.starling.server.net.Sockets;
+import io.starling.server.api.intake.Loops;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
@@ -38,9 +37,11 @@ public final class ApiServer implements AutoCloseable {
 
     private final Server server;
     private final SharedPort port;
+    private final Loops loops;
     private final ExecutorService workers;
 
-    private ApiServer(Server server, SharedPort port, ExecutorService workers) {
+    private ApiServer(Server server, SharedPort port, Loops loops, ExecutorService workers) {
+        this.loops = loops;
         this.server = server;
         this.port = port;
         this.workers = workers;
@@ -50,18 +51,18 @@ public final class ApiServer implements AutoCloseable {
      * Returns once the port is bound.
      *
      * @param tls offers {@code http/1.1} before {@code h2}, since HTTP/2 is for gRPC alone
-     * @param group event loops made by {@link Sockets}, which stay the caller's to shut down
+     * @param threads how many event loops share the connections
      */
     public static ApiServer start(
             Ports ports,
             InetSocketAddress address,
             Access access,
             @Nullable SslContext tls,
-            EventLoopGroup group,
+            int threads,
             Supplier<String> metricsText)
             throws IOException {
         long bufferBytes = Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS;
-        return start(ports, address, access, tls, group, metricsText, bufferBytes, Limits.CONNECTIONS);
+        return start(ports, address, access, tls, threads, metricsText, bufferBytes, Limits.CONNECTIONS);
     }
 
     static ApiServer start(
@@ -69,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
             InetSocketAddress address,
             Access access,
             @Nullable SslContext tls,
-            EventLoopGroup group,
+            int threads,
             Supplier<String> metricsText,
             long bufferBytes,
             int mostConnections)
@@ -86,10 +87,12 @@ public final class ApiServer implements AutoCloseable {
         Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes);
         HttpApi http = new HttpApi(ports, access, memory, workers, metricsText);
         SharedPort port = new SharedPort(tls, mostConnections, http::install);
+        Loops loops = new Loops(threads, ports.writes()::nanos);
+        ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
-                .channelType(Sockets.PUBLIC_LISTENER)
-                .bossEventLoopGroup(group)
-                .workerEventLoopGroup(group)
+                .channelFactory(loops.listeners())
+                .bossEventLoopGroup(loops.acceptor())
+                .workerEventLoopGroup(loops)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 // gRPC's own pool frees a chunk whenever it is empty, and would map a new one for nearly every large
                 // frame.
@@ -106,7 +109,7 @@ public final class ApiServer implements AutoCloseable {
                 .permitKeepAliveTime(500, TimeUnit.MILLISECONDS)
                 .permitKeepAliveWithoutCalls(true);
         new GrpcService(ports, access, memory, workers).addTo(builder);
-        return new ApiServer(builder.build().start(), port, workers);
+        return new ApiServer(builder.build().start(), port, loops, workers);
     }
 
     public InetSocketAddress address() {
@@ -118,6 +121,7 @@ public final class ApiServer implements AutoCloseable {
     public void close() {
         server.shutdownNow();
         port.hangUp();
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
         workers.shutdown();
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import io.grpc.Attributes;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.InternalProtocolNegotiator;
@@ -16,6 +17,8 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.starling.server.api.grpc.GrpcService;
+import io.starling.server.api.intake.Connection;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -113,7 +116,11 @@ final class SharedPort implements InternalProtocolNegotiator.ProtocolNegotiator 
             ChannelPipeline pipeline = context.pipeline();
             if (isGrpc) {
                 pipeline.addAfter(context.name(), null, grpc.newHandler(grpcHandler));
-                context.fireUserEventTriggered(InternalProtocolNegotiationEvent.getDefault());
+                context.fireUserEventTriggered(InternalProtocolNegotiationEvent.withAttributes(
+                        InternalProtocolNegotiationEvent.getDefault(),
+                        Attributes.newBuilder()
+                                .set(GrpcService.CONNECTION, (Connection) context.channel())
+                                .build()));
             } else {
                 InternalWriteBufferingAndExceptionHandlerUtils.writeBufferingAndRemove(context.channel());
                 http.accept(pipeline);

@@ -35,7 +35,7 @@ public final class Sockets {
 
     private Sockets() {}
 
-    /** Loops for the public ports. */
+    /** Loops for the metrics port. */
     public static EventLoopGroup newGroup(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());

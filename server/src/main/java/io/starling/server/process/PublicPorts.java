@@ -26,7 +26,8 @@ final class PublicPorts {
     private final @Nullable SslContext tls;
     private final Access access;
     private final NodeMetrics metrics = new NodeMetrics();
-    private final EventLoopGroup loops;
+    private final int apiThreads;
+    private @Nullable EventLoopGroup metricsLoop;
     private @Nullable ApiServer api;
 
     PublicPorts(NodeConfig config, @Nullable Tls tls) throws IOException {
@@ -34,7 +35,7 @@ final class PublicPorts {
         this.tls = tls == null ? null : tls.fromClients();
         Optional<Path> tokens = config.security().tokensFile();
         access = tokens.isPresent() ? Access.fromFile(tokens.get()) : Access.open();
-        loops = Sockets.newGroup("public", Math.max(1, Math.min(MOST_THREADS, config.cores() / CORES_PER_THREAD)));
+        apiThreads = Math.max(1, Math.min(MOST_THREADS, config.cores() / CORES_PER_THREAD));
     }
 
     Meters metersOf(String actor) {
@@ -45,13 +46,14 @@ final class PublicPorts {
         if (ports.isPresent()) {
             InetSocketAddress address = listeners.api().orElseThrow();
             try {
-                api = ApiServer.start(ports.get(), address, access, tls, loops, metrics::text);
+                api = ApiServer.start(ports.get(), address, access, tls, apiThreads, metrics::text);
             } catch (IOException e) {
                 throw Sockets.cannotListen(address, e);
             }
         }
         if (listeners.metrics().isPresent()) {
-            MetricsPort.listen(listeners.metrics().get(), loops, tls, access, metrics::text);
+            metricsLoop = Sockets.newGroup("metrics", 1);
+            MetricsPort.listen(listeners.metrics().get(), metricsLoop, tls, access, metrics::text);
         }
     }
 
@@ -59,6 +61,8 @@ final class PublicPorts {
         if (api != null) {
             api.close();
         }
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
+        if (metricsLoop != null) {
+            metricsLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
+        }
     }
 }

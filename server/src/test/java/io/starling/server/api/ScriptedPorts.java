@@ -13,6 +13,8 @@ import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
@@ -25,6 +27,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A cluster that applies every write, and whose answers and frames the test writes itself. */
@@ -34,6 +37,12 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final BlockingQueue<Subscriber> subscribers = new LinkedBlockingQueue<>();
     final BlockingQueue<WatchRequest> watchRequests = new LinkedBlockingQueue<>();
     final CountDownLatch streamClosed = new CountDownLatch(1);
+    final AtomicLong nowNanos = new AtomicLong();
+    volatile Intake intake;
+
+    /** Gets each request's first sequence number. */
+    volatile BiConsumer<Long, Arrival> onWrite = (seq, arrival) -> {};
+
     volatile Executor acknowledger = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
     volatile long answerHeldBytes;
@@ -45,11 +54,24 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     }
 
     @Override
-    public void write(Writes request, Consumer<ByteString> reply) {
+    public long nanos() {
+        return nowNanos.get();
+    }
+
+    @Override
+    public void attach(Intake attached) {
+        intake = attached;
+    }
+
+    @Override
+    public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
         var applied = WriteReply.newBuilder().setNumber(request.number());
         var write = new WriteFields();
         request.forEach((index, bytes, from, to) -> applied.addOutcomes(Outcome.APPLIED)
                 .addSnapshots(write.read(bytes, from, to).getSeq()));
+        if (request.count() > 0) {
+            onWrite.accept(applied.getSnapshots(0), arrival);
+        }
         writes.addAndGet(request.count());
         acknowledger.execute(() -> {
             acknowledged.addAndGet(applied.getOutcomesCount());

@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.starling.cluster.port.Ports;
-import io.starling.server.net.Sockets;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,9 +21,8 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
-/** The public port on loopback with one event loop, and ways to call it. */
+/** The public port on loopback, and ways to call it. */
 final class Served implements AutoCloseable {
     /** Only a broken test waits this long. */
     static final int PATIENCE_SECONDS = 60;
@@ -34,7 +31,6 @@ final class Served implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     final int port;
-    private final EventLoopGroup loop = Sockets.newGroup("test-api", 1);
     private final ApiServer server;
     private final List<ManagedChannel> channels = new ArrayList<>();
 
@@ -43,8 +39,17 @@ final class Served implements AutoCloseable {
     }
 
     Served(Ports ports, Access access, SslContext tls, long bufferBytes, int connections) throws IOException {
+        this(ports, access, tls, bufferBytes, connections, 1);
+    }
+
+    Served(Ports ports, int loops) throws IOException {
+        this(ports, Access.open(), null, 64 << 20, 1000, loops);
+    }
+
+    private Served(Ports ports, Access access, SslContext tls, long bufferBytes, int connections, int loops)
+            throws IOException {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        server = ApiServer.start(ports, address, access, tls, loop, () -> "up 1\n", bufferBytes, connections);
+        server = ApiServer.start(ports, address, access, tls, loops, () -> "up 1\n", bufferBytes, connections);
         port = server.address().getPort();
     }
 
@@ -103,7 +108,6 @@ final class Served implements AutoCloseable {
     public void close() {
         channels.forEach(ManagedChannel::shutdownNow);
         server.close();
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     /** An open {@code /v1/watch}. */

@@ -9,7 +9,9 @@ import io.grpc.StatusRuntimeException;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,10 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
 
     /** Called once, when the call is over for whatever reason. */
     void release() {}
+
+    final Connection connection() {
+        return Objects.requireNonNull(call.getAttributes().get(GrpcService.CONNECTION));
+    }
 
     final void requestNext() {
         call.request(1);

@@ -2,6 +2,7 @@ package io.starling.server.api.grpc;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerBuilder;
@@ -15,11 +16,13 @@ import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.cluster.port.Ports;
+import io.starling.model.BadInput;
 import io.starling.model.WriteRules;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.intake.Connection;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -28,6 +31,9 @@ import java.util.function.Supplier;
 
 /** The methods of {@code starling.v1.Starling}, each with the role that it needs. */
 public final class GrpcService {
+    /** Every call's transport must have it. */
+    public static final Attributes.Key<Connection> CONNECTION = Attributes.Key.create("connection");
+
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -59,23 +65,23 @@ public final class GrpcService {
                         StarlingGrpc.getWriteMethod(),
                         WriteCall::read,
                         Role.WRITE,
-                        (call, roles) -> new WriteCall(call, memory, ports.writes(), roles)))
+                        (call, headers) -> new WriteCall(call, memory, ports.writes(), rolesOf(headers), headers)))
                 .addMethod(method(
                         StarlingGrpc.getQueryMethod(),
                         Role.READ,
-                        (call, roles) -> new QueryCall(call, memory, ports.queries(), workers)))
+                        (call, headers) -> new QueryCall(call, memory, ports.queries(), workers)))
                 .addMethod(method(
                         StarlingGrpc.getAskMethod(),
                         Role.READ,
-                        (call, roles) -> new AskCall(call, memory, ports.queries())))
+                        (call, headers) -> new AskCall(call, memory, ports.queries())))
                 .addMethod(method(
                         StarlingGrpc.getWatchMethod(),
                         Role.READ,
-                        (call, roles) -> new WatchCall(call, memory).open(ports.queries())))
+                        (call, headers) -> new WatchCall(call, memory).open(ports.queries())))
                 .addMethod(method(
                         StarlingGrpc.getExportMethod(),
                         Role.ADMIN,
-                        (call, roles) -> new ExportCall(call, memory, ports.writes(), workers)))
+                        (call, headers) -> new ExportCall(call, memory, ports.writes(), workers)))
                 .addMethod(unary(StarlingGrpc.getGetMethod(), Role.READ, this::get))
                 .addMethod(unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status))
                 .addMethod(unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain))
@@ -106,7 +112,7 @@ public final class GrpcService {
 
     private <T> ServerMethodDefinition<Supplier<T>, ByteString> unary(
             MethodDescriptor<T, ?> method, Role role, BiConsumer<T, Call<?>> answerer) {
-        return method(method, role, (call, roles) -> new SingleCall<>(call, memory) {
+        return method(method, role, (call, headers) -> new SingleCall<>(call, memory) {
             @Override
             void answer(T request) {
                 answerer.accept(request, this);
@@ -115,7 +121,7 @@ public final class GrpcService {
     }
 
     private <T> ServerMethodDefinition<Supplier<T>, ByteString> method(
-            MethodDescriptor<T, ?> method, Role role, BiFunction<ServerCall<?, ByteString>, Set<Role>, Call<T>> start) {
+            MethodDescriptor<T, ?> method, Role role, BiFunction<ServerCall<?, ByteString>, Metadata, Call<T>> start) {
         return method(method, method::parseRequest, role, start);
     }
 
@@ -123,7 +129,7 @@ public final class GrpcService {
             MethodDescriptor<?, ?> method,
             Guarded.Reader<T> reader,
             Role role,
-            BiFunction<ServerCall<?, ByteString>, Set<Role>, Call<T>> start) {
+            BiFunction<ServerCall<?, ByteString>, Metadata, Call<T>> start) {
         // The type does not show on the wire. gRPC keeps a single request back until the client's side closes, where
         // nothing would count its bytes, so every method is served as a stream.
         MethodDescriptor<Supplier<T>, ByteString> encoded = method.toBuilder(
@@ -131,16 +137,29 @@ public final class GrpcService {
                 .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
                 .build();
         return ServerMethodDefinition.create(encoded, (call, headers) -> {
-            Set<Role> roles = authority.rolesOf(headers.get(AUTHORIZATION));
+            Set<Role> roles = rolesOf(headers);
             if (!roles.contains(role)) {
                 Status status = roles.isEmpty() ? Status.UNAUTHENTICATED : Status.PERMISSION_DENIED;
-                call.close(status.withDescription(Authority.denial(roles, role)), new Metadata());
-                return new ServerCall.Listener<>() {};
+                return refuse(call, status.withDescription(Authority.denial(roles, role)));
             }
-            Call<T> started = start.apply(call, roles);
+            Call<T> started;
+            try {
+                started = start.apply(call, headers);
+            } catch (BadInput bad) {
+                return refuse(call, Status.INVALID_ARGUMENT.withDescription(bad.getMessage()));
+            }
             Arrivals.OF_CALL.get().whenFull(reason -> started.fail(Status.RESOURCE_EXHAUSTED, reason));
             started.requestNext();
             return started;
         });
+    }
+
+    private Set<Role> rolesOf(Metadata headers) {
+        return authority.rolesOf(headers.get(AUTHORIZATION));
+    }
+
+    private static <T> ServerCall.Listener<T> refuse(ServerCall<?, ?> call, Status status) {
+        call.close(status, new Metadata());
+        return new ServerCall.Listener<>() {};
     }
 }

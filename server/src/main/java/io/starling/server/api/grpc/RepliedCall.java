@@ -9,7 +9,17 @@ import java.util.function.Consumer;
 abstract class RepliedCall<T> extends Call<T> {
     private static final int MOST_WAITING_BYTES = 8 << 20;
 
+    enum Pause {
+        NONE,
+        /** The node has not answered enough. */
+        UNANSWERED,
+        /** The client has not read enough. */
+        UNREAD
+    }
+
     private final int mostUnanswered;
+    private Pause lastPause = Pause.NONE;
+    private long pauses;
     private int unanswered;
     private boolean paused;
     private boolean halfClosed;
@@ -32,15 +42,34 @@ abstract class RepliedCall<T> extends Call<T> {
     final void take(T message) {
         start(message);
         synchronized (this) {
-            paused = true;
+            if (!hasRoom()) {
+                paused = true;
+                pauses++;
+                lastPause = unanswered < mostUnanswered ? Pause.UNREAD : Pause.UNANSWERED;
+                return;
+            }
         }
-        drained();
+        requestNext();
+    }
+
+    /** Why the message that is being started has waited in gRPC's buffers. */
+    final Pause waitedFor() {
+        return lastPause;
     }
 
     @Override
     final void drained() {
         if (resumes()) {
-            requestNext();
+            connection().eventLoop().execute(this::resume);
+        }
+    }
+
+    /** On the event loop, gRPC hands over all that it has buffered before the request for more returns. */
+    private void resume() {
+        long pausesBefore = pauses;
+        requestNext();
+        if (pauses == pausesBefore) {
+            lastPause = Pause.NONE;
         }
     }
 
@@ -66,8 +95,12 @@ abstract class RepliedCall<T> extends Call<T> {
     }
 
     private synchronized boolean resumes() {
-        boolean resumes = paused && !isClosed() && unanswered < mostUnanswered && waitingBytes() < MOST_WAITING_BYTES;
+        boolean resumes = paused && !isClosed() && hasRoom();
         paused &= !resumes;
         return resumes;
+    }
+
+    private boolean hasRoom() {
+        return unanswered < mostUnanswered && waitingBytes() < MOST_WAITING_BYTES;
     }
 }

@@ -1,19 +1,28 @@
 package io.starling.server.api.grpc;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.KnownLength;
+import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Write;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
+import io.starling.model.BadInput;
+import io.starling.model.Limits;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.intake.Writer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** A stream of writes. */
 final class WriteCall extends RepliedCall<Writes> {
@@ -33,11 +42,35 @@ final class WriteCall extends RepliedCall<Writes> {
 
     private final WritePort writes;
     private final Set<Role> roles;
+    private final Writer writer;
 
-    WriteCall(ServerCall<?, ByteString> call, Budget budget, WritePort writes, Set<Role> roles) {
+    WriteCall(ServerCall<?, ByteString> call, Budget budget, WritePort writes, Set<Role> roles, Metadata headers) {
         super(call, budget, MOST_UNANSWERED);
         this.writes = writes;
         this.roles = roles;
+        writer = new Writer(connection(), isLive(headers), patienceNanos(headers));
+    }
+
+    private static boolean isLive(Metadata headers) {
+        String live = Objects.requireNonNullElse(headers.get(WriteHeaders.LIVE), "true");
+        if (!live.equals("true") && !live.equals("false")) {
+            throw BadInput.of("%s must be true or false, not %s", WriteHeaders.LIVE.name(), BadInput.quote(live));
+        }
+        return live.equals("true");
+    }
+
+    private static long patienceNanos(Metadata headers) {
+        String text = headers.get(WriteHeaders.PATIENCE_MS);
+        if (text == null) {
+            return Writer.ENDLESS_PATIENCE;
+        }
+        Integer ms = Ints.tryParse(text);
+        if (ms == null || ms < Limits.LEAST_PATIENCE_MS) {
+            throw BadInput.of(
+                    "%s must be a whole number from %d, not %s",
+                    WriteHeaders.PATIENCE_MS.name(), Limits.LEAST_PATIENCE_MS, BadInput.quote(text));
+        }
+        return TimeUnit.MILLISECONDS.toNanos(ms);
     }
 
     /** The request is valid until this thread reads the next. */
@@ -55,7 +88,22 @@ final class WriteCall extends RepliedCall<Writes> {
         if (!roles.contains(Role.ADMIN) && request.mentions(Write.Op.RESTORE)) {
             fail(Status.PERMISSION_DENIED, "RESTORE: " + Authority.denial(roles, Role.ADMIN));
         } else {
-            writes.write(request, expectReply(request.count() + REQUEST_WEIGHT));
+            writes.write(request, arrival(), expectReply(request.count() + REQUEST_WEIGHT));
         }
+    }
+
+    @Override
+    void release() {
+        writer.close();
+    }
+
+    /** Nobody has waited for what stood in a paused call's buffers, so it must not apply behind fresh results. */
+    private Arrival arrival() {
+        Arrival arrival = writer.arrival();
+        if (waitedFor() == Pause.NONE || !writer.isLive()) {
+            return arrival;
+        }
+        return new Arrival(
+                arrival.earliestNanos(), waitedFor() == Pause.UNREAD ? Arrival.Kind.OBSTRUCTED : Arrival.Kind.OVERDUE);
     }
 }

@@ -1,9 +1,13 @@
 package io.starling.server.api.http;
 
+import io.starling.cluster.port.Arrival;
 import java.io.IOException;
 
 /** Takes a request's body, on its exchange's lane. */
 interface Body {
+    /** Says how the next chunk or the end came, if the body holds writes. */
+    default void arriving(Arrival arrival) {}
+
     void chunk(byte[] bytes) throws IOException;
 
     void end() throws IOException;

@@ -1,18 +1,16 @@
 package io.starling.server.api.http;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.intake.Connection;
+import io.starling.server.api.intake.Writer;
 import java.io.IOException;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +22,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
 final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
-    private static final int MOST_UNREAD_BYTES = 256 << 10;
     private static final byte[] END = new byte[0];
 
     interface Task {
@@ -35,28 +32,28 @@ final class Exchange {
         void accept(T value) throws IOException;
     }
 
-    final Channel channel;
+    final Connection channel;
     final HttpRequest request;
     final Response response;
     final Budget.Account memory;
 
     private final Executor workers;
     private final Executor lane;
-    private final Runnable changed;
-    private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
-    private final AtomicInteger unreadBytes = new AtomicInteger();
+    private final @Nullable Writer writer;
+    private final BodyQueue chunks;
     private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
     private @Nullable Body body;
     private boolean sent;
     private boolean received;
 
     /** @param changed runs on the event loop when the response has left, or there is room for more of the body */
-    Exchange(Channel channel, HttpRequest request, Budget budget, Executor workers, Runnable changed) {
+    Exchange(Connection channel, HttpRequest request, Budget budget, Executor workers, Runnable changed) {
         this.channel = channel;
         this.request = request;
         this.workers = workers;
-        this.changed = changed;
         memory = budget.open();
+        writer = WriteBody.writerOf(channel, request);
+        chunks = new BodyQueue(channel, writer, memory, changed);
         lane = MoreExecutors.newSequentialExecutor(workers);
         response = new Response(channel, request, () -> {
             sent = true;
@@ -141,20 +138,26 @@ final class Exchange {
     }
 
     private void feed() throws IOException {
-        for (Body reader = body; !chunks.isEmpty() && (reader == null || reader.hungry()); ) {
-            byte[] chunk = chunks.remove();
-            int before = unreadBytes.getAndAdd(-chunk.length);
-            if (before >= MOST_UNREAD_BYTES && before - chunk.length < MOST_UNREAD_BYTES) {
-                channel.eventLoop().execute(changed);
-            }
-            if (reader != null && chunk.length == 0) {
-                reader.end();
-            } else if (reader != null) {
-                reader.chunk(chunk);
+        BodyQueue.Chunk chunk;
+        while ((body == null || body.hungry()) && (chunk = chunks.take()) != null) {
+            if (body != null) {
+                pass(chunk, body);
             }
         }
         if (body != null && !response.isEnded()) {
             body.lull();
+        }
+        chunks.onHanded();
+    }
+
+    private static void pass(BodyQueue.Chunk chunk, Body reader) throws IOException {
+        if (chunk.arrival() != null) {
+            reader.arriving(chunk.arrival());
+        }
+        if (chunk.bytes().length == 0) {
+            reader.end();
+        } else {
+            reader.chunk(chunk.bytes());
         }
     }
 
@@ -166,7 +169,6 @@ final class Exchange {
             return;
         }
         if (bytes.length > 0) {
-            unreadBytes.addAndGet(bytes.length);
             chunks.add(bytes);
         }
         if (last) {
@@ -180,8 +182,15 @@ final class Exchange {
         run(() -> {});
     }
 
+    /** What waits behind a response that its client does not read is late by the client's own doing. */
+    void onUnwritable() {
+        if (writer != null && received) {
+            writer.close();
+        }
+    }
+
     boolean hasRoomForContent() {
-        return sent || unreadBytes.get() < MOST_UNREAD_BYTES;
+        return sent || received || !chunks.isFull();
     }
 
     boolean isReceived() {
@@ -193,6 +202,10 @@ final class Exchange {
     }
 
     void close() {
+        if (writer != null) {
+            writer.close();
+        }
+        chunks.abandon();
         response.wake();
         memory.close();
         over.complete(null);

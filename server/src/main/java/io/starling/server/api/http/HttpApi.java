@@ -11,6 +11,7 @@ import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.intake.Connection;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -40,6 +41,6 @@ public final class HttpApi {
                         .setMaxHeaderSize(Limits.HEADER_BYTES)
                         .setMaxChunkSize(LineOutput.PIECE_BYTES)),
                 new HttpResponseEncoder(),
-                new HttpConnection(routes, memory, workers));
+                new HttpConnection((Connection) pipeline.channel(), routes, memory, workers));
     }
 }

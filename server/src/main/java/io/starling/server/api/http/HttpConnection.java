@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** How long a client may go on sending after its last answer. A close with unread input would lose the answer. */
     private static final int LINGER_SECONDS = 10;
 
+    private final Connection channel;
     private final Routes routes;
     private final Budget budget;
     private final Executor workers;
@@ -34,7 +36,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean inputEnded;
     private boolean lingering;
 
-    HttpConnection(Routes routes, Budget budget, Executor workers) {
+    HttpConnection(Connection channel, Routes routes, Budget budget, Executor workers) {
+        this.channel = channel;
         this.routes = routes;
         this.budget = budget;
         this.workers = workers;
@@ -54,6 +57,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (exchange != null && context.channel().isWritable()) {
             exchange.onWritable();
+        } else if (exchange != null) {
+            exchange.onUnwritable();
         }
     }
 
@@ -90,10 +95,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(part);
             }
         }
+        if (exchange != null && !channel.isWritable()) {
+            exchange.onUnwritable();
+        }
+        channel.setReading(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
         if (!inputEnded) {
-            boolean room = ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent());
-            context.channel().config().setAutoRead(room);
-        } else if (exchange == null || (exchange.isSent() && !exchange.isReceived())) {
+            return;
+        }
+        if (exchange == null || (exchange.isSent() && !exchange.isReceived())) {
             context.close();
         } else if (!exchange.isReceived()) {
             refuseBody(exchange, "the body is cut off");
@@ -127,7 +136,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void take(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest request) {
-            Exchange started = new Exchange(context.channel(), request, budget, workers, () -> advance(context));
+            Exchange started = new Exchange(channel, request, budget, workers, () -> advance(context));
             exchange = started;
             started.run(() -> routes.serve(started));
         }

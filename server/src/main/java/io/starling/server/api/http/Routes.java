@@ -82,7 +82,7 @@ final class Routes {
             return new Route(POST, Role.READ, exchange -> steer(exchange, path.substring(STREAMS.length())));
         }
         return switch (path) {
-            case "/v1/write" -> new Route(POST, Role.WRITE, this::write);
+            case WriteBody.PATH -> new Route(POST, Role.WRITE, this::write);
             case "/v1/query" -> new Route(POST, Role.READ, this::query);
             case "/v1/watch" -> new Route(POST, Role.READ, this::watch);
             case "/v1/status" -> new Route(GET, Role.STATUS, this::status);

@@ -1,12 +1,19 @@
 package io.starling.server.api.http;
 
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.WritePort;
+import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.intake.Connection;
+import io.starling.server.api.intake.Writer;
 import io.starling.server.api.json.Line;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -16,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams {@code /v1/write}: lines go to the ledger in batches as they arrive, and are answered in their order. */
 final class WriteBody implements Body {
+    static final String PATH = "/v1/write";
+
+    private static final String NOT_LIVE = "live=false";
     private static final int BATCH_LINES = 2_000;
 
     /** Half a million lines a second at 40 ms to an acknowledgement. */
@@ -40,6 +50,8 @@ final class WriteBody implements Body {
     private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
     private final WriteRequest.Builder request = WriteRequest.newBuilder();
     private Batch filling = new Batch();
+    private Arrival arriving;
+    private Arrival oldest;
     private int unansweredLines;
     private long takenLines;
     private boolean withinBudget = true;
@@ -49,10 +61,36 @@ final class WriteBody implements Body {
     WriteBody(Exchange exchange, WritePort writes, Budget disk) throws IOException {
         this.exchange = exchange;
         this.writes = writes;
+        checkParameters(exchange.request);
+        arriving = Arrival.live(writes.nanos());
+        oldest = arriving;
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this::take);
         spool = new Spool(exchange.response.type(Response.JSON_LINES), disk);
         output = new LineOutput(spool::add);
         exchange.whenOver(spool::close);
+    }
+
+    /** Tells on the event loop, before any of its body has to wait, whether a request brings writes. */
+    static @Nullable Writer writerOf(Connection connection, HttpRequest request) {
+        var uri = new QueryStringDecoder(request.uri());
+        return request.method().equals(HttpMethod.POST) && uri.rawPath().equals(PATH)
+                ? new Writer(connection, !uri.rawQuery().equals(NOT_LIVE), Writer.ENDLESS_PATIENCE)
+                : null;
+    }
+
+    private static void checkParameters(HttpRequest request) {
+        String parameters = new QueryStringDecoder(request.uri()).rawQuery();
+        if (!List.of("", "live=true", NOT_LIVE).contains(parameters)) {
+            throw BadInput.of("this path takes only ?%s, not %s", NOT_LIVE, BadInput.quote(parameters));
+        }
+    }
+
+    @Override
+    public void arriving(Arrival arrival) {
+        if (arrival.kind() != oldest.kind()) {
+            submit();
+        }
+        arriving = arrival;
     }
 
     @Override
@@ -99,6 +137,9 @@ final class WriteBody implements Body {
     }
 
     private void take(Line line) {
+        if (filling.lines.isEmpty()) {
+            oldest = arriving;
+        }
         if (line instanceof Line.Writing writing) {
             Write write = writing.write();
             request.addWrites(write);
@@ -123,7 +164,7 @@ final class WriteBody implements Body {
         unanswered.add(batch);
         unansweredLines += batch.lines.size();
         withinBudget = exchange.memory.add((long) LINE_BYTES * batch.lines.size());
-        writes.write(request.build(), reply -> exchange.run(() -> answered(batch, reply)));
+        writes.write(request.build(), oldest, reply -> exchange.run(() -> answered(batch, reply)));
         request.clear();
     }
 

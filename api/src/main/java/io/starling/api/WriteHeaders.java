@@ -1,0 +1,15 @@
+package io.starling.api;
+
+import io.grpc.Metadata;
+
+/** The metadata with which a {@code Write} call may describe its traffic. */
+public final class WriteHeaders {
+    /** {@code false} for a restore or a file's load, whose delays make no result stale. */
+    public static final Metadata.Key<String> LIVE = Metadata.Key.of("starling-live", Metadata.ASCII_STRING_MARSHALLER);
+
+    /** After so many ms the sender takes a request elsewhere, so the gateway refuses one that may have waited longer. */
+    public static final Metadata.Key<String> PATIENCE_MS =
+            Metadata.Key.of("starling-patience-ms", Metadata.ASCII_STRING_MARSHALLER);
+
+    private WriteHeaders() {}
+}

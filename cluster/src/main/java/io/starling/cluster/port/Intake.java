@@ -1,0 +1,13 @@
+package io.starling.cluster.port;
+
+/** The sockets and queues through which writes come to {@link WritePort#write}. */
+public interface Intake {
+    /**
+     * A time, by {@link WritePort#nanos}, before which every live write that reached this machine has been handed over or
+     * is bound to be refused. It never goes back. Any thread may ask, and never waits.
+     *
+     * <p>A thread that sleeps cannot vouch for its sockets, so asking also wakes those. On a quiet gateway the answer is
+     * therefore as old as the question before it.
+     */
+    long handedNanos();
+}

@@ -1,0 +1,113 @@
+package io.starling.server.api.http;
+
+import io.starling.cluster.port.Arrival;
+import io.starling.server.api.guard.Budget;
+import io.starling.server.api.intake.Backlog;
+import io.starling.server.api.intake.Connection;
+import io.starling.server.api.intake.Writer;
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Carries a request's body from its event loop to its lane, and knows how long live writes have waited in it. */
+final class BodyQueue implements Backlog {
+    private static final int ROOM_BYTES = 256 << 10;
+
+    /** As much as a gRPC stream's window, so that a live sender is held back in overload and not by a burst. */
+    private static final int LIVE_ROOM_BYTES = 4 << 20;
+
+    /** About what a chunk costs beyond its bytes. */
+    private static final int OVERHEAD_BYTES = 100;
+
+    /** An empty one ends the body. Only writes have an arrival. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Chunk(byte[] bytes, @Nullable Arrival arrival) {}
+
+    private final Connection connection;
+    private final @Nullable Writer writer;
+    private final Budget.Account memory;
+    private final Runnable onRoom;
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+
+    /** Of the live chunks that wait or are in the lane's hands, oldest first. */
+    private final ArrayDeque<Arrival> unhanded = new ArrayDeque<>();
+
+    private int takenLive;
+    private int bytes;
+    private int roomBytes;
+    private boolean full;
+
+    /** The sender has been held back since this arrival, and the lane has not run dry. */
+    private @Nullable Arrival heldBack;
+
+    /** @param onRoom runs on the event loop when a queue that was full has room again */
+    BodyQueue(Connection connection, @Nullable Writer writer, Budget.Account memory, Runnable onRoom) {
+        this.connection = connection;
+        this.writer = writer;
+        this.memory = memory;
+        this.onRoom = onRoom;
+    }
+
+    /** For the event loop, as the bytes are read. */
+    synchronized void add(byte[] piece) {
+        Arrival arrival = writer == null ? null : writer.arrival();
+        bytes += piece.length + OVERHEAD_BYTES;
+        boolean fits = memory.add((long) piece.length + OVERHEAD_BYTES);
+        roomBytes = isLive(arrival) && fits ? LIVE_ROOM_BYTES : ROOM_BYTES;
+        full = bytes >= roomBytes;
+        if (arrival != null && isLive(arrival)) {
+            // An empty socket does not show that a sender who was held back has caught up: more may be on the way.
+            if (heldBack != null && !chunks.isEmpty()) {
+                arrival = heldBack;
+            } else {
+                heldBack = full ? arrival : null;
+            }
+            unhanded.add(arrival);
+            connection.track(this);
+        }
+        chunks.add(new Chunk(piece, arrival));
+    }
+
+    synchronized boolean isFull() {
+        return full;
+    }
+
+    /** For the lane. Returns null if nothing waits. */
+    synchronized @Nullable Chunk take() {
+        Chunk chunk = chunks.poll();
+        if (chunk != null) {
+            bytes -= chunk.bytes.length + OVERHEAD_BYTES;
+            memory.give((long) chunk.bytes.length + OVERHEAD_BYTES);
+            takenLive += isLive(chunk.arrival) ? 1 : 0;
+            if (full && bytes < roomBytes) {
+                full = false;
+                connection.eventLoop().execute(onRoom);
+            }
+        }
+        return chunk;
+    }
+
+    /** The whole lines in what was taken have gone to the gateway. */
+    synchronized void onHanded() {
+        for (; takenLive > 0; takenLive--) {
+            unhanded.poll();
+        }
+    }
+
+    /** Nothing more will be taken. */
+    synchronized void abandon() {
+        chunks.clear();
+        unhanded.clear();
+    }
+
+    @Override
+    public synchronized OptionalLong waitingSince(long polledNanos) {
+        return unhanded.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(unhanded.element().earliestNanos());
+    }
+
+    private static boolean isLive(@Nullable Arrival arrival) {
+        return arrival != null && arrival.kind() == Arrival.Kind.LIVE;
+    }
+}

@@ -1,0 +1,132 @@
+package io.starling.server.api.intake;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A caller's socket, which knows how long its bytes may have waited. The methods that it adds are for its loop alone.
+ *
+ * <p>A backlog in it holds the intake's time back for as long as the most patient of its live writers waits. After that
+ * the connection is <i>passed over</i>, and the live writes in that backlog are refused.
+ */
+public final class Connection extends NioSocketChannel implements Backlog {
+    /** Without a live writer. One may be about to start behind a burst of other traffic. */
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The earliest at which it may have been made. */
+    final long openedNanos;
+
+    private final Set<Writer> liveWriters = new HashSet<>(0);
+
+    @SuppressWarnings("NullAway.Init") // Set before anything is read.
+    private KernelQueue queue;
+
+    private volatile long firstTurn = Long.MAX_VALUE;
+    private long earliestNanos;
+    private long passedOverNanos;
+    private boolean reading = true;
+
+    Connection(Channel listener, SocketChannel socket, long openedNanos) {
+        super(listener, socket);
+        this.openedNanos = openedNanos;
+        earliestNanos = openedNanos;
+        passedOverNanos = openedNanos;
+    }
+
+    /** Stop when what was read has to wait. Its time then counts until reading goes on. */
+    public void setReading(boolean wanted) {
+        if (wanted == reading) {
+            return;
+        }
+        reading = wanted;
+        queue.doubt();
+        if (wanted) {
+            earliestNanos = queue.emptyNanos();
+        }
+        track(this);
+        config().setAutoRead(wanted);
+    }
+
+    /** Has the loop ask this backlog after each poll, until it is empty. */
+    public void track(Backlog backlog) {
+        loop().track(backlog);
+    }
+
+    @Override
+    public OptionalLong waitingSince(long polledNanos) {
+        if (reading) {
+            queue.onPolled();
+        }
+        if (queue.isKeptEmpty() || !isOpen()) {
+            return OptionalLong.empty();
+        }
+        long sinceNanos = reading ? queue.emptyNanos() : earliestNanos;
+        // Before its first poll it has had no chance to show a writer.
+        boolean impatient = firstTurn < loop().turn() && polledNanos - sinceNanos > patienceNanos();
+        if (impatient || sinceNanos < passedOverNanos) {
+            passedOverNanos = polledNanos;
+            return OptionalLong.of(polledNanos);
+        }
+        return OptionalLong.of(sinceNanos);
+    }
+
+    @Override
+    protected void doBeginRead() throws Exception {
+        super.doBeginRead();
+        if (firstTurn == Long.MAX_VALUE) {
+            queue = new KernelQueue(loop(), openedNanos);
+            track(this);
+            firstTurn = loop().turn();
+            loop().pollAgain();
+        }
+    }
+
+    @Override
+    protected int doReadBytes(ByteBuf into) throws Exception {
+        queue.doubt();
+        if (reading) {
+            earliestNanos = queue.emptyNanos();
+        }
+        int room = into.writableBytes();
+        long nowNanos = loop().clock.getAsLong();
+        int count = super.doReadBytes(into);
+        if (count < room) {
+            queue.onEmptied(nowNanos, reading);
+        } else {
+            track(this);
+        }
+        return count;
+    }
+
+    /** The earliest at which the bytes that were last read may have arrived. */
+    long earliestNanos() {
+        return earliestNanos;
+    }
+
+    boolean isPassedOver() {
+        return earliestNanos < passedOverNanos;
+    }
+
+    Set<Writer> liveWriters() {
+        return liveWriters;
+    }
+
+    /** Whether its loop's time takes it into account by now. Any thread may ask. */
+    boolean isAnsweredFor() {
+        return !isOpen() || (firstTurn != Long.MAX_VALUE && firstTurn < loop().answeredTurn());
+    }
+
+    Loop loop() {
+        return (Loop) eventLoop();
+    }
+
+    private long patienceNanos() {
+        return liveWriters.stream().mapToLong(Writer::patienceNanos).max().orElse(LEAST_PATIENCE_NANOS);
+    }
+}

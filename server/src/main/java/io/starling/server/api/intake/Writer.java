@@ -1,0 +1,66 @@
+package io.starling.server.api.intake;
+
+import io.starling.cluster.port.Arrival;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request or gRPC call that brings writes. Only its connection's loop may call. */
+public final class Writer {
+    public static final long ENDLESS_PATIENCE = Long.MAX_VALUE;
+
+    private static final int POLLS_PER_PATIENCE = 4;
+
+    private final Connection connection;
+    private final boolean live;
+    private final long patienceNanos;
+    private @Nullable Future<?> polling;
+
+    /** @param patienceNanos after this long, its sender sends a live request elsewhere */
+    public Writer(Connection connection, boolean live, long patienceNanos) {
+        this.connection = connection;
+        this.live = live;
+        this.patienceNanos = patienceNanos;
+        if (live) {
+            connection.liveWriters().add(this);
+        }
+        if (live && patienceNanos != ENDLESS_PATIENCE) {
+            // Or the first request after a quiet spell might seem to have waited for all of it.
+            Loop loop = connection.loop();
+            long periodNanos = patienceNanos / POLLS_PER_PATIENCE;
+            polling = loop.scheduleWithFixedDelay(loop::pollAgain, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Of a request whose last byte has just been read. */
+    public Arrival arrival() {
+        long earliestNanos = connection.earliestNanos();
+        return new Arrival(earliestNanos, kind(earliestNanos));
+    }
+
+    public boolean isLive() {
+        return live;
+    }
+
+    /** The connection no longer waits for its sake. */
+    public void close() {
+        connection.liveWriters().remove(this);
+        if (polling != null) {
+            polling.cancel(false);
+        }
+    }
+
+    long patienceNanos() {
+        return patienceNanos;
+    }
+
+    private Arrival.Kind kind(long earliestNanos) {
+        if (!live) {
+            return Arrival.Kind.BULK;
+        }
+        if (connection.loop().clock.getAsLong() - earliestNanos > patienceNanos) {
+            return Arrival.Kind.OVERDUE;
+        }
+        return connection.isPassedOver() ? Arrival.Kind.OBSTRUCTED : Arrival.Kind.LIVE;
+    }
+}
