@@ -131,12 +131,9 @@ public final class RegionIndex {
         return queries.guests();
     }
 
-    /**
-     * Returns lines that divide the cost fairly and cross few queries, or none when none helps. One line takes well
-     * under a millisecond, and a few dozen about one.
-     */
-    public List<Split> suggestSplits(int mostLines) {
-        return SplitFinder.find(fleet, queries, mostLines);
+    /** Gives about {@code most} of its objects, and as many of the queries that are centred in it. */
+    public void sample(int most, PlaceSink sink) {
+        Sampler.sample(fleet, queries, most, sink);
     }
 
     /** The distinct tags, label sets and filters that it keeps. */

@@ -45,7 +45,6 @@ class RandomRegionTest {
             }
             renewQueries(world, region, step % 10 == 9 ? queries / 8 : queries);
             region.settle(snapshot);
-            checkSplit(region, world.box);
         }
         region.subscribers.values().forEach(subscriber -> checkFootprint(region, subscriber));
         List.copyOf(region.subscribers.keySet()).forEach(region::unwatch);
@@ -71,15 +70,6 @@ class RandomRegionTest {
         List<Long> tags = new ArrayList<>(region.subscribers.keySet());
         while (tags.size() > queries) {
             region.unwatch(tags.remove(random.nextInt(tags.size())));
-        }
-    }
-
-    private static void checkSplit(CheckedRegion region, Box box) {
-        Split split = region.index.suggestSplits(1).stream().findFirst().orElse(null);
-        if (split != null) {
-            assertThat(split.firstE7())
-                    .isGreaterThan(split.byLongitude() ? box.west() : box.south())
-                    .isLessThanOrEqualTo(split.byLongitude() ? box.east() : box.north());
         }
     }
 

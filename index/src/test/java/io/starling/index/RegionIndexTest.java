@@ -2,7 +2,6 @@ package io.starling.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import static org.assertj.core.api.Assertions.within;
 
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
@@ -261,42 +260,28 @@ class RegionIndexTest {
     }
 
     @Test
-    void aSplitHalvesObjectsInTheCornerOfAHugeBoxAcrossTheirLongerSide() {
+    void aSampleShowsWhereTheObjectsAndTheQueriesAre() {
         for (int key = 0; key < 5_000; key++) {
-            put(key, LON + random.nextInt(10_000), LAT + random.nextInt(100_000));
+            put(key, key < 1_000 ? LON : LON + 10_000, LAT);
         }
-        Split split = region.index.suggestSplits(1).get(0);
-        assertThat(split.byLongitude()).isFalse();
-        assertThat(split.firstE7()).isBetween(LAT + 35_000, LAT + 65_000);
-    }
+        region.watch(nearest(1), ANYWHERE, false);
+        region.settle(1);
+        List<Integer> objectLons = new ArrayList<>();
+        List<Integer> queryLons = new ArrayList<>();
+        region.index.sample(200, new PlaceSink() {
+            @Override
+            public void object(int lonE7, int latE7) {
+                objectLons.add(lonE7);
+            }
 
-    @Test
-    void aSplitPassesBesideAHotspotThatHoldsTheMedian() {
-        for (int key = 0; key < 5_000; key++) {
-            putWithin(key, key < 1_250 ? 1_000 : 100_000);
-        }
-        Split split = region.index.suggestSplits(1).get(0);
-        assertThat(Math.abs(split.firstE7() - (split.byLongitude() ? LON : LAT)))
-                .isBetween(1_000, 60_000);
-    }
-
-    @Test
-    void manyLinesLeavePartsOfAboutTheSharesThatTheyState() {
-        for (int key = 0; key < 31_000; key++) {
-            put(key, LON + 10 * key, LAT);
-        }
-        List<Split> splits = region.index.suggestSplits(31);
-        assertThat(splits).hasSize(31);
-        List<int[]> parts = new ArrayList<>();
-        parts.add(new int[] {LON, LON + 310_000});
-        for (Split split : splits) {
-            int[] part = parts.get(split.part());
-            assertThat(split.lowerShare())
-                    .isCloseTo((double) (split.firstE7() - part[0]) / (part[1] - part[0]), within(0.05))
-                    .isBetween(0.3, 0.7);
-            parts.add(new int[] {part[0], split.firstE7()});
-            parts.add(new int[] {split.firstE7(), part[1]});
-        }
+            @Override
+            public void query(int lonE7, int latE7, double reachMeters, double weight) {
+                queryLons.add(lonE7);
+            }
+        });
+        assertThat(objectLons).hasSizeBetween(150, 250);
+        assertThat(objectLons).filteredOn(lon -> lon == LON).hasSizeBetween(20, 60);
+        assertThat(queryLons).containsExactly(LON);
     }
 
     @Test
@@ -308,14 +293,6 @@ class RegionIndexTest {
         assertThat(region.index.guestQueries()).isZero();
         east.unwatch(guest);
         assertThat(east.index.guestQueries()).isZero();
-    }
-
-    @Test
-    void noSplitHelpsAPile() {
-        for (int key = 0; key < 5_000; key++) {
-            putWithin(key, key < 100 ? 100_000 : 0);
-        }
-        assertThat(region.index.suggestSplits(1)).isEmpty();
     }
 
     @Test

@@ -90,6 +90,10 @@ final class Hosts {
                     opened.add(route.box);
                 }
             }
+            if (route.share != region.getShare() && route.serving()) {
+                opened.add(route.box);
+            }
+            route.share = region.getShare();
             routes.put(route.region, route);
             links.put(route.link.address, route.link);
         }

@@ -33,7 +33,7 @@ final class RegionMap {
         }
         if (routes.isEmpty()) {
             // No object can match, but only a region can say at which snapshot.
-            mirrors.values().stream().findFirst().ifPresent(any -> routes.add(any.get(0)));
+            mirrors.values().stream().findFirst().ifPresent(any -> routes.add(choose(any, salt)));
         }
         return routes;
     }
@@ -69,7 +69,9 @@ final class RegionMap {
         return best;
     }
 
-    private static long score(Route route, int salt) {
-        return HashCommon.murmurHash3(route.region << 32 ^ salt);
+    /** A standing-by copy scores below any other, so it is chosen only if all stand by. */
+    private static double score(Route route, int salt) {
+        double draw = ((HashCommon.murmurHash3(route.region << 32 ^ salt) >>> 11) + 0.5) * 0x1p-53;
+        return route.share == 0 ? -draw : route.share / -Math.log(draw);
     }
 }

@@ -6,7 +6,7 @@ import io.starling.model.geo.Box;
 final class Route {
     enum State {
         SERVING,
-        /** Serving, and it has a new mirror that should get a share of its queries. */
+        /** Serving, and its twins should get some of its queries. */
         SHARING,
         RETIRING,
         /** Its parts have ended. */
@@ -17,6 +17,7 @@ final class Route {
     final Box box;
     final HostLink link;
     State state = State.SERVING;
+    int share;
 
     Route(long region, Box box, HostLink link) {
         this.region = region;

@@ -123,7 +123,7 @@ final class GatewaySession {
             if (install.getQuiet()) {
                 region.index.keepQuiet(handle);
             }
-            region.end();
+            region.endQueryWork();
             region.onNewPart();
             handles.computeIfAbsent(region, GatewaySession::noHandles).put(install.getPart(), handle);
             installed++;

@@ -83,8 +83,11 @@ public final class RegionHost implements Actor {
         server.onGateways(view.getGatewaysList());
         LongOpenHashSet listed = new LongOpenHashSet();
         for (Region region : view.getRegionsList()) {
-            if (isOwn(region) && listed.add(region.getId()) && !regions.containsKey(region.getId())) {
-                open(region);
+            if (isOwn(region) && listed.add(region.getId())) {
+                if (!regions.containsKey(region.getId())) {
+                    open(region);
+                }
+                reportDue |= regions.get(region.getId()).meter.wantSample(region.getSample());
             }
         }
         for (HostedRegion region : List.copyOf(regions.values())) {

@@ -26,7 +26,7 @@ final class Growth {
     static int next(int count, List<NodeRecord> present, List<String> voters, ClusterState state) {
         int members = state.members().size();
         int more = (count + 1) / 2;
-        if (members >= RegionDraft.MEMBERS_TO_SPECIALIZE) {
+        if (members >= Regions.MEMBERS_TO_SPECIALIZE) {
             more = Math.min(more, Math.min(spare(present, voters, state), members / 4 - count));
         }
         return count + Math.max(0, more);

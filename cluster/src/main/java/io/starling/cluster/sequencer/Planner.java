@@ -2,7 +2,6 @@ package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.env.NodeSettings;
@@ -24,16 +23,8 @@ final class Planner {
     /** A new leader is busy compiling, and is not judged by that. */
     private static final long LEAST_TERM_NANOS = MILLISECONDS.toNanos(10_000);
 
-    /** After a loss, the hosts that are left get this long at most to catch up, before they must load any more. */
-    private static final long CATCH_UP_NANOS = SECONDS.toNanos(4);
-
     /** After a loss or a change of primaries, the hosts need this long to resume their feeds and catch up. */
     private static final long CALM_NANOS = MILLISECONDS.toNanos(1_500);
-
-    /** Without a zone, a third of the regions are too small. They are left for this long, in case it returns. */
-    private static final long RETURN_NANOS = SECONDS.toNanos(60);
-
-    private static final long LATE_NANOS = MILLISECONDS.toNanos(100);
 
     /** Each step of a recovery waits for a feed, so for this long a cluster that is no crowd is fed more often. */
     private static final long HURRY_NANOS = MILLISECONDS.toNanos(1_500);
@@ -41,7 +32,7 @@ final class Planner {
     private static final int HURRY_TIMES = 4;
 
     final Pace pace;
-    final RegionLoads loads;
+    final Regions regions;
     final Replicas replicas;
     final Voters voters;
 
@@ -49,15 +40,13 @@ final class Planner {
     private final Roster roster;
     private final Consensus consensus;
     private final Primaries primaries;
-    private final RegionLifecycle regions;
+    private final Newcomers newcomers;
     private final Silences silences;
     private final Stragglers stragglers;
     private final Gateways gateways;
     private final long startNanos;
     private long repairedNanos;
     private long balancedNanos;
-    private long regionsDueNanos;
-    private long removedNanos;
     private long repairedVersion;
 
     /** When the leader was last new, removed a member, or lacked a region. */
@@ -74,10 +63,10 @@ final class Planner {
         this.roster = roster;
         this.consensus = consensus;
         pace = new Pace(MICROSECONDS.toNanos(settings.feedMicros()));
-        loads = new RegionLoads(state, roster);
-        replicas = new Replicas(state, roster, commits, loads.newcomers, nowNanos);
-        primaries = new Primaries(state, roster, commits, loads.newcomers, nowNanos);
-        regions = new RegionLifecycle(state, loads);
+        newcomers = new Newcomers(state);
+        replicas = new Replicas(state, roster, commits, newcomers, nowNanos);
+        primaries = new Primaries(state, roster, commits, newcomers, nowNanos);
+        regions = new Regions(state, roster, nowNanos);
         silences = new Silences(state, roster, consensus);
         stragglers = new Stragglers(state, roster);
         gateways = new Gateways(state, roster, nowNanos);
@@ -85,8 +74,6 @@ final class Planner {
         startNanos = nowNanos;
         repairedNanos = nowNanos;
         lossNanos = nowNanos;
-        regionsDueNanos = nowNanos;
-        removedNanos = nowNanos - RETURN_NANOS;
         balancedNanos = nowNanos - BALANCE_NANOS;
     }
 
@@ -102,9 +89,8 @@ final class Planner {
         roster.plan(change, silences.overdue(nowNanos), nowNanos);
         if (change.getRemovedCount() > 0) {
             lossNanos = nowNanos;
-            removedNanos = nowNanos;
         }
-        loads.newcomers.admit(change);
+        newcomers.admit(change);
         gateways.admit(change);
         Relays.admit(state, change);
         // In a large cluster changes are gathered, since each sends every gateway the whole map.
@@ -119,7 +105,7 @@ final class Planner {
         }
         repairedNanos = nowNanos;
         repairedVersion = state.version();
-        loads.refresh(nowNanos);
+        newcomers.refresh(regions.holdObjects(), nowNanos);
         primaries.repair(change, nowNanos);
         regions.plan(change, consensus.voters(), nowNanos);
         reviewOutage(change, nowNanos);
@@ -153,45 +139,21 @@ final class Planner {
             boolean calm = nowNanos - lossNanos > CALM_NANOS && primaries.hasBeenStillFor(CALM_NANOS, nowNanos);
             stragglers.plan(present, consensus.voters(), pace.nanos(), calm, change);
         }
-        loads.newcomers.plan(present, change);
+        newcomers.plan(present, change);
         boolean newGateways = gateways.plan(change, consensus.voters(), nowNanos);
-        voters.steer(loads.newcomers, nowNanos);
+        voters.steer(newcomers, nowNanos);
         // The ledger would pick the same spare nodes, and have to leave them again.
         if (change.getShardsCount() == 0 && !newGateways) {
             primaries.balance(change, replicas.plan(change, consensus.voters(), nowNanos), nowNanos);
         }
-        // Regions that this entry swaps or drops are not standing in the draft, so only a rebuild is in the way.
-        if (regions.hasHoles()) {
+        if (regions.round.holes()) {
             lossNanos = nowNanos;
-        } else if (!change.hasLastRegion() && mayMoveRegions(present, nowNanos)) {
-            boolean merging = !roster.patience().isLarge() || nowNanos - removedNanos > RETURN_NANOS;
-            new Balancer(new RegionDraft(state, loads, consensus.voters(), change), loads).plan(merging);
-            // A round over a large map holds up a cut, so one that found nothing to do is not repeated at once.
-            int idlePeriods = change.hasLastRegion() ? 0 : roster.patience().extraPeriods();
-            regionsDueNanos = nowNanos + 2 * BALANCE_NANOS * idlePeriods;
         }
-    }
-
-    private boolean mayMoveRegions(List<Presence> present, long nowNanos) {
-        // A member that a new leader has yet to hear from would seem to have nothing to do.
-        return present.size() == state.members().size()
-                && nowNanos - regionsDueNanos >= 0
-                && !isTakingOver(nowNanos)
-                && !isCatchingUp(present, nowNanos);
     }
 
     /** The first rounds over a large map are slow, since that code has never run here, and the city is waiting. */
     boolean isTakingOver(long nowNanos) {
         return nowNanos - startNanos < roster.patience().extraPeriods() * TAKE_OVER_NANOS;
-    }
-
-    private boolean isCatchingUp(List<Presence> present, long nowNanos) {
-        return nowNanos - lossNanos < CATCH_UP_NANOS && present.stream().anyMatch(this::isLate);
-    }
-
-    private boolean isLate(Presence member) {
-        return member.vitals.getGateway().getLateQueries() > 0
-                || member.hosts.values().stream().anyMatch(host -> host.lagNanos() > LATE_NANOS + 2 * pace.feedNanos());
     }
 
     private void reviewOutage(Reconfiguration.Builder change, long nowNanos) {
@@ -207,7 +169,7 @@ final class Planner {
                                     Shards.COUNT,
                                     unserved.get(0).getNumber(),
                                     String.join(", ", unserved.get(0).getShard().getReplicasList()));
-        } else if (regions.hasHoles() && (!state.outage().isEmpty() || servesNothing())) {
+        } else if (regions.round.holes() && (!state.outage().isEmpty() || servesNothing())) {
             outage = "The regions are loading.";
         }
         if (!outage.equals(state.outage())) {

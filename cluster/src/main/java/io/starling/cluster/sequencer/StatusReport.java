@@ -75,6 +75,8 @@ final class StatusReport {
                 .filter(state::hasMember)
                 .forEach(voter -> problems.add("Voter " + voter + " is not up to date yet."));
         reviewSpread();
+        problems.addAll(planner.regions.round.problems());
+        working.addAll(planner.regions.round.undrained());
         state.regions().values().forEach(region -> status.addRegions(describe(region)));
         state.members().values().forEach(member -> status.addNodes(describe(member)));
         return status.addAllProblems(problems.subList(0, Math.min(problems.size(), MOST_PROBLEMS)))
@@ -117,8 +119,7 @@ final class StatusReport {
 
     private RegionStatus describe(RegionRecord record) {
         Region region = record.getRegion();
-        RegionReport report = planner.loads.of(record).report;
-        working.add(region.getOwner().getNode());
+        RegionReport report = planner.regions.reportOf(region);
         return RegionStatus.newBuilder()
                 .setId(region.getId())
                 .setOwner(region.getOwner().getNode())
@@ -131,6 +132,7 @@ final class StatusReport {
                 .setObjects(report.getObjects())
                 .setQueries(report.getQueries())
                 .setBusy(report.getBusy())
+                .setShare(region.getShare())
                 .build();
     }
 

@@ -88,7 +88,7 @@ final class Understudy {
                 .setNode(member);
         beat.getVitalsBuilder().setLateNanos(1);
         HostReport.Builder host = beat.addHostsBuilder().getReportBuilder().setSnapshot(1);
-        host.addRegionsBuilder().setReady(true).addLinesBuilder().setLowerShare(1);
+        host.addRegionsBuilder().setReady(true);
         return beat.build().toByteString();
     }
 

@@ -25,23 +25,23 @@ class CoarseMapTest {
     private static final int OBJECTS = 60_000;
 
     private final TestCluster cluster = new TestCluster(NODES);
-    private RegionStatus whole;
+    private List<Long> whole;
 
     @BeforeEach
     void loadOneRegion() {
-        cluster.world.network().tap(CoarseMapTest::withoutLines);
+        cluster.world.network().tap(CoarseMapTest::withoutSamples);
         assertThat(cluster.place(OBJECTS, 10)).containsOnly(Outcome.APPLIED);
         cluster.world.runFor(World.millis(300));
         ClusterStatus status = cluster.await(s -> s.getRegions(0).getObjects() == OBJECTS);
-        assertThat(status.getRegionsList()).hasSize(1);
-        whole = status.getRegions(0);
+        assertThat(status.getRegionsList()).hasSize(2);
+        whole = status.getRegionsList().stream().map(RegionStatus::getId).toList();
     }
 
     @Test
     void aServingRegionIsSplitManyWaysAtOnce() {
         cluster.world.network().tap((from, to, message) -> message);
-        List<RegionStatus> regions = cluster.await(s -> s.getRegionsCount() > 1).getRegionsList();
-        assertThat(regions).hasSizeGreaterThan(2 * NODES);
+        List<RegionStatus> regions = cluster.await(s -> s.getRegionsCount() > 2).getRegionsList();
+        assertThat(regions).hasSizeGreaterThan(3 * NODES);
         assertWhole();
     }
 
@@ -60,9 +60,9 @@ class CoarseMapTest {
     @Test
     void thePartsOfARegionOutliveIt() {
         cluster.world.network().tap((from, to, message) -> message.hasFeed() ? null : message);
-        List<Long> parts = cluster.await(s -> s.getRegionsCount() > 1).getRegionsList().stream()
+        List<Long> parts = cluster.await(s -> s.getRegionsCount() > 2).getRegionsList().stream()
                 .map(RegionStatus::getId)
-                .filter(id -> id != whole.getId())
+                .filter(id -> !whole.contains(id))
                 .toList();
         cluster.world.network().tap((from, to, message) -> {
             if (!message.getReport().hasHost()) {
@@ -72,7 +72,7 @@ class CoarseMapTest {
             lost.getReportBuilder()
                     .getHostBuilder()
                     .getRegionsBuilderList()
-                    .forEach(region -> region.setLost(region.getId() == whole.getId()));
+                    .forEach(region -> region.setLost(whole.contains(region.getId())));
             return lost.build();
         });
         assertThat(cluster.await(CoarseMapTest::allServe).getRegionsList())
@@ -92,12 +92,12 @@ class CoarseMapTest {
                         .allMatch(region -> region.getPhase().equals("serving"));
     }
 
-    private static Envelope withoutLines(Address from, Address to, Envelope message) {
+    private static Envelope withoutSamples(Address from, Address to, Envelope message) {
         if (!message.getReport().hasHost()) {
             return message;
         }
         Envelope.Builder bare = message.toBuilder();
-        bare.getReportBuilder().getHostBuilder().getRegionsBuilderList().forEach(RegionReport.Builder::clearSplit);
+        bare.getReportBuilder().getHostBuilder().getRegionsBuilderList().forEach(RegionReport.Builder::clearSample);
         return bare.build();
     }
 

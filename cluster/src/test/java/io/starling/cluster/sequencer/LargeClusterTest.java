@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
@@ -184,20 +185,20 @@ class LargeClusterTest {
     }
 
     @Test
-    void aNodeThatJoinsUnderLoadStartsWithOneRegion() {
+    void aNodeThatJoinsUnderLoadStartsWithRegionsThatStandBy() {
         var cluster = new TestCluster(3);
         cluster.place(40_000, 10);
         cluster.await(s -> s.getRegionsCount() >= 8);
         cluster.world.runFor(World.millis(5_000));
         cluster.start(3);
         cluster.await(s -> regionsOf(s, name(3)) > 0);
-        cluster.world.runFor(World.millis(1_000));
-        assertThat(regionsOf(cluster.await(s -> true), name(3))).isEqualTo(1);
-        cluster.await(s -> regionsOf(s, name(3)) >= 3);
+        cluster.world.runFor(World.millis(500));
+        assertThat(sharesOf(cluster.await(s -> true), name(3))).isZero();
+        cluster.await(s -> regionsOf(s, name(3)) >= 2);
     }
 
     @Test
-    void aSlowLeaderHandsOverAndThenLosesItsRegions() {
+    void aSlowLeaderHandsOverAndThenLosesItsQueries() {
         var cluster = new TestCluster(9);
         cluster.place(2000, 10);
         cluster.world.runFor(World.millis(12_000));
@@ -211,7 +212,14 @@ class LargeClusterTest {
         ClusterStatus status = cluster.await(s -> true);
         assertThat(status.getLeader()).isNotEqualTo(slow);
         assertThat(status.getProblemsList()).anyMatch(problem -> problem.contains(slow + " has been slow"));
-        assertThat(regionsOf(status, slow)).isZero();
+        assertThat(sharesOf(status, slow)).isZero();
+    }
+
+    private static int sharesOf(ClusterStatus status, String node) {
+        return status.getRegionsList().stream()
+                .filter(region -> region.getOwner().equals(node))
+                .mapToInt(RegionStatus::getShare)
+                .sum();
     }
 
     private static long regionsOf(ClusterStatus status, String node) {

@@ -348,7 +348,7 @@ class SequencerTest {
         Map<String, Long> byOwner = status.getRegionsList().stream()
                 .collect(Collectors.groupingBy(
                         RegionStatus::getOwner, Collectors.summingLong(RegionStatus::getObjects)));
-        long mean = objects / status.getNodesCount();
+        long mean = 2L * objects / status.getNodesCount();
         return status.getRegionsList().stream()
                         .allMatch(region -> region.getPhase().equals("serving"))
                 && byOwner.size() == status.getNodesCount()

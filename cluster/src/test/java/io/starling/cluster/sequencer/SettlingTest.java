@@ -25,7 +25,7 @@ class SettlingTest {
     private final SplittableRandom random = new SplittableRandom(36);
 
     @Test
-    void aCrowdOfSmallRegionsSettlesAtAboutOneForEachHost() {
+    void aCrowdOfSmallRegionsSettlesAtAboutTwoBoxesForEachHost() {
         var cluster = new TestCluster(NODES, TestCluster::name, node -> "", 200_000);
         cluster.world.network().tap(this::withNoise);
         cluster.place(OBJECTS, 10);
@@ -35,8 +35,8 @@ class SettlingTest {
 
         ClusterStatus status = cluster.await(s -> true);
         assertThat(lastRegion(status)).isEqualTo(lastRegion);
-        assertThat(lastRegion).as("regions built on the way").isLessThan(LEAST_HOSTS * 8L / 5);
-        assertThat(status.getRegionsCount()).isLessThan(NODES);
+        assertThat(lastRegion).as("regions built on the way").isLessThan(4 * LEAST_HOSTS * 6L / 5);
+        assertThat(status.getRegionsCount()).isLessThan(4 * NODES);
         Collection<Long> objectsByHost = status.getRegionsList().stream()
                 .collect(groupingBy(RegionStatus::getOwner, summingLong(RegionStatus::getObjects)))
                 .values();

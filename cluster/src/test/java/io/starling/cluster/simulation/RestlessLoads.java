@@ -49,7 +49,7 @@ final class RestlessLoads implements Network.Tap {
     private void distort(RegionReport.Builder region) {
         long mood = salt + world.nanos() / MOOD_NANOS;
         if (new SplittableRandom(mood).nextInt(4) == 0) {
-            region.clearSplit().setQueries(region.getQueries() * 200);
+            region.clearSample().setQueries(region.getQueries() * 200);
         } else if (new SplittableRandom(mood * 31 + region.getId()).nextInt(3) > 0) {
             region.setObjects(0).setQueries(0);
         } else {

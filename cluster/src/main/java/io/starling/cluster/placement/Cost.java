@@ -1,0 +1,55 @@
+package io.starling.cluster.placement;
+
+import io.starling.cluster.wire.PlaceSample;
+
+/** What has been learnt about one box. Times are shares of a thread of the usual speed. */
+final class Cost {
+    /** Whether its counts come from a report, or from the boxes that it was drawn from. */
+    boolean known;
+
+    boolean timed;
+    double objects;
+
+    /** The queries that are centred in it. */
+    double queries;
+
+    /** The queries that reach in from other boxes. */
+    double guests;
+
+    double rowsBusy;
+    double queriesBusy;
+
+    /** What each copy pays. */
+    double ofObjects;
+
+    /** What the copies pay between them, by their shares. */
+    double ofQueries;
+
+    /** How many copies its queries have lately needed. Negative until it is first worked out. */
+    double copiesNeeded = -1;
+
+    final Evidence tooLarge = new Evidence();
+
+    /** The last sample from which no line could be drawn. */
+    PlaceSample indivisible = PlaceSample.getDefaultInstance();
+
+    /** What its own queries cost. Guests count for nothing in a box's size, since a cut only makes more of them. */
+    double ofOwnQueries() {
+        return guests == 0 ? ofQueries : ofQueries * queries / (queries + guests);
+    }
+
+    double size() {
+        return ofObjects + ofOwnQueries();
+    }
+
+    /** Takes on a part of another box's objects and a part of its queries. */
+    void add(Cost whole, double objectPart, double queryPart) {
+        known = true;
+        objects += objectPart * whole.objects;
+        rowsBusy += objectPart * whole.rowsBusy;
+        ofObjects += objectPart * whole.ofObjects;
+        queries += queryPart * whole.queries;
+        queriesBusy += queryPart * whole.queriesBusy;
+        ofQueries += queryPart * whole.ofQueries;
+    }
+}

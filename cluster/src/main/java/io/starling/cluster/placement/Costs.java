@@ -1,0 +1,198 @@
+package io.starling.cluster.placement;
+
+import io.starling.cluster.wire.RegionReport;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Works out from the reports what each box costs and how fast each host is.
+ *
+ * <p>Measured time shows queries as dear as they really are, but among idle threads it is mostly noise. So a cost is
+ * the sum of its time and a little for its counts: the counts decide in a quiet cluster, and time in a busy one.
+ */
+final class Costs {
+    /** The counts of the whole fleet weigh as much as this share of every thread. */
+    private static final double COUNTED_BUSY = 0.04;
+
+    private static final double OBJECTS_PER_QUERY = 10;
+    private static final double MEMORY_SECONDS = 3;
+
+    /** A host's speed shows only in times well above this share of a thread. */
+    private static final double LEAST_ROWS_BUSY = 0.02;
+
+    /** A host that counts as no slower keeps a standing-by copy, by which its recovery shows. */
+    private static final double MOST_SLOWNESS = 4;
+
+    private final Draft draft;
+    private double objects;
+    private double load;
+    private double size;
+    private double speed;
+    private double hosts;
+    private double noise;
+
+    Costs(Draft draft) {
+        this.draft = draft;
+    }
+
+    void measure(double seconds) {
+        double pull = 1 - Math.exp(-seconds / MEMORY_SECONDS);
+        draft.workers.forEach(worker -> measureSpeed(worker, pull));
+        for (Tile tile : draft.tiles.values()) {
+            measure(tile, pull, isTakingOver(tile));
+        }
+        speed = 0;
+        hosts = 0;
+        for (Worker worker : draft.workers) {
+            speed += worker.stays() ? worker.speed() : 0;
+            hosts += worker.stays() ? worker.host.capacity() : 0;
+        }
+        price();
+        noise += pull * (scatter(pull) / fairLevel() - noise);
+    }
+
+    double objects() {
+        return objects;
+    }
+
+    /** The level of every host if all were alike. */
+    double fairLevel() {
+        return Math.max(load, COUNTED_BUSY) / (speed > 0 ? speed : 1);
+    }
+
+    /** The size of a box if each host were active for one. */
+    double sizePerHost() {
+        return Math.max(size, COUNTED_BUSY / 2) / Math.max(1, hosts);
+    }
+
+    /** How far a host's time usually is from its recent mean, in fair levels. */
+    double noise() {
+        return noise;
+    }
+
+    /** Whether queries of its place may still be in the boxes that it replaces. */
+    private boolean isTakingOver(Tile tile) {
+        if (tile.cost.timed) {
+            return false;
+        }
+        for (Tile old : draft.bygone) {
+            if (!old.retiring.isEmpty() && old.box.overlaps(tile.box)) {
+                return true;
+            }
+        }
+        return tile.redraws != null;
+    }
+
+    /** Twins apply the same rows, so their times for that compare the hosts, whatever the boxes hold. */
+    private static void measureSpeed(Worker worker, double pull) {
+        double own = LEAST_ROWS_BUSY;
+        double best = LEAST_ROWS_BUSY;
+        for (Copy copy : worker.copies) {
+            if (copy.report != null && isTimed(copy)) {
+                own += copy.report.getRowsBusy();
+                best += leastRowsBusy(copy.tile);
+            }
+        }
+        worker.slowness += pull * (Math.min(MOST_SLOWNESS, own / best) - worker.slowness);
+    }
+
+    private static boolean isTimed(Copy copy) {
+        return copy.isReady() && !copy.builds() && copy.seconds > Lifecycle.NOTICE_SECONDS;
+    }
+
+    private static double leastRowsBusy(Tile tile) {
+        double least = Double.POSITIVE_INFINITY;
+        for (Copy copy : tile.copies) {
+            if (copy.report != null && isTimed(copy)) {
+                least = Math.min(least, copy.report.getRowsBusy());
+            }
+        }
+        return least;
+    }
+
+    /** While some of a box's queries may be out of sight, its cost only rises. */
+    private static void measure(Tile tile, double pull, boolean takingOver) {
+        double objects = -1;
+        double queries = 0;
+        double guests = 0;
+        double queriesBusy = 0;
+        boolean partly = takingOver || !tile.isServed();
+        for (List<Copy> copies : List.of(tile.copies, tile.retiring)) {
+            for (Copy copy : copies) {
+                RegionReport report = copy.report;
+                if (report != null && copy.worker != null && copy.isReady()) {
+                    objects = Math.max(objects, report.getObjects());
+                    queries += report.getQueries() - report.getGuestQueries();
+                    guests += report.getGuestQueries();
+                    queriesBusy += (report.getBusy() - report.getRowsBusy()) / copy.worker.slowness;
+                } else if (report != null && report.hasExpectedObjects() && !copy.isLost()) {
+                    objects = Math.max(objects, report.getExpectedObjects());
+                }
+                partly |= copy.serves() && !copy.isReady();
+            }
+        }
+        if (objects < 0) {
+            return;
+        }
+        Cost cost = tile.cost;
+        double fall = partly ? 0 : pull;
+        cost.known = true;
+        cost.objects = follow(cost.objects, objects, 1, fall);
+        cost.queries = follow(cost.queries, queries, 1, fall);
+        cost.guests = follow(cost.guests, guests, 1, fall);
+        double rowsBusy = leastRowsBusy(tile);
+        if (rowsBusy < Double.POSITIVE_INFINITY) {
+            double rise = cost.timed ? pull : 1;
+            cost.rowsBusy = follow(cost.rowsBusy, rowsBusy, rise, partly ? 0 : rise);
+            cost.queriesBusy = follow(cost.queriesBusy, Math.max(0, queriesBusy), rise, partly ? 0 : rise);
+            cost.timed |= !partly;
+        }
+    }
+
+    private static double follow(double value, double latest, double rise, double fall) {
+        return value + (latest > value ? rise : fall) * (latest - value);
+    }
+
+    /** A box that nobody has reported on is taken for an average one. */
+    private void price() {
+        Cost sum = new Cost();
+        int known = 0;
+        for (Tile tile : draft.tiles.values()) {
+            if (tile.cost.known) {
+                sum.add(tile.cost, 1, 1);
+                known++;
+            }
+        }
+        Cost average = new Cost();
+        average.add(sum, 1.0 / Math.max(1, known), 1.0 / Math.max(1, known));
+        objects = average.objects * draft.tiles.size();
+        double counted = (2 * (average.objects + 1) + OBJECTS_PER_QUERY * average.queries) * draft.tiles.size();
+        double perObject = COUNTED_BUSY * Math.max(1, hosts) / counted;
+        load = 0;
+        size = 0;
+        for (Tile tile : draft.tiles.values()) {
+            Cost cost = tile.cost;
+            Cost from = cost.known ? cost : average;
+            cost.ofObjects = from.rowsBusy + perObject * (from.objects + 1);
+            cost.ofQueries = from.queriesBusy + perObject * OBJECTS_PER_QUERY * from.queries;
+            load += Math.max(Math.min(2, tile.copies.size()), tile.lasting().size()) * cost.ofObjects + cost.ofQueries;
+            size += cost.size();
+            tile.reweigh();
+        }
+    }
+
+    /** The median over the hosts, so that trouble at a few does not count as noise. */
+    private double scatter(double pull) {
+        double[] gaps = new double[draft.workers.size()];
+        for (Worker worker : draft.workers) {
+            double busy = 0;
+            for (Copy copy : worker.copies) {
+                busy += copy.report != null && copy.isReady() ? copy.report.getBusy() : 0;
+            }
+            gaps[worker.number] = Math.abs(busy - worker.busy);
+            worker.busy += pull * (busy - worker.busy);
+        }
+        Arrays.sort(gaps);
+        return gaps[(gaps.length - 1) / 2];
+    }
+}

@@ -1,0 +1,29 @@
+package io.starling.cluster.placement;
+
+/**
+ * The sum over time of how far something is past its bound, which tells a lasting excess from noise. A large excess
+ * is proven at once, a small one in seconds, and one that comes and goes never.
+ */
+final class Evidence {
+    /** An excess of the whole fair amount for this many seconds, or of a tenth for ten times as long. */
+    private static final double PROOF = 0.75;
+
+    private double sum;
+
+    /** Takes the excess in fair amounts, which is negative within the bound. */
+    void add(double excess, double seconds) {
+        sum = Math.max(0, Math.min(2 * PROOF, sum + excess * seconds));
+    }
+
+    boolean suspected() {
+        return sum > 0;
+    }
+
+    boolean proven() {
+        return sum >= PROOF;
+    }
+
+    void clear() {
+        sum = 0;
+    }
+}

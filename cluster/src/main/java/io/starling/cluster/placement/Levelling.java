@@ -1,0 +1,169 @@
+package io.starling.cluster.placement;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes work from hosts that have long had too much, and to those that have long had too little. */
+final class Levelling {
+    private static final Logger LOG = LoggerFactory.getLogger(Levelling.class);
+
+    /** In fair levels, beyond the noise: how far a host may be above the mean, and half of how far below. */
+    private static final double TOLERANCE = 0.15;
+
+    /** In fair levels. */
+    private static final double LEAST_GAIN = 0.04;
+
+    /** Each copy with queries matches every update against them, so a share smaller than this is not worth having. */
+    private static final double LEAST_FRACTION = 0.2;
+
+    /** @param queryPart how much of the box's queries goes */
+    private record Step(Copy from, Worker to, @Nullable Copy twin, double queryPart, double gain) {}
+
+    private final Draft draft;
+    private final Costs costs;
+    private final Siting siting;
+    private final Budget budget;
+
+    Levelling(Draft draft, Costs costs, Siting siting, Budget budget) {
+        this.draft = draft;
+        this.costs = costs;
+        this.siting = siting;
+        this.budget = budget;
+    }
+
+    void level(double seconds) {
+        for (Worker worker : draft.workers) {
+            if (isJudged(worker)) {
+                double above = worker.level() / costs.fairLevel() - 1;
+                worker.heavy.add(above - tolerance(), seconds);
+                worker.light.add(-above - 2 * TOLERANCE, seconds);
+            }
+        }
+        if (draft.workers.stream().noneMatch(worker -> worker.heavy.proven() || worker.light.proven())) {
+            return;
+        }
+        List<Worker> heaviestFirst = draft.workers.stream()
+                .filter(Levelling::isJudged)
+                .sorted(Comparator.comparingDouble(worker -> -worker.level()))
+                .toList();
+        boolean couldLoad = budget.allowsLoading();
+        List<Worker> rested = heaviestFirst.stream().filter(budget::allows).toList();
+        boolean stepped = false;
+        for (Worker giver : heaviestFirst) {
+            while ((giver.heavy.proven() || rested.stream().anyMatch(this::wantsMore)) && relieve(giver)) {
+                stepped = true;
+            }
+        }
+        // Where nothing helps, as with a pile, the search is not repeated until the case has been proven again.
+        if (!stepped && couldLoad && rested.size() == heaviestFirst.size()) {
+            heaviestFirst.forEach(worker -> List.of(worker.heavy, worker.light).stream()
+                    .filter(Evidence::proven)
+                    .forEach(Evidence::clear));
+        }
+    }
+
+    private static boolean isJudged(Worker worker) {
+        return worker.takes() && worker.host.report() != null;
+    }
+
+    private double tolerance() {
+        return TOLERANCE + costs.noise();
+    }
+
+    private boolean wantsMore(Worker worker) {
+        return worker.light.proven() && worker.level() < costs.fairLevel() && budget.allows(worker);
+    }
+
+    private boolean relieve(Worker giver) {
+        Predicate<Worker> takes = taker -> isJudged(taker)
+                && (giver.heavy.proven() || taker.light.proven())
+                && giver.level() - taker.level() > tolerance() * costs.fairLevel()
+                && budget.allows(taker);
+        Step best = null;
+        for (Copy copy : giver.copies) {
+            for (Copy twin : copy.share() > 0 && copy.tile.isSteady() ? copy.tile.copies : List.<Copy>of()) {
+                if (twin.worker != null && takes.test(twin.worker)) {
+                    best = better(best, shift(copy, giver, twin, twin.worker));
+                }
+            }
+        }
+        if (best == null && budget.allowsLoading()) {
+            for (Copy copy : giver.copies) {
+                // A box that is about to be divided would be loaded for nothing.
+                if (copy.tile.isSteady() && (copy.tile.sample == 0 || copy.tile.cost.indivisible.hasStamp())) {
+                    best = better(best, move(copy, giver, takes));
+                }
+            }
+        }
+        if (best != null) {
+            take(best);
+        }
+        return best != null;
+    }
+
+    private static @Nullable Step better(@Nullable Step one, @Nullable Step other) {
+        return one == null || (other != null && other.gain > one.gain) ? other : one;
+    }
+
+    /** As much of the share as evens the two out, but no crumbs are made or left. */
+    private @Nullable Step shift(Copy from, Worker giver, Copy to, Worker taker) {
+        Tile tile = from.tile;
+        double held = tile.fraction(from);
+        double crumb = LEAST_FRACTION * (held + tile.fraction(to));
+        double even = (giver.level() - taker.level()) / (1 / giver.speed() + 1 / taker.speed());
+        double part = even >= (held - crumb) * tile.cost.ofQueries ? held : even / tile.cost.ofQueries;
+        double gain = gain(giver, taker, part * tile.cost.ofQueries);
+        return part + tile.fraction(to) >= crumb && isWorth(gain, Budget.shiftSeconds(tile.cost, part))
+                ? new Step(from, taker, to, part, gain)
+                : null;
+    }
+
+    private @Nullable Step move(Copy copy, Worker giver, Predicate<Worker> takes) {
+        Tile tile = copy.tile;
+        double part = tile.fraction(copy);
+        double seconds = Budget.seconds(tile.cost, part);
+        if (!isWorth(copy.load / giver.speed(), seconds)) {
+            return null;
+        }
+        List<Worker> others = Redundancy.holders(tile, other -> other.keeps() && !other.equals(copy));
+        Worker taker = siting.choose(
+                tile,
+                others,
+                copy.load,
+                worker -> takes.test(worker) && isWorth(gain(giver, worker, copy.load), seconds));
+        return taker == null ? null : new Step(copy, taker, null, part, gain(giver, taker, copy.load));
+    }
+
+    /** How much lower the higher of the two levels would be. */
+    private static double gain(Worker giver, Worker taker, double load) {
+        return giver.level() - Math.max(giver.levelWith(-load), taker.levelWith(load));
+    }
+
+    private boolean isWorth(double gain, double seconds) {
+        return gain > (LEAST_GAIN + costs.noise() / 2) * costs.fairLevel() && Budget.paysOff(gain, seconds);
+    }
+
+    private void take(Step step) {
+        Tile tile = step.from.tile;
+        LOG.debug(
+                "{} {}% of the queries of region {} to {}, to gain {}% of a fair load",
+                step.twin == null ? "Moving a copy with" : "Shifting",
+                Math.round(100 * step.queryPart),
+                step.from.id(),
+                step.to.name(),
+                Math.round(100 * step.gain / costs.fairLevel()));
+        if (step.twin == null) {
+            draft.move(step.from, step.to);
+            budget.chargeLoading(step.to, tile.cost, step.queryPart);
+        } else {
+            int share = Math.min(step.from.share(), (int) Math.ceil(step.queryPart * tile.shares()));
+            draft.setShare(step.twin, step.twin.share() + share);
+            draft.setShare(step.from, step.from.share() - share);
+            budget.chargeShift(step.to, tile.cost, step.queryPart);
+        }
+    }
+}

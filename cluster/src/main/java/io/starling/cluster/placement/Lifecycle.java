@@ -1,0 +1,123 @@
+package io.starling.cluster.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Finishes the steps under way: it takes regions from building through serving to retired, and drops the lost ones. */
+final class Lifecycle {
+    /** Time for a change to reach the gateways and the host, and for its effect to show in a report. */
+    static final double NOTICE_SECONDS = 1;
+
+    /** A copy that loads for longer holds up no other. */
+    static final double LATE_SECONDS = 3;
+
+    private static final double GIVE_UP_SECONDS = 30;
+
+    private final Draft draft;
+
+    Lifecycle(Draft draft) {
+        this.draft = draft;
+    }
+
+    void advance() {
+        draft.bygone.forEach(this::dropRetired);
+        for (Tile tile : draft.allTiles()) {
+            dropRetired(tile);
+            dropFailed(tile);
+        }
+        draft.outgoing.entrySet().removeIf(redrawn -> switchOver(redrawn.getKey(), redrawn.getValue()));
+        for (Tile tile : draft.tiles.values()) {
+            if (tile.redraws == null && !tile.isSteady()) {
+                promote(tile);
+            }
+        }
+        draft.allTiles().forEach(this::handOverShares);
+    }
+
+    boolean hasHoles() {
+        return draft.tiles.isEmpty()
+                || draft.allTiles().stream().anyMatch(tile -> tile.redraws == null && !tile.isServed());
+    }
+
+    /** Whether the gateways have had the time to take their queries away, and have done so. */
+    static boolean isVacated(Copy copy) {
+        return copy.seconds > NOTICE_SECONDS && copy.report != null && copy.report.getQueries() == 0;
+    }
+
+    static boolean hasFailed(Copy copy) {
+        return copy.isLost() || (copy.builds() && !copy.isReady() && copy.seconds > GIVE_UP_SECONDS);
+    }
+
+    private void dropRetired(Tile tile) {
+        for (Copy copy : List.copyOf(tile.retiring)) {
+            if (copy.isLost() || isVacated(copy) || copy.seconds > GIVE_UP_SECONDS) {
+                tile.retiring.remove(copy);
+                draft.drop(copy.id());
+            }
+        }
+    }
+
+    /** The last record of a box stays until there is another, since nothing else says that the box exists. */
+    private void dropFailed(Tile tile) {
+        for (Copy copy : tile.any(Lifecycle::hasFailed) ? List.copyOf(tile.copies) : List.<Copy>of()) {
+            if (hasFailed(copy) && copy.worker != null) {
+                tile.failed.add(copy.worker);
+            }
+            if (hasFailed(copy) && tile.copies.size() > 1) {
+                draft.end(copy);
+            }
+        }
+    }
+
+    /** Boxes that overlap must never serve together, so a redrawn part of the map changes in one entry. */
+    private boolean switchOver(String path, List<Tile> old) {
+        List<Tile> next = new ArrayList<>(draft.under(path));
+        boolean covered = next.stream().allMatch(tile -> tile.any(Copy::isReady));
+        boolean awaited = next.stream().anyMatch(tile -> tile.any(c -> !c.isReady() && c.seconds < LATE_SECONDS));
+        long served = old.stream().filter(Tile::isServed).count();
+        if (served > 0 && (!covered || (awaited && served == old.size()))) {
+            return false;
+        }
+        for (Tile tile : old) {
+            List.copyOf(tile.copies).forEach(draft::end);
+            draft.bygone.add(tile);
+        }
+        next.forEach(draft::release);
+        return true;
+    }
+
+    /** A moved copy stands by at first, so that a host which fails at once has cost no query anything. */
+    private void promote(Tile tile) {
+        for (Copy copy : List.copyOf(tile.copies)) {
+            if (copy.builds() && copy.isReady()) {
+                draft.serve(copy);
+            } else if (copy.forerunner != null && copy.isReady() && copy.seconds > NOTICE_SECONDS) {
+                draft.end(copy.forerunner);
+            }
+        }
+    }
+
+    /** Sees to it that a box has a share, and that a draining host has none if another can answer. */
+    private void handOverShares(Tile tile) {
+        boolean hasHeir = tile.any(copy -> copy.serves() && copy.stays() && copy.isReady());
+        boolean leaving = hasHeir && tile.any(copy -> copy.serves() && !copy.stays());
+        for (Copy copy : tile.copies) {
+            if (leaving && !copy.stays() && copy.share() > 0) {
+                draft.setShare(copy, 0);
+            }
+        }
+        // A share that is still building will do, since the gateways use standing-by copies while there are no others.
+        if (!tile.any(copy -> copy.share() > 0 && (copy.serves() || !leaving))) {
+            tile.copies.stream()
+                    .filter(copy -> !copy.isLost())
+                    .min(Comparator.comparing((Copy copy) -> !copy.serves())
+                            .thenComparing(copy -> !copy.stays())
+                            .thenComparing(copy -> !copy.isReady())
+                            .thenComparingDouble(
+                                    copy -> Objects.requireNonNull(copy.worker).level()))
+                    .ifPresent(copy -> draft.setShare(copy, Copy.WHOLE_SHARE));
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.starling.cluster.placement;
+
+import io.starling.cluster.wire.RegionRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The reconciler. Each round compares the regions with what the hosts and their loads call for, and takes a few steps.
+ *
+ * <p>All that it remembers is measurements and timers, so a new leader makes a new one.
+ */
+public final class Placement {
+    private final Draft draft = new Draft();
+    private final Costs costs = new Costs(draft);
+    private final Budget budget;
+    private final Lifecycle lifecycle = new Lifecycle(draft);
+    private final Siting siting = new Siting(draft, costs);
+    private final Redundancy redundancy;
+    private final Redrawing redrawing;
+    private final Levelling levelling;
+    private long plannedNanos;
+
+    public Placement(long nowNanos) {
+        plannedNanos = nowNanos;
+        budget = new Budget(nowNanos);
+        redundancy = new Redundancy(draft, siting, budget);
+        redrawing = new Redrawing(draft, costs, redundancy, budget);
+        levelling = new Levelling(draft, costs, siting, budget);
+    }
+
+    /**
+     * Call it a few times a second, and soon after a member has gone. The last round's edits must have been applied
+     * by then, or be void.
+     *
+     * @param lastRegion the highest id that a region has ever had
+     * @param hosts every member's threads, in a steady order
+     * @param ledgerThreads how many threads share the work of sending a new region its objects
+     */
+    public Round plan(
+            Collection<RegionRecord> regions, long lastRegion, List<Host> hosts, int ledgerThreads, long nowNanos) {
+        // After a gap, the latest reports say nothing of the time between.
+        double seconds = Math.min(1, (nowNanos - plannedNanos) / 1e9);
+        plannedNanos = nowNanos;
+        draft.begin(regions, lastRegion, hosts, nowNanos);
+        if (!hosts.isEmpty()) {
+            lifecycle.advance();
+            costs.measure(seconds);
+            siting.survey();
+            budget.begin(ledgerThreads, costs.objects(), nowNanos);
+            redundancy.fillHoles();
+            boolean whole = redundancy.restore();
+            redrawing.divide(seconds, whole);
+            redundancy.trim();
+            if (whole) {
+                levelling.level(seconds);
+                redrawing.join(seconds);
+            }
+            redrawing.askForSamples();
+            draft.check();
+        }
+        List<String> problems = new ArrayList<>(redundancy.problems());
+        return new Round(draft.edits(), lifecycle.hasHoles(), problems, redundancy.undrained());
+    }
+}

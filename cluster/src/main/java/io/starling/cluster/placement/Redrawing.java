@@ -1,0 +1,249 @@
+package io.starling.cluster.placement;
+
+import io.starling.cluster.wire.PlaceSample;
+import io.starling.model.geo.Box;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the boxes near one size. The map is a tree that cuts the globe in two again and again, and it has one kind of
+ * change: a branch is drawn anew, into as many boxes as its cost calls for.
+ */
+final class Redrawing {
+    private static final Logger LOG = LoggerFactory.getLogger(Redrawing.class);
+
+    /** With one, a lost host's twin would get all its queries. More only make more borders. */
+    private static final double BOXES_PER_HOST = 2;
+
+    /** A box may be this many times too large, and a branch have this many times too many. */
+    private static final double SLACK = 1.6;
+
+    private static final int SAMPLES_PER_BOX = 64;
+    private static final int MOST_SAMPLES = 1 << 15;
+
+    /** Fewer boxes are never urgent, so a branch waits this many times as long as loading it would take. */
+    private static final double PATIENCE = 100;
+
+    /** A crowd keeps its copies for about this long after it has last needed them. */
+    private static final double CROWD_MEMORY_SECONDS = 20;
+
+    /** @param wanted how many boxes it should have, with the fraction */
+    private record Branch(String path, int boxes, double wanted, Cost sum) {}
+
+    private final Draft draft;
+    private final Costs costs;
+    private final Redundancy redundancy;
+    private final Budget budget;
+
+    /** By path, for how many seconds a branch has had too many boxes. */
+    private Map<String, Double> tooFine = new HashMap<>();
+
+    Redrawing(Draft draft, Costs costs, Redundancy redundancy, Budget budget) {
+        this.draft = draft;
+        this.costs = costs;
+        this.redundancy = redundancy;
+        this.budget = budget;
+    }
+
+    /**
+     * Divides the boxes that are too large, or gives them more copies where no line helps.
+     *
+     * @param whole whether no repair waits for the budget
+     */
+    void divide(double seconds, boolean whole) {
+        List<Tile> hot = new ArrayList<>();
+        for (Tile tile : draft.tiles.values()) {
+            Cost cost = tile.cost;
+            double remembered = cost.copiesNeeded * Math.exp(-seconds / CROWD_MEMORY_SECONDS);
+            cost.copiesNeeded = Math.max(copiesFor(cost), cost.copiesNeeded < 0 ? spareCopies(tile) : remembered);
+            double boxes = cost.size() / boxSize();
+            double excess = Math.max(boxes / SLACK, copiesFor(cost) / tile.copies.size()) - 1 - costs.noise();
+            cost.tooLarge.add(cost.known ? SLACK * excess : -1, seconds);
+            if (cost.tooLarge.suspected() && tile.redraws == null) {
+                tile.sample = samplesFor(boxes);
+                hot.add(tile);
+            } else {
+                cost.indivisible = PlaceSample.getDefaultInstance();
+            }
+        }
+        hot.sort(Comparator.comparingDouble(tile -> -tile.cost.size()));
+        for (Tile tile : hot) {
+            if (tile.cost.tooLarge.proven() && (!tile.isServed() || (whole && budget.allowsHotSpot()))) {
+                divide(tile);
+            }
+        }
+        redundancy.fillHoles();
+    }
+
+    /** Draws fewer boxes where there have long been too many. */
+    void join(double seconds) {
+        Map<String, Double> before = tooFine;
+        tooFine = new HashMap<>();
+        List<Branch> due = new ArrayList<>();
+        review("", new ArrayList<>(draft.tiles.values()), before, seconds, due);
+        for (Branch branch : due) {
+            List<Tile> old = List.copyOf(draft.under(branch.path));
+            boolean one = Math.round(branch.wanted) <= 1;
+            for (Tile tile : one ? List.<Tile>of() : old) {
+                tile.sample = Math.max(tile.sample, samplesFor(tile.cost.size() / boxSize()));
+            }
+            if (budget.allowsLoading() && (one || old.stream().allMatch(tile -> sampleOf(tile) != null))) {
+                List<Drawing.Part> parts = one ? List.of(whole(branch, old)) : draw(branch.path, old);
+                tooFine.remove(branch.path);
+                if (parts.size() <= 0.75 * old.size()) {
+                    redraw(branch.path, parts);
+                    redundancy.fillHoles();
+                }
+            }
+        }
+    }
+
+    /** A request stands for as long as its reason does, so a pile costs no edits. */
+    void askForSamples() {
+        for (Tile tile : draft.tiles.values()) {
+            Copy asked = tile.sample == 0
+                    ? null
+                    : tile.copies.stream()
+                            .max(Comparator.comparing(Copy::isReady).thenComparingInt(Copy::share))
+                            .orElse(null);
+            for (Copy copy : tile.copies) {
+                int places = copy.record.getRegion().getSample();
+                int wanted = copy.equals(asked) ? tile.sample : 0;
+                if (wanted == 0 ? places > 0 : 2 * places < wanted) {
+                    draft.setSample(copy, wanted);
+                }
+            }
+        }
+    }
+
+    private double boxSize() {
+        return costs.sizePerHost() / BOXES_PER_HOST;
+    }
+
+    /** How many hosts its queries would fill. A copy is worth having only if it takes on a fair part of its own cost. */
+    private double copiesFor(Cost cost) {
+        return cost.ofQueries / Math.max(costs.fairLevel() - cost.ofObjects, cost.ofObjects / 2);
+    }
+
+    /** A new leader assumes that the copies which it finds were needed. */
+    private static int spareCopies(Tile tile) {
+        int active = Redundancy.holders(tile, copy -> copy.share() > 0).size();
+        return active > 2 ? active : 0;
+    }
+
+    private static int samplesFor(double boxes) {
+        return (int) Math.min(MOST_SAMPLES, SAMPLES_PER_BOX * (boxes + 4));
+    }
+
+    private static @Nullable PlaceSample sampleOf(Tile tile) {
+        for (Copy copy : tile.copies) {
+            if (copy.report != null
+                    && copy.report.hasSample()
+                    && copy.record.getRegion().getSample() > 0) {
+                return copy.report.getSample();
+            }
+        }
+        return null;
+    }
+
+    private void divide(Tile tile) {
+        PlaceSample sample = sampleOf(tile);
+        if (sample == null) {
+            return;
+        }
+        if (!sample.equals(tile.cost.indivisible)) {
+            List<Drawing.Part> parts = draw(tile.path, List.of(tile));
+            if (parts.size() > 1) {
+                redraw(tile.path, parts);
+                return;
+            }
+            tile.cost.indivisible = sample;
+        }
+        if (tile.isSteady()) {
+            redundancy.reinforce(tile);
+        }
+    }
+
+    private List<Drawing.Part> draw(String path, List<Tile> old) {
+        Drawing drawing = new Drawing(boxSize(), BOXES_PER_HOST);
+        for (Tile tile : old) {
+            PlaceSample sample = sampleOf(tile);
+            drawing.add(sample == null ? PlaceSample.getDefaultInstance() : sample, tile.box, tile.cost);
+        }
+        return drawing.draw(path, around(old));
+    }
+
+    private static Drawing.Part whole(Branch branch, List<Tile> old) {
+        return new Drawing.Part(branch.path, around(old), branch.sum);
+    }
+
+    private static Box around(List<Tile> tiles) {
+        return tiles.stream().map(tile -> tile.box).reduce(Box::joinedWith).orElseThrow();
+    }
+
+    /** Leaves the new boxes without copies. Old ones that serve nothing go at once. */
+    private void redraw(String path, List<Drawing.Part> parts) {
+        List<Tile> old = draft.takeOut(path);
+        LOG.info("Drawing {} boxes in place of {}", parts.size(), old.size());
+        boolean served = old.stream().anyMatch(Tile::isServed);
+        for (Tile tile : old) {
+            for (Copy copy : List.copyOf(tile.copies)) {
+                if (!served || copy.builds()) {
+                    draft.end(copy);
+                } else {
+                    draft.setSample(copy, 0);
+                }
+            }
+        }
+        if (served) {
+            draft.outgoing.put(path, old);
+        }
+        for (Drawing.Part part : parts) {
+            part.cost().copiesNeeded = copiesFor(part.cost());
+            draft.addTile(part.box(), part.path(), part.cost()).redraws = served ? path : null;
+        }
+    }
+
+    /**
+     * Adds the branches that are due, and returns the sum of this one's costs. The smallest go first, since they are
+     * the cheapest, unless a larger one should be a single box.
+     */
+    private Cost review(String path, List<Tile> tiles, Map<String, Double> before, double seconds, List<Branch> due) {
+        Cost sum = new Cost();
+        if (tiles.size() == 1) {
+            Cost cost = tiles.get(0).cost;
+            sum.add(cost, 1, 1);
+            sum.ofQueries = cost.ofOwnQueries();
+            sum.known = cost.known && tiles.get(0).isSteady();
+            return sum;
+        }
+        int dueBefore = due.size();
+        int middle = 1;
+        while (tiles.get(middle).path.charAt(path.length()) == '0') {
+            middle++;
+        }
+        Cost low = review(path + "0", tiles.subList(0, middle), before, seconds, due);
+        Cost high = review(path + "1", tiles.subList(middle, tiles.size()), before, seconds, due);
+        sum.add(low, 1, 1);
+        sum.add(high, 1, 1);
+        sum.known = low.known && high.known;
+        double wanted = Math.min(sum.size() / boxSize(), (sum.objects + sum.queries) / Drawing.LEAST_PLACES);
+        if (sum.known && tiles.size() > SLACK * Math.max(1, wanted * (1 + costs.noise()))) {
+            double waited = before.getOrDefault(path, 0.0) + seconds;
+            tooFine.put(path, waited);
+            boolean one = Math.round(wanted) <= 1;
+            if (waited > Lifecycle.LATE_SECONDS + PATIENCE * Budget.seconds(sum, 1)
+                    && (one || due.size() == dueBefore)) {
+                due.subList(dueBefore, due.size()).clear();
+                due.add(new Branch(path, tiles.size(), wanted, sum));
+            }
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,15 @@
+package io.starling.cluster.placement;
+
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What one round of placement has found.
+ *
+ * @param edits only regions, dropped regions and the last region's id, to be merged into one entry
+ * @param holes whether some place has no serving copy once the edits apply
+ * @param problems sentences for the status
+ * @param undrained the draining nodes that still have something to hand over
+ */
+public record Round(Reconfiguration edits, boolean holes, List<String> problems, Set<String> undrained) {}

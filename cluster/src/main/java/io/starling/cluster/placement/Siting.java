@@ -1,0 +1,138 @@
+package io.starling.cluster.placement;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Says how far apart the copies of a box must be, and finds the best host for another. */
+final class Siting {
+    /** If one zone or machine has more of the capacity, the rest could not carry a copy of everything. */
+    private static final double MOST_IN_ONE_PLACE = 0.81;
+
+    private final Draft draft;
+    private final Costs costs;
+    private boolean byNode;
+    private boolean byMachine;
+    private boolean byZone;
+
+    /** By host and by node, the cost of the boxes that they have in common with some other host or node. */
+    private double[] withHost = {};
+
+    private double[] withNode = {};
+    private int[] threads = {};
+    private boolean[] stuck = {};
+
+    Siting(Draft draft, Costs costs) {
+        this.draft = draft;
+        this.costs = costs;
+    }
+
+    void survey() {
+        int hosts = draft.workers.size();
+        byNode = largest(worker -> worker.node) < 1;
+        byMachine = largest(worker -> worker.machine) < MOST_IN_ONE_PLACE;
+        byZone = largest(worker -> worker.zone) < MOST_IN_ONE_PLACE;
+        withHost = new double[hosts];
+        withNode = new double[hosts];
+        threads = new int[hosts];
+        stuck = new boolean[hosts];
+        for (Worker worker : draft.workers) {
+            threads[worker.node]++;
+            for (Copy copy : worker.copies) {
+                stuck[worker.number] |= copy.builds() && !copy.isReady() && copy.seconds > Lifecycle.LATE_SECONDS;
+            }
+        }
+    }
+
+    int leastCopies() {
+        return byNode ? 2 : 1;
+    }
+
+    /** Whether hosts with a copy each would outlive the loss of any one node, machine or zone, as far as can be. */
+    boolean areSafe(List<Worker> holders) {
+        for (Worker holder : holders) {
+            if (!byNode || isApartFromAny(holder, holders)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns the best host for one more copy, or null if there is none.
+     *
+     * @param others the hosts of the copies that it would join
+     * @param load what the copy would add to its host
+     */
+    @Nullable
+    Worker choose(Tile tile, List<Worker> others, double load, Predicate<Worker> allowed) {
+        boolean apart = !others.isEmpty() && !areSafe(others);
+        tallyCommonBoxes(others);
+        double spacing = costs.fairLevel() / 100;
+        Worker best = null;
+        double bestScore = Double.POSITIVE_INFINITY;
+        for (Worker worker : draft.workers) {
+            // It is how full the host would be if the box's other host, or that one's whole node, were lost.
+            double score =
+                    worker.levelWith(load + withHost[worker.number] + withNode[worker.node] / threads[worker.node])
+                            + (stuck[worker.number] || tile.failed.contains(worker) ? 1e6 * spacing : 0);
+            if (score < bestScore
+                    && allowed.test(worker)
+                    && (!apart || isApartFromAny(worker, others))
+                    && !tile.any(copy -> worker.equals(copy.worker) && !Lifecycle.hasFailed(copy))) {
+                best = worker;
+                bestScore = score;
+            }
+        }
+        return best;
+    }
+
+    private boolean isApartFromAny(Worker worker, List<Worker> others) {
+        for (Worker other : others) {
+            if (worker.node != other.node
+                    && (!byMachine || worker.machine != other.machine)
+                    && (!byZone || worker.zone != other.zone)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void tallyCommonBoxes(List<Worker> others) {
+        Arrays.fill(withHost, 0);
+        Arrays.fill(withNode, 0);
+        if (others.size() != 1) {
+            return;
+        }
+        Worker twin = others.get(0);
+        for (Worker sibling : draft.workers) {
+            for (Copy own : sibling.node == twin.node ? sibling.copies : List.<Copy>of()) {
+                double cost = own.tile.cost.size() / own.tile.copies.size();
+                for (Copy copy : own.tile.copies) {
+                    if (copy.worker != null && copy.successor == null && copy.worker.node != twin.node) {
+                        withHost[copy.worker.number] += sibling.equals(twin) ? cost / 2 : 0;
+                        withNode[copy.worker.node] += cost / 2;
+                    }
+                }
+            }
+        }
+    }
+
+    /** The part of the capacity that the largest node, machine or zone has. */
+    private double largest(ToIntFunction<Worker> place) {
+        double[] capacities = new double[draft.workers.size()];
+        double total = 0;
+        double most = 0;
+        for (Worker worker : draft.workers) {
+            if (worker.keeps()) {
+                int at = place.applyAsInt(worker);
+                capacities[at] += worker.host.capacity();
+                total += worker.host.capacity();
+                most = Math.max(most, capacities[at]);
+            }
+        }
+        return total == 0 ? 1 : most / total;
+    }
+}

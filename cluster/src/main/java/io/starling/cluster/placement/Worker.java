@@ -1,0 +1,70 @@
+package io.starling.cluster.placement;
+
+import io.starling.cluster.wire.NodeRecord.Drain;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A host, with what has been learnt about it and what it will carry once the steps under way are done. */
+final class Worker {
+    Host host;
+
+    /** Its place among this round's hosts, and the numbers of its node, machine and zone. */
+    int number;
+
+    int node;
+    int machine;
+    int zone;
+
+    final List<Copy> copies = new ArrayList<>();
+
+    /** In threads of the usual speed. */
+    double load;
+
+    /** How many times longer it takes than its twins for the same rows. */
+    double slowness = 1;
+
+    /** The time that its regions have lately taken, as a share of the thread. */
+    double busy;
+
+    final Evidence heavy = new Evidence();
+    final Evidence light = new Evidence();
+    final Budget.Account account;
+
+    Worker(Host host, long nowNanos) {
+        this.host = host;
+        account = new Budget.Account(nowNanos);
+    }
+
+    String name() {
+        return host.process().getNode();
+    }
+
+    /** Whether it should keep its copies. */
+    boolean keeps() {
+        return host.drain() != Drain.FULL && host.capacity() > 0;
+    }
+
+    /** Whether it should have queries. */
+    boolean stays() {
+        return host.drain() == Drain.NONE && host.capacity() > 0;
+    }
+
+    /** Whether it may be given work. */
+    boolean takes() {
+        return stays() && !host.silent();
+    }
+
+    /** A host that should have nothing may still be all that is left. */
+    double speed() {
+        return (host.capacity() > 0 ? host.capacity() : 1) / slowness;
+    }
+
+    /** How full it would be with this much more. */
+    double levelWith(double more) {
+        return (load + more) / speed();
+    }
+
+    double level() {
+        return levelWith(0);
+    }
+}
