@@ -71,6 +71,11 @@ public final class ChangeList {
         return resets[index];
     }
 
+    /** How many members a change names. */
+    public int entryCount(int index) {
+        return firstEntries[index + 1] - firstEntries[index];
+    }
+
     byte[] bytes() {
         return bytes;
     }

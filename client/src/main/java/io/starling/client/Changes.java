@@ -66,6 +66,14 @@ public final class Changes {
         return snapshot;
     }
 
+    /**
+     * How many members were sent as entered, moved or left, or the size of a result that came whole. It decodes nothing,
+     * so it suits monitoring.
+     */
+    public int count() {
+        return list == null ? after.size() : list.entryCount(index);
+    }
+
     /** Whether the result is the same as before, as it often is after a move to another gateway. */
     public boolean isEmpty() {
         return entered().isEmpty() && moved().isEmpty() && left().isEmpty();
