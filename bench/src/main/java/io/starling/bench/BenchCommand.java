@@ -1,13 +1,14 @@
 package io.starling.bench;
 
 import io.starling.bench.city.City;
-import io.starling.bench.city.Plan;
 import io.starling.bench.load.Load;
 import io.starling.bench.load.Part;
 import io.starling.bench.measure.Figures;
 import io.starling.bench.oracle.BackgroundCheck;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Oracle;
+import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Scenario;
 import io.starling.bench.record.Measurements;
 import io.starling.client.ClientOptions;
 import java.io.IOException;
@@ -40,13 +41,22 @@ public final class BenchCommand implements Callable<Integer> {
 
     private static final int TOUCH_BLOCK_BYTES = 63 << 20;
 
-    @Option(names = "--server", paramLabel = "HOST:PORT", split = ",", description = "Default: 127.0.0.1:7000.")
-    private List<String> servers = List.of("127.0.0.1:7000");
+    @Option(
+            names = "--server",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            defaultValue = "${env:STARLING_SERVER:-127.0.0.1:7000}",
+            description = "Default: STARLING_SERVER, or 127.0.0.1:7000.")
+    private List<String> servers = List.of();
 
     @Option(names = "--token", defaultValue = "${env:STARLING_TOKEN}", description = "Default: STARLING_TOKEN.")
     private @Nullable String token;
 
-    @Option(names = "--ca", paramLabel = "FILE", description = "Use TLS, and trust this authority.")
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            defaultValue = "${env:STARLING_CA}",
+            description = "Use TLS, and trust this authority. Default: STARLING_CA.")
     private @Nullable Path authority;
 
     @Mixin
@@ -72,7 +82,7 @@ public final class BenchCommand implements Callable<Integer> {
                 names = "--start-at",
                 paramLabel = "SECONDS",
                 required = true,
-                description = "When all parts begin, in seconds since 1970. Allow 10 s to get ready.")
+                description = "When all parts begin, in seconds since 1970. Allow 15 s to get ready.")
         long startSeconds;
 
         @Option(names = "--record", paramLabel = "FILE", required = true, description = "Where to write the record.")
@@ -99,10 +109,10 @@ public final class BenchCommand implements Callable<Integer> {
         try (var unused = new BackgroundCheck(oracle, city.fleet().size(), CHECK_LAG_SECONDS);
                 Load load = connect(city, Part.WHOLE, oracle)) {
             load.prepare(System.err::println);
-            measurements = play(load, city.plan(), System.currentTimeMillis() + 100);
+            measurements = play(load, city.plan(), System.currentTimeMillis() + 300);
         }
         System.err.println("Checking the answers");
-        return output.print(new Figures(city.plan(), List.of(measurements)), oracle.finish());
+        return output.print(new Figures(city, List.of(measurements)), oracle.finish());
     }
 
     private int runPart(Sharing share) throws IOException {
@@ -133,7 +143,10 @@ public final class BenchCommand implements Callable<Integer> {
         }
         System.err.printf(
                 "The city has %,d objects and %,d standing queries%n",
-                city.fleet().size(), city.questions().seats());
+                city.fleet().size(), city.seats().count());
+        if (city.plan().scenario() == Scenario.MIXED) {
+            city.traits().describe().forEach(line -> System.err.println("  " + line));
+        }
         touchHeap(HEAP_BYTES_PER_OBJECT * city.fleet().size() / part.count());
         return new Load(city, part, options, evidence);
     }
@@ -152,6 +165,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Measurements play(Load load, Plan plan, long startMillis) {
+        if (plan.warmupSeconds() == 0) {
+            System.err.println("Measuring for " + plan.seconds() + " s, with the whole load at once");
+        }
         return load.run(startMillis, second -> {
             int done = second + 1;
             if (output.trace && second >= TRACE_LAG_SECONDS) {

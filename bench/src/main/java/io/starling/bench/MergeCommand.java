@@ -3,9 +3,9 @@ package io.starling.bench;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.starling.bench.city.City;
-import io.starling.bench.city.Plan;
 import io.starling.bench.measure.Figures;
 import io.starling.bench.oracle.Oracle;
+import io.starling.bench.plan.Plan;
 import io.starling.bench.record.Entry;
 import io.starling.bench.record.Header;
 import io.starling.bench.record.Measurements;
@@ -60,7 +60,7 @@ public final class MergeCommand implements Callable<Integer> {
         for (Path record : byPart.values()) {
             parts.add(replay(record, oracle));
         }
-        Figures figures = new Figures(city.plan(), parts);
+        Figures figures = new Figures(city, parts);
         for (int second = 0; output.trace && second < city.plan().endSecond(); second++) {
             System.err.println(figures.timeline().describe(second));
         }
@@ -95,6 +95,7 @@ public final class MergeCommand implements Callable<Integer> {
             for (Entry entry = Entry.parseDelimitedFrom(in); entry != null; entry = Entry.parseDelimitedFrom(in)) {
                 switch (entry.getKindCase()) {
                     case ACKS -> oracle.settled(entry.getAcks());
+                    case MARKS -> oracle.settled(entry.getMarks());
                     case SAMPLE -> oracle.answered(entry.getSample());
                     case CENSUS -> oracle.counted(entry.getCensus());
                     case FINDING -> oracle.found(entry.getFinding());

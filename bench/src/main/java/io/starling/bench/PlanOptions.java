@@ -1,7 +1,7 @@
 package io.starling.bench;
 
-import io.starling.bench.city.Plan;
-import io.starling.bench.city.Scenario;
+import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Scenario;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,13 +26,17 @@ public final class PlanOptions {
                     "Seconds in which first the fleet and then the queries join. Default: 8, 20 from scale 0.05, 40 from 0.5.")
     private @Nullable Integer warmupSeconds;
 
+    @Option(names = "--at-once", description = "No warm-up: start the whole load at once, and measure from then.")
+    private boolean atOnce;
+
     @Option(names = "--seed", paramLabel = "N", description = "Decides the city and its traffic. Default: 1.")
     private long seed = 1;
 
     @Option(
             names = "--scenario",
             paramLabel = "NAME",
-            description = "rush (the default), stadium, overload, awkward or ahead.")
+            description =
+                    "rush (the default), stadium, overload, awkward, ahead, shortage, fleets, gates, pulse, depots, or mixed, which the seed draws.")
     private Scenario scenario = Scenario.RUSH;
 
     @Option(names = "--burst", paramLabel = "X", description = "overload: X times the usual reports. Default: 4.")
@@ -57,14 +61,17 @@ public final class PlanOptions {
     }
 
     public Plan toPlan(long epoch) {
-        int warmup = warmupSeconds != null ? warmupSeconds : usualWarmupSeconds();
+        require(!atOnce || warmupSeconds == null, "--at-once has no warm-up, so leave out --warmup");
+        int warmup = atOnce ? 0 : warmupSeconds != null ? warmupSeconds : usualWarmupSeconds();
         double travelSeconds = crowdSeconds != null ? crowdSeconds : seconds * (crowdLeaves ? 0.4 : 0.9);
         require(scale > 0 && scale <= 25, "--scale must be above 0 and at most 25, not " + scale);
         require(
                 density > 0 && scale * density <= 25,
                 "--density must be above 0 and at most 25 / scale, not " + density);
         require(seconds > 0, "--seconds must be at least 1, not " + seconds);
-        require(warmup >= 4, "--warmup must be at least 4, so that the whole fleet has reported, not " + warmup);
+        require(
+                atOnce || warmup >= 4,
+                "--warmup must be at least 4, so that the whole fleet has reported, not " + warmup);
         require(burst >= 1 && burst <= 100, "--burst must be from 1 to 100, not " + burst);
         require(travelSeconds > 0, "--crowd-seconds must be above 0, not " + travelSeconds);
         var crowd = new Plan.Crowd(travelSeconds, crowdLeaves ? Plan.Visit.LEAVES : Plan.Visit.STAYS);

@@ -1,15 +1,16 @@
 package io.starling.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.starling.bench.city.Plan;
 import io.starling.bench.load.Part;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Fates;
+import io.starling.bench.plan.Plan;
 import io.starling.bench.record.Acks;
 import io.starling.bench.record.Census;
 import io.starling.bench.record.Entry;
 import io.starling.bench.record.Finding;
 import io.starling.bench.record.Header;
+import io.starling.bench.record.Marks;
 import io.starling.bench.record.Measurements;
 import io.starling.bench.record.Sample;
 import java.io.IOException;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * are checked only in windows of snapshot time, on which all parts agree, and acks between two windows are rounded.
  */
 final class RecordWriter implements Evidence, AutoCloseable {
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
 
     private static final long WINDOW_MICROS = 400_000;
     private static final long ROUNDING_MICROS = 100_000;
@@ -35,10 +36,11 @@ final class RecordWriter implements Evidence, AutoCloseable {
     private final Path file;
     private final OutputStream out;
 
-    /** Divides the reports' time to live, so that a rounded report expires between two windows as well. */
+    /** Divides every report's time to live, so that a rounded report expires between two windows as well. */
     private final long periodMicros;
 
     private final Map<Long, Acks> unsettled = new HashMap<>();
+    private final Map<Long, Marks> unsettledMarks = new HashMap<>();
     private int findings;
     private boolean finished;
     private @Nullable IOException failure;
@@ -65,6 +67,17 @@ final class RecordWriter implements Evidence, AutoCloseable {
     public synchronized void settled(Acks acks) {
         unsettled.remove(keyOf(acks));
         write(Entry.newBuilder().setAcks(rounded(acks)));
+    }
+
+    @Override
+    public synchronized void sending(Marks unknown) {
+        unsettledMarks.put(unknown.getNumber(), unknown);
+    }
+
+    @Override
+    public synchronized void settled(Marks marks) {
+        unsettledMarks.remove(marks.getNumber());
+        write(Entry.newBuilder().setMarks(marks));
     }
 
     @Override
@@ -97,6 +110,7 @@ final class RecordWriter implements Evidence, AutoCloseable {
     /** Without this, the file counts as cut off. */
     synchronized void finish(Measurements measurements) {
         unsettled.values().forEach(acks -> write(Entry.newBuilder().setAcks(acks)));
+        unsettledMarks.values().forEach(marks -> write(Entry.newBuilder().setMarks(marks)));
         write(Entry.newBuilder().setMeasurements(measurements));
         finished = true;
     }

@@ -1,8 +1,8 @@
 package io.starling.bench;
 
 import io.starling.bench.city.City;
-import io.starling.bench.city.Plan;
-import io.starling.bench.city.Scenario;
+import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Scenario;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 

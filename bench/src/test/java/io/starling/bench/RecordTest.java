@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.bench.city.City;
-import io.starling.bench.city.Scenario;
 import io.starling.bench.load.Part;
 import io.starling.bench.oracle.Oracle;
 import io.starling.bench.oracle.Verdict;
+import io.starling.bench.plan.Scenario;
 import io.starling.bench.record.Finding;
 import io.starling.bench.record.Measurements;
 import java.io.IOException;

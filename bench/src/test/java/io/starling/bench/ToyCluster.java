@@ -2,23 +2,32 @@ package io.starling.bench;
 
 import io.starling.api.Members;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
+import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
-import io.starling.bench.city.Ids;
-import io.starling.bench.city.Plan;
+import io.starling.bench.city.Timetable;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Fates;
 import io.starling.bench.oracle.Headcount;
 import io.starling.bench.oracle.Samples;
+import io.starling.bench.plan.Traits;
 import io.starling.bench.record.Acks;
+import io.starling.bench.record.Marks;
 import io.starling.bench.record.Sample;
 import java.awt.geom.Path2D;
+import java.awt.geom.Rectangle2D;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /** A cluster that answers by a full scan, with other formulas than the oracle's. Tests falsify its answers. */
 public final class ToyCluster {
@@ -28,7 +37,10 @@ public final class ToyCluster {
 
     private final City city;
     private final Fleet fleet;
+    private final Timetable timetable;
     private final Evidence evidence;
+    private final Map<Integer, TreeMap<Long, Boolean>> marks = new HashMap<>();
+    private long markCount;
 
     /** By round and object, the snapshot that truly applied the report. */
     private final List<long[]> applied = new ArrayList<>();
@@ -36,6 +48,7 @@ public final class ToyCluster {
     public ToyCluster(City city, Evidence evidence) {
         this.city = city;
         this.fleet = city.fleet();
+        this.timetable = fleet.timetable();
         this.evidence = evidence;
     }
 
@@ -50,11 +63,12 @@ public final class ToyCluster {
             int round = applied.size();
             long[] truth = new long[fleet.size()];
             applied.add(truth);
-            for (int slice = 0; slice < fleet.slices(); slice++) {
-                int first = fleet.firstOf(slice);
-                Acks unknown = Fates.unknown(slice, round, snapshotAt(fleet.dueTime(slice, round)));
+            for (int slice = 0; slice < timetable.slices(); slice++) {
+                int first = timetable.firstOf(slice);
+                double due = Math.max(0, timetable.dueTime(slice, round));
+                Acks unknown = Fates.unknown(slice, round, snapshotAt(due));
                 evidence.sending(unknown);
-                evidence.settled(Fates.settle(unknown, fleet.firstOf(slice + 1) - first, report -> {
+                evidence.settled(Fates.settle(unknown, timetable.sizeOf(slice), report -> {
                     long snapshot = unknown.getFloor() + 10_000L * random.nextInt(1, 4);
                     double luck = random.nextDouble();
                     boolean refused = luck >= 1 - refusedShare;
@@ -65,20 +79,39 @@ public final class ToyCluster {
         }
     }
 
+    /** Tells of a write that changes the mark, and applies it if {@code truly}. Call in the order of the snapshots. */
+    public void mark(int object, Marks.Effect effect, long snapshot, boolean truly) {
+        if (truly) {
+            marks.computeIfAbsent(object, unused -> new TreeMap<>()).put(snapshot, effect != Marks.Effect.CLEAR);
+        }
+        evidence.settled(Marks.newBuilder()
+                .setNumber(markCount++)
+                .setFloor(snapshot - 1)
+                .addObjects(object)
+                .addEffects(effect)
+                .addFates(snapshot)
+                .build());
+    }
+
     /** Changes when a report was applied, without telling the client. */
     public void tamper(int object, int round, long snapshot) {
         applied.get(round)[object] = snapshot;
     }
 
     public List<Member> answer(Query query, long snapshot) {
-        Path2D.Double area = new Path2D.Double();
-        if (query.hasWithin()) {
-            List<Double> ring = query.getWithin().getPolygons(0).getRings(0).getLonLatList();
-            area.moveTo(ring.get(0) * 1e7, ring.get(1) * 1e7);
-            for (int i = 2; i < ring.size(); i += 2) {
-                area.lineTo(ring.get(i) * 1e7, ring.get(i + 1) * 1e7);
+        Path2D.Double area = new Path2D.Double(Path2D.WIND_EVEN_ODD);
+        for (Polygon polygon : query.getWithin().getPolygonsList()) {
+            for (Ring ring : polygon.getRingsList()) {
+                area.moveTo(ring.getLonLat(0) * 1e7, ring.getLonLat(1) * 1e7);
+                for (int i = 2; i < ring.getLonLatCount(); i += 2) {
+                    area.lineTo(ring.getLonLat(i) * 1e7, ring.getLonLat(i + 1) * 1e7);
+                }
             }
         }
+        Rectangle2D box = area.getBounds2D();
+        double reach = query.hasCircle()
+                ? query.getCircle().getMeters()
+                : query.getNearest().getMaxMeters();
         List<Member> members = new ArrayList<>();
         Fix fix = new Fix();
         for (int object = 0; object < fleet.size(); object++) {
@@ -86,23 +119,32 @@ public final class ToyCluster {
             while (round >= 0 && applied.get(round)[object] > snapshot) {
                 round--;
             }
-            if (round < 0 || snapshot >= applied.get(round)[object] + Plan.TTL_SECONDS * 1_000_000L) {
+            long ttlMicros = timetable.ttlSeconds(timetable.sliceOf(object)) * 1_000_000L;
+            if (round < 0 || snapshot >= applied.get(round)[object] + ttlMicros) {
                 continue;
             }
-            fleet.report(object, fleet.dueTime(fleet.sliceOf(object), round), fix);
-            List<String> tags = Fleet.TAG_SETS.get(fix.tagSet);
-            if (tags.containsAll(query.getFilter().getAllList())
-                    && (query.hasNearest() || area.intersects(fix.lonE7 - 1e-4, fix.latE7 - 1e-4, 2e-4, 2e-4))) {
-                members.add(Member.newBuilder()
-                        .setIdBytes(Ids.of(object))
-                        .setEpoch(city.plan().epoch())
-                        .setSeq(round)
-                        .setLonE7(fix.lonE7)
-                        .setLatE7(fix.latE7)
-                        .setMeters(query.hasNearest() ? haversine(query, fix) : 0)
-                        .setReported(applied.get(round)[object])
-                        .addAllTags(tags)
-                        .build());
+            fleet.reportOfRound(object, round, fix);
+            var point = new Rectangle2D.Double(fix.lonE7 - 1e-4, fix.latE7 - 1e-4, 2e-4, 2e-4);
+            double meters = query.hasWithin() ? 0 : haversine(query, fix);
+            boolean inside =
+                    query.hasWithin() ? box.intersects(point) && area.intersects(point) : reach == 0 || meters <= reach;
+            if (fix.removed || !inside) {
+                continue;
+            }
+            var mark = marks.getOrDefault(object, new TreeMap<>()).floorEntry(snapshot);
+            Member member = Member.newBuilder()
+                    .setIdBytes(fleet.ids().of(object))
+                    .setEpoch(city.plan().epoch())
+                    .setSeq(round)
+                    .setLonE7(fix.lonE7)
+                    .setLatE7(fix.latE7)
+                    .setMeters(meters)
+                    .setReported(applied.get(round)[object])
+                    .addAllTags(fleet.labels().tagsOf(fix))
+                    .addAllMarks(mark != null && mark.getValue() ? List.of(Traits.CLAIMED) : List.of())
+                    .build();
+            if (passes(member, query.getFilter()) && !query.getExcludeList().contains(member.getId())) {
+                members.add(member);
             }
         }
         members.sort(Members.RANK);
@@ -113,7 +155,11 @@ public final class ToyCluster {
 
     public void tell(Query query, long snapshot, List<Member> members) {
         Samples.submit(
-                Sample.newBuilder().setName("test").setQuery(query).setSnapshot(snapshot), members, city, evidence);
+                Sample.newBuilder().setName("test").setQuery(query).setSnapshot(snapshot),
+                true,
+                members,
+                city,
+                evidence);
     }
 
     /** Answers random standing queries truly, at random times up to the given one. */
@@ -122,8 +168,8 @@ public final class ToyCluster {
         for (int i = 0; i < answers; ) {
             double time = random.nextDouble(untilTime);
             if (evidence.wants(snapshotAt(time))) {
-                Query query = city.questions()
-                        .standing(random.nextInt(city.questions().seats()), i++, time)
+                Query query = city.seats()
+                        .standing(random.nextInt(city.seats().count()), i++, time)
                         .query();
                 tell(query, snapshotAt(time), answer(query, snapshotAt(time)));
             }
@@ -132,13 +178,21 @@ public final class ToyCluster {
 
     public void count(long snapshot) {
         Headcount count = new Headcount(city, evidence);
-        for (City.Bounds tile : count.tiles()) {
+        for (Query tile : count.tiles()) {
             count.add(Answer.newBuilder()
                     .setSnapshot(snapshot)
-                    .addAllMembers(answer(Headcount.queryOf(tile), snapshot))
+                    .addAllMembers(answer(tile, snapshot))
                     .build());
         }
         count.submit();
+    }
+
+    private static boolean passes(Member member, Filter filter) {
+        List<String> labels = new ArrayList<>(member.getTagsList());
+        labels.addAll(member.getMarksList());
+        return labels.containsAll(filter.getAllList())
+                && (filter.getAnyCount() == 0 || !Collections.disjoint(labels, filter.getAnyList()))
+                && Collections.disjoint(labels, filter.getNoneList());
     }
 
     private static double haversine(Query query, Fix fix) {
@@ -150,9 +204,17 @@ public final class ToyCluster {
                 + Math.atan2(
                         Math.sin(heading) * Math.sin(arc) * Math.cos(from),
                         Math.cos(arc) - Math.sin(from) * Math.sin(lat));
-        double centerLat = Math.toRadians(query.getNearest().getLat());
+        double centerLat = Math.toRadians(
+                query.hasCircle()
+                        ? query.getCircle().getLat()
+                        : query.getNearest().getLat());
         double north = Math.sin((lat - centerLat) / 2);
-        double east = Math.sin((lon - Math.toRadians(query.getNearest().getLon())) / 2);
+        double east = Math.sin((lon
+                        - Math.toRadians(
+                                query.hasCircle()
+                                        ? query.getCircle().getLon()
+                                        : query.getNearest().getLon()))
+                / 2);
         return 2
                 * RADIUS_METERS
                 * Math.asin(Math.sqrt(north * north + Math.cos(lat) * Math.cos(centerLat) * east * east));

@@ -1,7 +1,12 @@
 package io.starling.bench.city;
 
+import io.starling.bench.geometry.Bounds;
+import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Scenario;
+import io.starling.bench.plan.Scenarios;
+import io.starling.bench.plan.Traits;
+import io.starling.bench.roads.Atlas;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.SplittableRandom;
 
 /**
@@ -9,32 +14,22 @@ import java.util.SplittableRandom;
  *
  * @param bounds holds every report, stray fixes included
  */
-public record City(Plan plan, Fleet fleet, Questions questions, Stadium stadium, Bounds bounds) {
-    private static final double FULL_SIDE_METERS = 60_000;
+public record City(
+        Plan plan, Traits traits, Fleet fleet, Questions questions, Seats seats, Stadium stadium, Bounds bounds) {
 
-    /** A rectangle in 1e-7 degrees. */
-    public record Bounds(int west, int south, int east, int north) {}
-
-    /** Takes about a second at the full size. */
+    /** Takes a few seconds at the full size. */
     public static City build(Plan plan) throws IOException {
+        Traits traits = Scenarios.traitsOf(plan);
         SplittableRandom random = new SplittableRandom(plan.seed());
-        Roads roads = plan.roads() == null
-                ? Roads.generate(FULL_SIDE_METERS * Math.sqrt(plan.scale()), random)
-                : OsmRoads.read(Path.of(plan.roads()));
-        Traffic traffic = new Traffic(plan, roads, random.split());
-        Stadium stadium = new Stadium(plan, roads, random.split());
-        Projection projection = roads.projection;
-        double east = roads.halfWidth + Fleet.LONGEST_JUMP_METERS + 1;
-        double north = roads.halfHeight + Fleet.LONGEST_JUMP_METERS + 1;
-        return new City(
-                plan,
-                new Fleet(plan, random.nextLong(), projection, traffic, stadium),
-                new Questions(plan, random.nextLong(), roads, traffic, stadium),
-                stadium,
-                new Bounds(
-                        projection.lonE7(-east),
-                        projection.latE7(-north),
-                        projection.lonE7(east),
-                        projection.latE7(north)));
+        Atlas atlas = new Atlas(plan, traits.land, random);
+        Traffic traffic = new Traffic(plan, traits, atlas, random.split());
+        Stadium stadium = new Stadium(traits.crowd, atlas.roads(0), random.split());
+        Fleet fleet = new Fleet(plan, traits, random.nextLong(), atlas, traffic, stadium);
+        Questions questions = new Questions(plan, random.nextLong(), atlas, fleet, traffic, stadium);
+        if (plan.scenario() == Scenario.MIXED) {
+            new Budget(plan, fleet, questions).fit(traits.standing);
+        }
+        Seats seats = new Seats(plan, traits, questions, stadium);
+        return new City(plan, traits, fleet, questions, seats, stadium, atlas.bounds(Fleet.LONGEST_JUMP_METERS + 500));
     }
 }

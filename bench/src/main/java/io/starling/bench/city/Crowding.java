@@ -32,6 +32,8 @@ final class Crowding {
     }
 
     static long cellOf(Fix fix) {
-        return ((long) Math.floor(fix.x / CELL_METERS) << 32) + (long) Math.floor(fix.y / CELL_METERS);
+        return ((long) fix.town << 48)
+                + ((long) Math.floor(fix.x / CELL_METERS) << 24)
+                + (long) Math.floor(fix.y / CELL_METERS);
     }
 }

@@ -15,6 +15,11 @@ final class Dice {
         return ((roll >>> (16 * quarter)) & 0xFFFF) / 65536.0;
     }
 
+    /** Returns a number in [0, 1) from the whole roll, which is fine enough for the rarest of chances. */
+    static double fraction(long roll) {
+        return (roll >>> 11) * 0x1p-53;
+    }
+
     static boolean oneIn(long roll, int chances) {
         return (roll >>> 1) % chances == 0;
     }

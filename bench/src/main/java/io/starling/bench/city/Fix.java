@@ -1,46 +1,33 @@
 package io.starling.bench.city;
 
-import org.jspecify.annotations.Nullable;
+import io.starling.bench.roads.Position;
 
 /** One report of one object. The caller keeps an instance and has it refilled. */
-public final class Fix {
-    /** Metres east and north of the city's centre. */
-    double x;
+public final class Fix extends Position {
+    /** The pile that it belongs to, or -1. */
+    int pile = -1;
 
-    double y;
+    /** It stands on a point that it shares with others, and its fixes have no noise. */
+    boolean exact;
 
-    /** Where it is on a route, from when that is decided until it has been located. */
-    @Nullable
-    Route route;
-
-    double alongMeters;
-    boolean forwards;
-
-    /** It stands in a pile, whose fixes have no noise. */
-    boolean piled;
-
+    public int object;
     public int lonE7;
     public int latE7;
 
-    /** Metres a second. */
+    /** Metres a second; 0 if the report has none. */
     public double speed;
 
-    /** Degrees clockwise from north. */
-    public int heading;
+    /** The tags that have a bit, as {@link Labels} numbers them. */
+    public int tagBits;
 
-    /** An index into {@link Fleet#TAG_SETS}. */
-    public int tagSet;
+    /** The number of its fleet, or -1. */
+    public int fleet;
 
-    void locate() {
-        if (route != null) {
-            route.locate(this);
-            route = null;
-        }
-    }
+    /** It is no report but a removal. */
+    public boolean removed;
 
     @Override
     public String toString() {
-        return "(%d, %d) at %.1f m/s heading %d with %s"
-                .formatted(lonE7, latE7, speed, heading, Fleet.TAG_SETS.get(tagSet));
+        return removed ? "removed" : "(%d, %d) at %.1f m/s heading %d".formatted(lonE7, latE7, speed, heading);
     }
 }

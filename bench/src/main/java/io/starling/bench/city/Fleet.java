@@ -1,86 +1,75 @@
 package io.starling.bench.city;
 
-import java.util.List;
+import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Traits;
+import io.starling.bench.roads.Atlas;
+import io.starling.bench.roads.Projection;
 
-/**
- * What every object reports, and when. Each reports once a round, with the round's number as its sequence number. The
- * fleet is cut into slices, which fall due in turn, each as one batch.
- */
+/** What every object reports. */
 public final class Fleet {
-    public static final String FREE = "free";
-    public static final String RARE = "wheelchair";
-    public static final List<List<String>> TAG_SETS =
-            List.of(List.of("busy"), List.of(FREE), List.of("busy", RARE), List.of(FREE, RARE));
-
     /** Metres a second. */
     public static final double TOP_SPEED = 30;
 
     /** No fix is further than this from a road. */
-    public static final double LONGEST_JUMP_METERS = 5000;
-
-    /** An object that has the same tags at two times no further apart than this has had them all along. */
-    public static final double STEADY_TAGS_SECONDS = 60;
-
-    static final int FULL_SIZE = 4_000_000;
-
-    /** Two changes in this time make 20,000 a second in the full fleet. */
-    private static final double FARE_CYCLE_SECONDS = 400;
+    static final double LONGEST_JUMP_METERS = 5000;
 
     /** The difference of two uniform numbers, times this, has a standard deviation of 3 m. */
     private static final double NOISE_METERS = 3 * Math.sqrt(6);
 
-    private final Plan plan;
+    /** An object that goes off duty is removed, in each of its rounds, for this long. */
+    private static final double OFF_DUTY_SECONDS = 4;
+
     private final long seed;
-    private final Projection projection;
+    private final Projection[] projections;
     private final Traffic traffic;
     private final Stadium stadium;
+    private final double removedShare;
     private final int visitors;
     private final int size;
-    private final int sliceSize;
-    private final int slices;
+    private final Timetable timetable;
+    private final Ids ids;
+    private final Labels labels;
 
-    Fleet(Plan plan, long seed, Projection projection, Traffic traffic, Stadium stadium) {
-        this.plan = plan;
+    Fleet(Plan plan, Traits traits, long seed, Atlas atlas, Traffic traffic, Stadium stadium) {
         this.seed = seed;
-        this.projection = projection;
         this.traffic = traffic;
         this.stadium = stadium;
-        visitors = Stadium.crowd(plan, 40_000);
-        size = plan.scaled(FULL_SIZE) + visitors;
-        sliceSize = Math.max(1, Math.min(1000, size / 400));
-        slices = (size + sliceSize - 1) / sliceSize;
+        projections =
+                atlas.towns().stream().map(town -> town.roads().projection).toArray(Projection[]::new);
+        removedShare = traits.removedShare;
+        visitors = traits.crowd.objects();
+        size = traits.vehicles.stream().mapToInt(Traits.Vehicles::count).sum() + visitors;
+        timetable = new Timetable(plan, traits, seed, size);
+        // Marks outlast a run, so a run that sets them has ids of its own.
+        ids = new Ids(traits.ids, traits.marksPerSecond > 0 ? (int) Dice.roll(0, plan.epoch()) : 0);
+        labels = new Labels(traits, seed, traffic, stadium);
     }
 
     public int size() {
         return size;
     }
 
-    public int slices() {
-        return slices;
+    public Timetable timetable() {
+        return timetable;
     }
 
-    public int sliceOf(int object) {
-        return object / sliceSize;
+    public Ids ids() {
+        return ids;
     }
 
-    /** Also takes {@link #slices()}, and then gives the fleet's size. */
-    public int firstOf(int slice) {
-        return Math.min(size, slice * sliceSize);
+    public Labels labels() {
+        return labels;
     }
 
-    public double dueTime(int slice, int round) {
-        return plan.timeOfRound(round + (double) slice / slices);
+    /** Fills in an object's report of one round. */
+    public void reportOfRound(int object, int round, Fix fix) {
+        report(object, timetable.fixTime(timetable.sliceOf(object), round), fix);
     }
 
-    /** Whether the slice reports at this time of the warm-up. Once it does, it goes on. */
-    public boolean hasJoined(int slice, double time) {
-        return Dice.unit(Dice.roll(seed, -slice), 0) < plan.fleetShareAt(time);
-    }
-
-    /** Fills in the report that an object makes at one of its slice's due times. */
+    /** Fills in the report that an object would make at this time. */
     public void report(int object, double time, Fix fix) {
         aim(object, time, fix);
-        finish(object, time, fix);
+        finish(object, time, timetable.kindOf(timetable.sliceOf(object)).withSpeed(), fix);
     }
 
     /**
@@ -88,10 +77,11 @@ public final class Fleet {
      *
      * @return a number that means nothing, which the caller must keep so that the compiler cannot drop those reads
      */
-    public int reportSlice(int slice, double time, Fix[] fixes) {
-        int first = firstOf(slice);
-        int count = firstOf(slice + 1) - first;
-        int firstTraveller = first - visitorsBefore(first);
+    public int reportSlice(int slice, int round, Fix[] fixes) {
+        double time = timetable.fixTime(slice, round);
+        int first = timetable.firstOf(slice);
+        int count = timetable.sizeOf(slice);
+        int firstTraveller = travellerOf(first);
         int fetched = 0;
         for (int i = 0; i < count; i++) {
             fetched += traffic.routeOf(firstTraveller + i).fetch();
@@ -100,44 +90,54 @@ public final class Fleet {
             aim(first + i, time, fixes[i]);
         }
         for (int i = 0; i < count; i++) {
-            Route route = fixes[i].route;
-            fetched += route == null ? 0 : route.fetch(fixes[i].alongMeters);
+            fetched += fixes[i].fetch();
         }
+        boolean withSpeed = timetable.kindOf(slice).withSpeed();
         for (int i = 0; i < count; i++) {
-            finish(first + i, time, fixes[i]);
+            finish(first + i, time, withSpeed, fixes[i]);
         }
         return fetched;
+    }
+
+    /** Whether the object sends a removal in this round, in place of a report. */
+    public boolean isRemoved(int object, int round) {
+        return removedShare > 0 && isOffDuty(object, timetable.fixTime(timetable.sliceOf(object), round));
+    }
+
+    boolean isVisitor(int object) {
+        return visitorsBefore(object + 1) > visitorsBefore(object);
+    }
+
+    int travellerOf(int object) {
+        return object - visitorsBefore(object);
     }
 
     private void aim(int object, double time, Fix fix) {
         if (isVisitor(object)) {
             stadium.place(visitorsBefore(object), time, fix);
-            fix.piled = false;
         } else {
-            traffic.aim(object - visitorsBefore(object), time, fix);
+            traffic.aimObject(travellerOf(object), time, fix);
         }
     }
 
-    private void finish(int object, double time, Fix fix) {
+    private void finish(int object, double time, boolean withSpeed, Fix fix) {
         fix.locate();
-        if (!fix.piled) {
-            blur(Dice.roll(Dice.roll(seed, object), Double.doubleToLongBits(time)), fix);
+        long character = Dice.roll(seed, object);
+        fix.object = object;
+        labels.fillIn(character, travellerOf(object), time, fix);
+        if (!fix.exact) {
+            blur(Dice.roll(character, Double.doubleToLongBits(time)), fix);
         }
-        fix.lonE7 = projection.lonE7(fix.x);
-        fix.latE7 = projection.latE7(fix.y);
-        fix.tagSet = tagSet(object, time);
+        fix.lonE7 = projections[fix.town].lonE7(fix.x);
+        fix.latE7 = projections[fix.town].latE7(fix.y);
+        fix.speed = withSpeed ? fix.speed : 0;
+        fix.removed = removedShare > 0 && isOffDuty(object, time);
     }
 
-    public int tagSet(int object, double time) {
-        long roll = Dice.roll(seed, object);
-        double cycles = time / FARE_CYCLE_SECONDS + Dice.unit(roll, 3);
-        boolean free = cycles - (long) cycles < 0.3;
-        boolean rare = plan.scenario() == Scenario.AWKWARD && Dice.oneIn(roll, 10_000);
-        return (free ? 1 : 0) + (rare ? 2 : 0);
-    }
-
-    boolean isVisitor(int object) {
-        return visitorsBefore(object + 1) > visitorsBefore(object);
+    private boolean isOffDuty(int object, double time) {
+        long character = Dice.roll(~seed, object);
+        long shift = (long) (time / OFF_DUTY_SECONDS + Dice.unit(character, 0));
+        return Dice.fraction(Dice.roll(character, shift)) < removedShare;
     }
 
     /** The stadium's visitors are spread evenly among the numbers, or all their reports would fall due in one burst. */

@@ -2,15 +2,21 @@ package io.starling.bench.city;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.starling.bench.plan.Traits.IdForm;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
-/** Ids of 20 to 36 bytes that look random. They are the same in every run, and the first eight bytes name the object. */
+/** The objects' ids. Eight hexadecimal digits name the object: the first, or in a numbered id the last. */
 public final class Ids {
-    public static final int MOST_BYTES = 36;
+    public static final int MOST_BYTES = 64;
+
+    private static final int NAME_BYTES = 8;
+    private static final byte[] COMMON_TEXT =
+            "urn:kestrel:mobility:production:telematics:unit:vehicle-00000000".getBytes(StandardCharsets.US_ASCII);
 
     private static final int SCRAMBLE = 0x9E3779B1;
     private static final int UNSCRAMBLE = BigInteger.valueOf(SCRAMBLE)
@@ -19,23 +25,41 @@ public final class Ids {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
 
-    private Ids() {}
+    private final IdForm form;
+    private final int firstName;
 
-    public static ByteString of(int object) {
+    Ids(IdForm form, int firstName) {
+        this.form = form;
+        this.firstName = firstName;
+    }
+
+    public ByteString of(int object) {
         byte[] id = new byte[MOST_BYTES];
         return UnsafeByteOperations.unsafeWrap(id, 0, put(object, id, 0));
     }
 
-    /** Writes an object's id, and returns its length. */
-    public static int put(int object, byte[] target, int at) {
+    public String text(int object) {
+        return of(object).toStringUtf8();
+    }
+
+    /** Writes an object's id, and returns its length. It may overwrite {@link #MOST_BYTES} bytes. */
+    public int put(int object, byte[] target, int at) {
         long filler = Dice.roll(0, object);
-        LONG.set(target, at, hex(object * SCRAMBLE));
+        int length = form.leastBytes() + (int) ((filler >>> 1) % (form.mostBytes() - form.leastBytes() + 1));
+        if (form.numbered()) {
+            System.arraycopy(COMMON_TEXT, 0, target, at, length - NAME_BYTES);
+            LONG.set(target, at + length - NAME_BYTES, hex(firstName + object));
+            return length;
+        }
+        LONG.set(target, at, hex((firstName + object) * SCRAMBLE));
         LONG.set(target, at + 8, hex((int) filler));
         LONG.set(target, at + 16, hex((int) (filler >>> 32)));
         LONG.set(target, at + 24, hex((int) (filler >>> 13)));
-        LONG.set(target, at + MOST_BYTES - 8, hex((int) (filler >>> 22)));
-        target[at + 8] = '-';
-        return 20 + (int) ((filler >>> 1) % 17);
+        for (int from = 28; from < length; from += 8) {
+            LONG.set(target, at + Math.min(from, MOST_BYTES - 8), hex((int) (filler >>> (from - 6))));
+        }
+        target[at + NAME_BYTES] = '-';
+        return length;
     }
 
     /** The eight hexadecimal digits of a number, one to a byte. */
@@ -49,12 +73,13 @@ public final class Ids {
     }
 
     /** Returns the object with this id, or a negative number if there is none. */
-    public static int objectOf(ByteString id) {
+    public int objectOf(ByteString id) {
+        int start = form.numbered() ? Math.max(0, id.size() - NAME_BYTES) : 0;
         int name = 0;
-        for (int i = 0; i < Math.min(8, id.size()) && HexFormat.isHexDigit(id.byteAt(i)); i++) {
+        for (int i = start; i < Math.min(start + NAME_BYTES, id.size()) && HexFormat.isHexDigit(id.byteAt(i)); i++) {
             name = name << 4 | HexFormat.fromHexDigit(id.byteAt(i));
         }
-        int object = name * UNSCRAMBLE;
+        int object = (form.numbered() ? name : name * UNSCRAMBLE) - firstName;
         return of(object).equals(id) ? object : -1;
     }
 }

@@ -1,17 +1,18 @@
 package io.starling.bench.city;
 
-import io.starling.api.v1.Area;
 import io.starling.api.v1.Filter;
-import io.starling.api.v1.Nearest;
-import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
-import io.starling.api.v1.Ring;
-import java.util.function.IntToDoubleFunction;
+import io.starling.bench.plan.Askers;
+import io.starling.bench.plan.Askers.Area;
+import io.starling.bench.plan.Askers.Nearest;
+import io.starling.bench.plan.Askers.Place;
+import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Wish;
+import io.starling.bench.roads.Atlas;
+import io.starling.bench.roads.Projection;
+import io.starling.bench.roads.Roads;
 
-/**
- * The city's queries. Each standing one fills a numbered seat: riders come first, then the stadium's riders, blocks and
- * districts. When a rider's query ends, the next rider takes the seat.
- */
+/** Makes the queries of the city's askers. */
 public final class Questions {
     /** The sets of queries that are measured apart. */
     public enum Group {
@@ -19,148 +20,138 @@ public final class Questions {
         /** The 1% in the busiest places. */
         HOTTEST,
         STADIUM,
-        /** Polygons over a tenth of the city, whose first answers may take long. */
+        /** Areas over a share of the whole map. */
         DISTRICT
     }
 
-    /** A query and its group. */
-    public record Question(Query query, Group group) {}
+    /** A query, whether as an area it also follows its members' positions, and its group. */
+    public record Question(Query query, boolean moves, Group group) {}
 
-    /** A rider moves six times and then leaves, which makes 30,000 moves and 5,000 starts a second at the full load. */
-    public static final int STEPS_PER_RIDER = 7;
-
-    public static final double STEP_SECONDS = 240_000.0 / 35_000;
-
-    private static final Filter FREE = Filter.newBuilder().addAll(Fleet.FREE).build();
-    private static final Filter RARE = Filter.newBuilder().addAll(Fleet.RARE).build();
-    private static final Filter NOBODY =
-            Filter.newBuilder().addAll("hovercraft").build();
-
-    private final Plan plan;
     private final long seed;
-    private final Roads roads;
+    private final Atlas atlas;
+    private final Fleet fleet;
     private final Traffic traffic;
     private final Stadium stadium;
     private final Crowding crowding;
-    private final int riders;
-    private final int visitors;
-    private final int blocks;
-    private final int districts;
 
-    Questions(Plan plan, long seed, Roads roads, Traffic traffic, Stadium stadium) {
-        this.plan = plan;
+    Questions(Plan plan, long seed, Atlas atlas, Fleet fleet, Traffic traffic, Stadium stadium) {
         this.seed = seed;
-        this.roads = roads;
+        this.atlas = atlas;
+        this.fleet = fleet;
         this.traffic = traffic;
         this.stadium = stadium;
         int counted = (int) Math.max(10_000, 1_000_000 * plan.scale());
         crowding = new Crowding(traffic, counted, plan.warmupSeconds() + Math.min(plan.seconds(), 1800) / 2.0);
-        riders = plan.scaled(240_000);
-        visitors = Stadium.crowd(plan, 20_000);
-        blocks = (int) Math.max(1, Math.round(60_000 * plan.scale()));
-        districts = plan.scenario() == Scenario.AWKWARD ? 10 : 0;
     }
 
-    public int seats() {
-        return riders + visitors + blocks + districts;
+    /** Returns the roll that decides all about one asker. */
+    long characterOf(long number) {
+        return Dice.roll(seed, number);
     }
 
-    public boolean isRider(int seat) {
-        return seat < riders;
-    }
-
-    public boolean isVisitor(int seat) {
-        return seat >= riders && seat < riders + visitors;
-    }
-
-    /** Whether the stadium's riders should move their queries more often than once a step. */
-    public boolean areVisitorsHurrying(double time) {
-        return visitors > 0 && stadium.isHurrying(time);
-    }
-
-    public double oneShotsPerSecond() {
-        return Math.max(10, 5000 * plan.scale() * plan.density());
-    }
-
-    /** Returns what the seat's n-th occupant asks at this time. */
-    public Question standing(int seat, int occupant, double time) {
-        long character = Dice.roll(Dice.roll(seed, seat), occupant);
+    /** Returns what one asker of a kind asks at this time. */
+    Question ask(Askers kind, long character, double time) {
+        Query.Builder query = Query.newBuilder();
+        long traveller = character >>> 1;
+        if (kind.shape() instanceof Nearest nearest && nearest.excludes() > 0) {
+            traveller = exclude(nearest.excludes(), character, query);
+        }
+        if (kind.place() == Place.BUSIEST_DISTRICT) {
+            traveller = traffic.inBusiestDistrict(traveller);
+        }
+        if (!kind.wish().equals(Wish.ANYONE)) {
+            query.setFilter(filter(kind.wish(), traveller, character));
+        }
+        if (kind.place() == Place.MAP) {
+            return district((Area) kind.shape(), Dice.roll(character, Double.doubleToLongBits(time)), query);
+        }
         Fix fix = new Fix();
-        if (isVisitor(seat)) {
-            stadium.place(character >>> 1, time, fix);
-            return new Question(nearest(fix, 5, FREE, character, time), Group.STADIUM);
+        Group group = place(kind.place(), traveller, time, fix);
+        Projection projection = atlas.roads(fix.town).projection;
+        if (kind.shape() instanceof Area area) {
+            new Drawing(projection, area, area.size(), character).addTo(query, fix.x, fix.y);
+            return new Question(query.build(), area.moves(), group);
         }
-        if (seat >= riders + visitors + blocks) {
-            return new Question(district(character), Group.DISTRICT);
+        if (kind.place() != Place.GATE) {
+            // The asker is up to 10 m beside the road, so that every move is to a new place.
+            long offset = Dice.roll(character, Double.doubleToLongBits(time));
+            fix.x = fix.x + 20 * Dice.unit(offset, 0) - 10;
+            fix.y = fix.y + 20 * Dice.unit(offset, 1) - 10;
         }
-        traffic.place(character >>> 1, time, fix);
-        Query query = isRider(seat)
-                ? rider(fix, character, time)
-                : polygon(fix.x, fix.y, 6, corner -> 65 + 30 * Dice.unit(Dice.roll(character, corner), 0));
-        return new Question(query, crowding.isHottest(fix) ? Group.HOTTEST : Group.ORDINARY);
+        query.getNearestBuilder().setLon(projection.lon(fix.x)).setLat(projection.lat(fix.y));
+        return new Question(nearest((Nearest) kind.shape(), character, query), false, group);
     }
 
-    /** In the stadium scenario, the crowd asks its share of these too. */
-    public Question oneShot(long number, double time) {
-        long character = Dice.roll(seed, -1 - number);
-        Fix fix = new Fix();
-        if (Dice.unit(character, 0) * (riders + visitors) < visitors) {
-            stadium.place(character >>> 1, time, fix);
-            return new Question(nearest(fix, 20, FREE, character, time), Group.STADIUM);
+    private Group place(Place place, long traveller, double time, Fix fix) {
+        switch (place) {
+            case CROWD -> stadium.place(traveller, time, fix);
+            case GATE -> fix.moveTo(stadium.mainGate());
+            case PILE -> traffic.piles.visit(Dice.roll(seed, traveller), fix);
+            case TRAFFIC, BUSIEST_DISTRICT, MAP -> traffic.place(traveller, time, fix);
         }
-        traffic.place(character >>> 1, time, fix);
-        return new Question(
-                nearest(fix, 20, FREE, character, time), crowding.isHottest(fix) ? Group.HOTTEST : Group.ORDINARY);
-    }
-
-    private Query rider(Fix fix, long character, double time) {
-        long wishes = Dice.roll(character, 1);
-        double oddity = plan.scenario() == Scenario.AWKWARD ? Dice.unit(wishes, 0) : 1;
-        int k = oddity < 0.05 ? 20 + (int) (81 * Dice.unit(wishes, 1)) : 5;
-        Filter filter = FREE;
-        if (oddity >= 0.05 && oddity < 0.061) {
-            filter = oddity < 0.06 ? RARE : NOBODY;
+        if (place == Place.CROWD || place == Place.GATE) {
+            return Group.STADIUM;
         }
-        return nearest(fix, k, filter, character, time);
+        return place != Place.TRAFFIC || crowding.isHottest(fix) ? Group.HOTTEST : Group.ORDINARY;
     }
 
-    /** The asker is up to 10 m beside the road, so that every move is to a new place. */
-    private Query nearest(Fix fix, int k, Filter filter, long character, double time) {
-        long offset = Dice.roll(character, Double.doubleToLongBits(time));
-        return Query.newBuilder()
-                .setNearest(Nearest.newBuilder()
-                        .setLon(roads.projection.lon(fix.x + 20 * Dice.unit(offset, 0) - 10))
-                        .setLat(roads.projection.lat(fix.y + 20 * Dice.unit(offset, 1) - 10))
-                        .setK(k))
-                .setFilter(filter)
-                .setAheadSeconds(plan.scenario() == Scenario.AHEAD ? 10 + (int) (51 * Dice.unit(character, 2)) : 0)
-                .build();
-    }
-
-    private Query district(long character) {
-        double radius = Math.sqrt(0.1 * 4 * roads.halfWidth * roads.halfHeight / Math.PI);
-        int corners = 5000;
-        return polygon(
-                (2 * Dice.unit(character, 0) - 1) * Math.max(0, roads.halfWidth - radius),
-                (2 * Dice.unit(character, 1) - 1) * Math.max(0, roads.halfHeight - radius),
-                corners,
-                corner -> radius
-                        * (1
-                                + 0.15 * Math.sin(7 * 2 * Math.PI * corner / corners)
-                                + 0.005 * Dice.unit(Dice.roll(character, corner), 0)));
-    }
-
-    private Query polygon(double x, double y, int corners, IntToDoubleFunction radiusAt) {
-        Ring.Builder ring = Ring.newBuilder();
-        for (int i = 0; i <= corners; i++) {
-            int corner = i % corners;
-            double angle = 2 * Math.PI * corner / corners + 0.3;
-            double radius = radiusAt.applyAsDouble(corner);
-            ring.addLonLat(roads.projection.lon(x + radius * Math.cos(angle)));
-            ring.addLonLat(roads.projection.lat(y + radius * Math.sin(angle)));
+    /** Leaves out some objects, and returns the traveller of one, for the asker to go along with. */
+    private long exclude(int count, long character, Query.Builder query) {
+        int object = 0;
+        for (int i = 0; i < count; i++) {
+            object = anyObject(Dice.roll(character, -2 - i));
+            query.addExcludeBytes(fleet.ids().of(object));
         }
-        return Query.newBuilder()
-                .setWithin(Area.newBuilder().addPolygons(Polygon.newBuilder().addRings(ring)))
-                .build();
+        return fleet.travellerOf(object);
+    }
+
+    private Filter.Builder filter(Wish wish, long traveller, long character) {
+        Filter.Builder filter =
+                Filter.newBuilder().addAllAll(wish.all()).addAllAny(wish.any()).addAllNone(wish.none());
+        long roll = Dice.roll(character, -1);
+        switch (wish.own()) {
+            case NOTHING -> {}
+            case FLEET -> filter.addAll(Labels.fleetTag(fleet.labels().fleetOf(traveller)));
+            case OBJECT -> filter.addAll(Labels.ownTag(anyObject(roll)));
+            case OTHER_FLEETS -> {
+                for (int i = 0; i < 3; i++) {
+                    filter.addAny(Labels.fleetTag(
+                            (int) (Dice.unit(roll, i) * fleet.labels().fleets())));
+                }
+            }
+        }
+        return filter;
+    }
+
+    private static Query nearest(Nearest shape, long character, Query.Builder query) {
+        double lot = Dice.unit(Dice.roll(character, 1), 1);
+        query.getNearestBuilder().setK(shape.leastK() + (int) (lot * (shape.mostK() - shape.leastK() + 1)));
+        if (shape.maxMeters() > 0) {
+            query.getNearestBuilder().setMaxMeters(shape.maxMeters());
+        }
+        if (shape.aheadSeconds() > 0) {
+            int least = shape.aheadSeconds() / 6;
+            query.setAheadSeconds(least + (int) ((shape.aheadSeconds() - least + 1) * Dice.unit(character, 2)));
+        }
+        return query.build();
+    }
+
+    /** An area over a share of the map. It is drawn anew each time. */
+    private Question district(Area area, long roll, Query.Builder query) {
+        Roads map = atlas.whole();
+        double radius = Math.sqrt(area.size() * 4 * map.halfWidth * map.halfHeight / Math.PI);
+        // A long one gets thinner rather than longer than the map.
+        radius = Math.min(radius, 1.2 * map.halfWidth / Math.sqrt(area.stretch()));
+        double length = radius * Math.sqrt(area.stretch());
+        new Drawing(map.projection, area, radius, roll)
+                .addTo(
+                        query,
+                        (2 * Dice.unit(roll, 0) - 1) * Math.max(0, map.halfWidth - length),
+                        (2 * Dice.unit(roll, 1) - 1) * Math.max(0, map.halfHeight - length));
+        return new Question(query.build(), area.moves(), Group.DISTRICT);
+    }
+
+    private int anyObject(long roll) {
+        return (int) (Dice.fraction(roll) * fleet.size());
     }
 }

@@ -1,17 +1,26 @@
 package io.starling.bench.city;
 
+import io.starling.bench.plan.Traits.Gathering;
+import io.starling.bench.roads.Driver;
+import io.starling.bench.roads.Roads;
+import io.starling.bench.roads.Route;
+import io.starling.bench.roads.Spot;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
-/** A crowd that waits around the city, converges on a few hundred metres, and may go home again. */
+/** A crowd that waits around the city, converges on a few hundred metres or a few gates, and may go home again. */
 public final class Stadium {
+    private static final double GROUNDS_METERS = 400;
     private static final double GROUNDS_SPREAD_METERS = 100;
     private static final double MILLING_METERS = 150;
+    private static final double GATES_FROM_CENTER_METERS = 120;
 
     private final long seed;
     private final double travelSeconds;
     private final double lon;
     private final double lat;
+    private final Spot grounds;
+    private final Spot[] gates;
 
     /** Each leads from the grounds outwards. */
     private final Route[] routes;
@@ -19,13 +28,14 @@ public final class Stadium {
     /** When the crowd sets out: to the stadium and home, in turn. */
     private volatile double[] departures;
 
-    Stadium(Plan plan, Roads roads, SplittableRandom random) {
+    Stadium(Gathering crowd, Roads roads, SplittableRandom random) {
         seed = random.nextLong();
-        travelSeconds = plan.crowd().travelSeconds();
+        travelSeconds = crowd.travelSeconds();
         int center = roads.innerJunction(random);
-        lon = roads.projection.lon(roads.x[center]);
-        lat = roads.projection.lat(roads.y[center]);
-        routes = new Route[plan.scenario() == Scenario.STADIUM ? 4000 : 0];
+        grounds = roads.spotAt(center, GROUNDS_METERS);
+        lon = roads.projection.lon(grounds.x());
+        lat = roads.projection.lat(grounds.y());
+        routes = new Route[crowd.objects() > 0 ? 4000 : 0];
         for (int i = 0; i < routes.length; i++) {
             Driver driver = new Driver(roads, center, random);
             driver.driveNear(center, GROUNDS_SPREAD_METERS);
@@ -34,16 +44,26 @@ public final class Stadium {
             driver.cruise(center, 2500, 1000);
             routes[i] = driver.finish();
         }
-        departures = switch (plan.crowd().visit()) {
-            case STAYS -> new double[] {plan.warmupSeconds()};
-            case LEAVES -> new double[] {plan.warmupSeconds(), plan.warmupSeconds() + plan.seconds() / 2.0};
-            case ON_CALL -> new double[0];
-        };
+        gates = new Spot[crowd.gates()];
+        Arrays.setAll(gates, gate -> {
+            double angle = 2 * Math.PI * gate / gates.length;
+            return new Spot(
+                    grounds.town(),
+                    grounds.x() + GATES_FROM_CENTER_METERS * StrictMath.cos(angle),
+                    grounds.y() + GATES_FROM_CENTER_METERS * StrictMath.sin(angle),
+                    crowd.gateMeters());
+        });
+        departures =
+                crowd.departures().stream().mapToDouble(Double::doubleValue).toArray();
     }
 
-    /** Returns how many of a crowd of the full size take part. Only very small cities get fewer. */
-    static int crowd(Plan plan, int fullSize) {
-        return plan.scenario() == Scenario.STADIUM ? (int) Math.round(fullSize * Math.min(1, plan.scale() / 0.05)) : 0;
+    Spot grounds() {
+        return grounds;
+    }
+
+    /** The point that many riders share. */
+    Spot mainGate() {
+        return gates.length == 0 ? grounds : gates[0];
     }
 
     public double lon() {
@@ -85,6 +105,12 @@ public final class Stadium {
             travelling += done > 0 && done < 1 ? direction : 0;
             direction = -direction;
         }
+        fix.pile = -1;
+        fix.exact = false;
+        if (gates.length > 0 && arrived >= 1) {
+            standAtGate(character, fix);
+            return;
+        }
         Route route = routes[(int) (visitor % routes.length)];
         double way = route.meters() - MILLING_METERS;
         double milling = Route.shuttle(Traffic.drive(character, time, fix), MILLING_METERS);
@@ -96,5 +122,15 @@ public final class Stadium {
         if (travelling != 0) {
             fix.speed = Math.min(Fleet.TOP_SPEED, Math.rint(way / ownSeconds));
         }
+    }
+
+    private void standAtGate(long character, Fix fix) {
+        Spot gate = gates[(int) (Dice.unit(character, 0) * gates.length)];
+        fix.moveTo(gate);
+        fix.x += gate.radiusMeters() * (2 * Dice.unit(character, 1) - 1);
+        fix.y += gate.radiusMeters() * (2 * Dice.unit(character, 2) - 1);
+        fix.speed = 0;
+        fix.heading = 0;
+        fix.exact = gate.radiusMeters() == 0;
     }
 }

@@ -1,35 +1,85 @@
 package io.starling.bench.city;
 
+import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Traits;
+import io.starling.bench.roads.Atlas;
+import io.starling.bench.roads.Driver;
+import io.starling.bench.roads.Hotspots;
+import io.starling.bench.roads.Roads;
+import io.starling.bench.roads.Route;
+import io.starling.bench.roads.Spot;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Where each traveller truly is at any time. Objects and riders are travellers alike, named by a number. */
 final class Traffic {
-    private static final int PILES = 10;
-
+    final Piles piles;
     private final long seed;
-    private final Roads roads;
-    private final Route[] routes;
-    private final int[] piles;
 
-    Traffic(Plan plan, Roads roads, SplittableRandom random) {
+    /** Town by town. */
+    private final Route[] routes;
+
+    private final Spot busiestDistrict;
+
+    /** The routes that start there. */
+    private final int[] districtRoutes;
+
+    Traffic(Plan plan, Traits traits, Atlas atlas, SplittableRandom random) {
         this.seed = random.nextLong();
-        this.roads = roads;
-        Hotspots hotspots = new Hotspots(roads, plan.scale(), random);
-        routes = new Route[2 * (int) Math.max(1000, 32_000 * plan.scale())];
-        for (int i = 0; i < routes.length; i += 2) {
-            int start = roads.anyJunction(random);
-            Driver driver = new Driver(roads, start, random);
-            driver.cruise(start, 1500, 3000);
-            routes[i] = driver.finish();
-            routes[i + 1] = hotspots.route(random.nextDouble(), random);
+        List<Hotspots> hotspots = atlas.towns().stream()
+                .map(town -> new Hotspots(town.roads(), plan.scale() * town.share(), random))
+                .toList();
+        busiestDistrict = hotspots.get(0).busiestDistrict();
+        List<Route> laid = new ArrayList<>();
+        double pairs = Math.max(1000, 32_000 * plan.scale());
+        for (int index = 0; index < hotspots.size(); index++) {
+            Atlas.Town town = atlas.towns().get(index);
+            for (int pair = 0; pair < (int) Math.max(1, pairs * town.share()); pair++) {
+                laid.add(anyRoute(town.roads(), random));
+                laid.add(
+                        town.hasHotspots()
+                                ? hotspots.get(index).route(random.nextDouble(), random)
+                                : anyRoute(town.roads(), random));
+            }
         }
-        piles = random.ints(plan.scenario() == Scenario.AWKWARD ? PILES : 0)
-                .map(pile -> roads.anyJunction(new SplittableRandom(pile)))
+        routes = laid.toArray(Route[]::new);
+        districtRoutes = IntStream.range(0, routes.length)
+                .filter(route -> busiestDistrict.holds(startOf(route)))
                 .toArray();
+        piles = new Piles(traits.piles, atlas, () -> startOf(random.nextInt(routes.length)).town, random);
     }
 
+    private static Route anyRoute(Roads roads, SplittableRandom random) {
+        int start = roads.anyJunction(random);
+        Driver driver = new Driver(roads, start, random);
+        driver.cruise(start, 1500, 3000);
+        return driver.finish();
+    }
+
+    private Fix startOf(int route) {
+        Fix start = new Fix();
+        routes[route].aimAt(0, true, start);
+        start.locate();
+        return start;
+    }
+
+    Spot busiestDistrict() {
+        return busiestDistrict;
+    }
+
+    /** Returns a traveller like this one, whose route starts in the busiest district. */
+    long inBusiestDistrict(long traveller) {
+        return districtRoutes.length == 0
+                ? traveller
+                : (traveller >>> 24) * routes.length + districtRoutes[(int) (traveller % districtRoutes.length)];
+    }
+
+    /** Puts a traveller on its route, whether or not an object of that number stands in a pile. */
     void place(long traveller, double time, Fix fix) {
-        aim(traveller, time, fix);
+        long character = Dice.roll(seed, traveller);
+        routeOf(traveller).aim(drive(character, time, fix), Dice.unit(Dice.roll(character, 0), 3), fix);
         fix.locate();
     }
 
@@ -37,18 +87,20 @@ final class Traffic {
         return routes[(int) (traveller % routes.length)];
     }
 
+    /** From 0 to 1. Travellers whose ranks are close are mostly in one town. */
+    double rankOfRoute(long traveller) {
+        return (double) (traveller % routes.length) / routes.length;
+    }
+
     /** Does all but {@link Fix#locate}, which has the cache misses. */
-    void aim(long traveller, double time, Fix fix) {
+    void aimObject(long traveller, double time, Fix fix) {
         long character = Dice.roll(seed, traveller);
         long lot = Dice.roll(character, 0);
-        fix.piled = piles.length > 0 && Dice.oneIn(lot, 100);
-        if (fix.piled) {
-            int pile = piles[(int) (Dice.unit(character, 0) * PILES)];
-            fix.x = roads.x[pile];
-            fix.y = roads.y[pile];
-            fix.speed = 0;
-            fix.heading = 0;
+        if (piles.holds(lot)) {
+            piles.aim(character, time, fix);
         } else {
+            fix.pile = -1;
+            fix.exact = false;
             routeOf(traveller).aim(drive(character, time, fix), Dice.unit(lot, 3), fix);
         }
     }

@@ -41,13 +41,12 @@ final class Borders {
     /** Estimates, from an even sample, how many of a slice's reports lie in another region than those before them. */
     long crossings(int slice, int round, Fix[] fixes) {
         List<RegionStatus> regions = serving;
-        int first = fleet.firstOf(slice);
-        int size = fleet.firstOf(slice + 1) - first;
+        int size = fleet.timetable().sizeOf(slice);
         int stride = Math.max(1, size / SAMPLES);
         long crossings = 0;
         Fix before = new Fix();
         for (int i = ThreadLocalRandom.current().nextInt(stride); i < size && regions.size() > 1; i += stride) {
-            fleet.report(first + i, fleet.dueTime(slice, round - 1), before);
+            fleet.reportOfRound(fixes[i].object, round - 1, before);
             for (RegionStatus region : regions) {
                 if (holds(region, before)) {
                     crossings += holds(region, fixes[i]) ? 0 : stride;

@@ -1,36 +1,47 @@
 package io.starling.bench.load;
 
 import io.starling.bench.city.Questions.Group;
-import io.starling.bench.measure.Span;
 import io.starling.bench.measure.Wait;
 import io.starling.bench.oracle.Fates;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
-/** Measures freshness on evenly drawn pairs of a write and a standing query. */
+/**
+ * Measures freshness on evenly drawn pairs of a write and a standing query. Each rests on what the client library says of
+ * that one query, which is asked after every result of it and after every progress on its thread.
+ */
 final class FreshnessProbes {
-    private static final int PER_BATCH = 5;
+    private static final int PER_SLICE = 5;
 
     private final Stage stage;
     private final Subscribers subscribers;
     private final ProbeLanes lanes;
+    private final double perWrite;
 
-    FreshnessProbes(Stage stage, Subscribers subscribers, ProbeLanes lanes) {
+    /** For each of the subscribers' places, the newest probe. It leads to the earlier ones. */
+    private final AtomicReferenceArray<@Nullable Probe> newest;
+
+    FreshnessProbes(Stage stage, Subscribers subscribers, int places, ProbeLanes lanes) {
         this.stage = stage;
         this.subscribers = subscribers;
         this.lanes = lanes;
+        perWrite = (double) PER_SLICE / stage.city().fleet().timetable().sizeOf(0);
+        newest = new AtomicReferenceArray<>(places);
     }
 
-    /** Pairs some reports of a batch with queries. Each of the probes must be settled. */
-    List<Probe> draw(int reports, double due) {
+    /** Pairs some writes of a batch with queries. Each of the probes must be settled. */
+    List<Probe> draw(int writes, double due) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        List<Probe> probes = new ArrayList<>(PER_BATCH);
-        for (int i = 0; i < PER_BATCH; i++) {
+        List<Probe> probes = new ArrayList<>(PER_SLICE);
+        for (int left = (int) (perWrite * writes + random.nextDouble()); left > 0; left--) {
             Subscriber subscriber = subscribers.any();
             if (subscriber != null) {
-                Probe probe = new Probe(random.nextInt(reports), due, subscriber);
+                Probe probe = new Probe(random.nextInt(writes), due, subscriber);
+                probe.earlier = unfinishedFrom(newest.getAndSet(subscriber.place, probe));
                 probes.add(probe);
                 lanes.add(probe, subscriber.lane());
             }
@@ -38,62 +49,97 @@ final class FreshnessProbes {
         return probes;
     }
 
-    /** One pair. If the query ends first, the wait goes on with the one that takes its seat. */
+    /** A result may be ahead of its stream's progress. */
+    void onResult(int place, long snapshot) {
+        for (Probe probe = newest.get(place); probe != null; probe = probe.earlier) {
+            probe.onHeld(snapshot);
+        }
+    }
+
+    private static @Nullable Probe unfinishedFrom(@Nullable Probe first) {
+        Probe probe = first;
+        while (probe != null && probe.finished) {
+            probe = probe.earlier;
+        }
+        return probe;
+    }
+
+    /** One pair. If the query ends first, the wait goes on with the one that takes its seat, or counts not at all. */
     final class Probe {
         private static final double LATE_FOR_EVER_SECONDS = 20;
         private static final long UNSETTLED = Long.MAX_VALUE;
 
-        final int report;
+        /** Its index in the batch. */
+        final int write;
+
         private final double due;
-        private final int seat;
+        private final int place;
         private final List<Wait> waits;
 
         /** Pairs of a snapshot and the nanoseconds after which it was held. A result may come before the ack. */
         private final LongArrayList held = new LongArrayList(16);
 
-        private final long floor = stage.promises().newestSeen();
         private volatile long fate = UNSETTLED;
+        private volatile boolean finished;
+        private volatile @Nullable Probe earlier;
 
-        private Probe(int report, double due, Subscriber subscriber) {
-            this.report = report;
+        private Probe(int write, double due, Subscriber subscriber) {
+            this.write = write;
             this.due = due;
-            seat = subscriber.seat;
+            place = subscriber.place;
             waits = waitsOf(subscriber.asked().group());
-            Span second = stage.timeline().at(due);
-            waits.forEach(wait -> second.begin(wait, 1));
+            waits.forEach(wait -> stage.timeline().begin(wait, due, 1));
         }
 
-        void settle(long reportFate) {
-            fate = reportFate;
-        }
-
-        /** Whether a look is worth its cache misses when a stream has got this far. */
-        boolean mayBeCoveredBy(long snapshot) {
-            long applied = fate;
-            return applied == UNSETTLED ? snapshot > floor : snapshot >= applied;
+        void settle(long writeFate) {
+            fate = writeFate;
         }
 
         /** Looks at the query again, and returns whether the probe is finished. */
         boolean observe() {
-            long applied = fate;
-            if (applied <= Fates.UNKNOWN) {
-                return true;
+            Subscriber subscriber = finished ? null : subscribers.at(place);
+            if (subscriber == null) {
+                withdraw();
+            } else {
+                onHeld(subscriber.query().exactThrough());
             }
-            long snapshot = subscribers.exactThrough(seat);
+            return finished;
+        }
+
+        private synchronized void withdraw() {
+            if (!finished) {
+                waits.forEach(wait -> stage.timeline().begin(wait, due, -1));
+                finish();
+            }
+        }
+
+        private synchronized void onHeld(long snapshot) {
+            if (finished) {
+                return;
+            }
+            long applied = fate;
             long nanos = stage.clock().nanosSince(due);
             if (held.isEmpty() || snapshot > held.getLong(held.size() - 2)) {
                 held.add(snapshot);
                 held.add(nanos);
             }
-            for (int i = 0; applied != UNSETTLED && i < held.size(); i += 2) {
+            for (int i = 0; applied > Fates.UNKNOWN && i < held.size(); i += 2) {
                 if (held.getLong(i) >= applied) {
                     for (Wait wait : waits) {
-                        stage.timeline().at(due).end(wait, held.getLong(i + 1), 1);
+                        stage.timeline().end(wait, due, held.getLong(i + 1), 1);
                     }
-                    return true;
+                    finish();
+                    return;
                 }
             }
-            return nanos > LATE_FOR_EVER_SECONDS * 1e9;
+            if (applied <= Fates.UNKNOWN || nanos > LATE_FOR_EVER_SECONDS * 1e9) {
+                finish();
+            }
+        }
+
+        private void finish() {
+            finished = true;
+            newest.compareAndSet(place, this, unfinishedFrom(earlier));
         }
     }
 

@@ -1,9 +1,13 @@
 package io.starling.bench.load;
 
 import io.starling.bench.city.Questions.Group;
+import io.starling.bench.city.Questions.Question;
 import io.starling.bench.oracle.Samples;
 import io.starling.bench.record.Sample;
 import io.starling.client.QueryResult;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +16,13 @@ final class Inspector {
     private static final double TICK_SECONDS = 0.002;
     private static final int MARKS_PER_TICK = 4;
     private static final double BUSY_PLACE_SHARE = 0.3;
+
+    /** Reading a result holds up its client thread. So larger ones are read less often, and the largest afterwards. */
+    private static final int SMALL_RESULT = 500;
+
+    private static final int LARGE_RESULT = 5000;
+    private static final int MOST_LARGE_RESULTS = 30;
+    private static final int MOST_LARGE_MEMBERS = 4_000_000;
 
     private final Stage stage;
     private final Subscribers subscribers;
@@ -36,7 +47,7 @@ final class Inspector {
             owed += Math.min(now - last, 0.05) * checksPerSecond / stage.part().count();
             for (; owed >= 1; owed--) {
                 Subscriber subscriber = Math.random() < BUSY_PLACE_SHARE ? inBusyPlace() : subscribers.any();
-                if (subscriber != null && groupOf(subscriber) != Group.DISTRICT) {
+                if (subscriber != null && isQuickToRead(subscriber)) {
                     sample(subscriber);
                 }
             }
@@ -44,16 +55,23 @@ final class Inspector {
         }
     }
 
-    /** Reading a district's result holds up its client thread, so it is left until the measuring is over. */
-    void sampleDistricts() {
+    /** Call when the measuring is over. */
+    void sampleLargeResults() {
+        List<Subscriber> large = new ArrayList<>(subscribers.all());
+        large.removeIf(subscriber -> subscriber.size() <= LARGE_RESULT);
+        Collections.shuffle(large);
         double giveUp = stage.clock().now() + 20;
-        for (Subscriber subscriber : subscribers.all()) {
-            while (groupOf(subscriber) == Group.DISTRICT
-                    && !sample(subscriber)
-                    && stage.clock().now() < giveUp) {
+        int members = 0;
+        for (int i = 0; i < Math.min(large.size(), MOST_LARGE_RESULTS) && members < MOST_LARGE_MEMBERS; i++) {
+            members += large.get(i).size();
+            while (!sample(large.get(i)) && stage.clock().now() < giveUp) {
                 LockSupport.parkNanos(20_000_000);
             }
         }
+    }
+
+    private static boolean isQuickToRead(Subscriber subscriber) {
+        return subscriber.size() <= LARGE_RESULT && Math.random() * subscriber.size() <= SMALL_RESULT;
     }
 
     private void checkMark(@Nullable Subscriber subscriber) {
@@ -82,12 +100,13 @@ final class Inspector {
         if (result.version() != asked.version() || !stage.evidence().wants(result.snapshot())) {
             return false;
         }
+        Question question = subscriber.questionAt(asked.due());
         Sample.Builder sample = Sample.newBuilder()
                 .setKind(result.snapshot() > subscriber.resultSnapshot() ? Sample.Kind.UNCHANGED : Sample.Kind.RESULT)
                 .setName(subscriber.query().name() + "/" + asked.version())
-                .setQuery(subscriber.queryOf(asked))
+                .setQuery(question.query())
                 .setSnapshot(result.snapshot());
-        Samples.submit(sample, result.members(), stage.city(), stage.evidence());
+        Samples.submit(sample, question.moves(), result.members(), stage.city(), stage.evidence());
         return true;
     }
 

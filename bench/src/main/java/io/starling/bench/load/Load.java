@@ -1,11 +1,10 @@
 package io.starling.bench.load;
 
 import io.starling.bench.city.City;
-import io.starling.bench.city.Plan;
-import io.starling.bench.city.Scenario;
 import io.starling.bench.measure.Timeline;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Promises;
+import io.starling.bench.plan.Plan;
 import io.starling.bench.record.Measurements;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Load implements AutoCloseable {
     private static final int REPORTS_PER_THREAD = 1_100_000;
     private static final int QUERIES_PER_THREAD = 50_000;
-    private static final int MOST_BYTES_PER_REPORT = 130;
+    private static final int MOST_BYTES_PER_REPORT = 330;
     private static final double LEAST_CHECKS_PER_SECOND = 500;
     private static final double MOST_CHECKS_PER_SECOND = 4000;
     private static final double CHECKS_PER_RUN = 14_000;
@@ -46,6 +45,9 @@ public final class Load implements AutoCloseable {
     /** A client has one thread for writes, so each thread that reports has a client of its own. */
     private final List<StarlingClient> writers;
 
+    /** For marks and repeated reports, which would otherwise hold up new reports of their objects in the library. */
+    private final StarlingClient sideWriter;
+
     private final List<CompletableFuture<Void>> players = new ArrayList<>();
     private volatile @Nullable Clock clock;
     private volatile boolean cutShort;
@@ -57,11 +59,11 @@ public final class Load implements AutoCloseable {
         this.part = part;
         this.evidence = evidence;
         client = StarlingClient.connect(options.executor(Runnable::run)
-                .maxPendingBytes(2 * Reporters.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
-                .watchThreads(1 + city.questions().seats() / part.count() / QUERIES_PER_THREAD)
+                .maxPendingBytes(Outcomes.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
+                .watchThreads(1 + city.seats().count() / part.count() / QUERIES_PER_THREAD)
                 .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress))));
-        double reportsPerSecond = city.fleet().size() / Plan.REPORT_EVERY_SECONDS / part.count();
-        double peakRate = reportsPerSecond * (plan.scenario() == Scenario.OVERLOAD ? plan.burst() : 1);
+        double peakRate = city.fleet().timetable().peakRate() / part.count();
+        sideWriter = StarlingClient.connect(options);
         writers = Stream.generate(() -> StarlingClient.connect(options))
                 .limit(1 + (int) (peakRate / REPORTS_PER_THREAD))
                 .toList();
@@ -113,12 +115,19 @@ public final class Load implements AutoCloseable {
                 library,
                 new Borders(city.fleet()));
         Subscribers subscribers = new Subscribers(stage, lanes);
-        Reporters reporters = new Reporters(stage, new FreshnessProbes(stage, subscribers, lanes));
+        Outcomes outcomes = new Outcomes(stage);
+        Reporters reporters = new Reporters(stage, outcomes, subscribers.probes);
         OneShots oneShots = new OneShots(stage, 0.25 * checksPerSecond());
         Inspector inspector = new Inspector(stage, subscribers, 0.75 * checksPerSecond());
         for (int i = 0; i < writers.size(); i++) {
             int lane = i;
             start("reports-" + i, () -> reporters.run(writers.get(lane), lane, writers.size()));
+        }
+        if (city.traits().repeatedShare > 0) {
+            start("repeats", () -> reporters.repeat(sideWriter));
+        }
+        if (city.traits().marksPerSecond > 0) {
+            start("dispatcher", () -> new Dispatcher(stage, outcomes, subscribers.probes).run(sideWriter, client));
         }
         start("watches", subscribers::run);
         start("one-shots", oneShots::run);
@@ -136,16 +145,16 @@ public final class Load implements AutoCloseable {
             // The last operations must not have an idle cluster to themselves.
             time.await(seconds + (part.count() > 1 ? SKEW_SECONDS : 0.5));
             measurements.setStatus(costs.newestStatus());
-            reporters.endAckGap();
+            outcomes.endAckGap();
         } finally {
             time.stop();
             players.forEach(CompletableFuture::join);
         }
-        settle(time, () -> reporters.isSettled() && oneShots.isSettled() && lanes.isSettled(), SETTLE_SECONDS);
+        settle(time, () -> outcomes.isSettled() && oneShots.isSettled() && lanes.isSettled(), SETTLE_SECONDS);
         List<Subscriber> remaining = subscribers.all();
         remaining.forEach(subscriber -> subscriber.onStale(subscriber.query(), false));
         measurements.addAllSeconds(timeline.encode(seconds));
-        inspector.sampleDistricts();
+        inspector.sampleLargeResults();
         remaining.forEach(Subscriber::end);
         if (part.isFirst()) {
             settle(time, () -> part.count() == 1, SKEW_SECONDS);
@@ -162,7 +171,7 @@ public final class Load implements AutoCloseable {
 
     private void keepBooks(Clock time, Subscribers subscribers) {
         for (double last = 0; time.await(last + 0.002); ) {
-            double now = Math.min(time.now(), Math.floor(last) + 1);
+            double now = Math.min(time.now(), Timeline.endOfTenth(last));
             subscribers.book(last, now);
             lanes.observeStrays();
             last = now;
@@ -190,6 +199,7 @@ public final class Load implements AutoCloseable {
     @Override
     public void close() {
         writers.forEach(StarlingClient::close);
+        sideWriter.close();
         client.close();
     }
 }

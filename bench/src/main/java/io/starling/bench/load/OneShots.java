@@ -2,9 +2,11 @@ package io.starling.bench.load;
 
 import io.starling.api.v1.Answer;
 import io.starling.bench.city.Questions;
+import io.starling.bench.city.Seats;
 import io.starling.bench.measure.Wait;
 import io.starling.bench.oracle.Samples;
 import io.starling.bench.record.Sample;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Asks this part's one-shot queries on time. One that fails is late for ever. */
@@ -13,20 +15,20 @@ final class OneShots {
     private static final double TICK_SECONDS = 0.001;
 
     private final Stage stage;
-    private final Questions questions;
+    private final Seats seats;
     private final double checkedShare;
     private final AtomicInteger unanswered = new AtomicInteger();
 
     OneShots(Stage stage, double checksPerSecond) {
         this.stage = stage;
-        questions = stage.city().questions();
-        checkedShare = checksPerSecond / questions.oneShotsPerSecond();
+        seats = stage.city().seats();
+        checkedShare = checksPerSecond / seats.oneShotsPerSecond();
     }
 
     /** Runs until the clock stops. */
     void run() {
         for (long number = stage.part().index(); ; number += stage.part().count()) {
-            double due = TICK_SECONDS * Math.ceil(number / questions.oneShotsPerSecond() / TICK_SECONDS);
+            double due = TICK_SECONDS * Math.ceil((double) number / seats.oneShotsPerSecond() / TICK_SECONDS);
             if (!stage.clock().await(due)) {
                 return;
             }
@@ -41,9 +43,11 @@ final class OneShots {
     }
 
     private void ask(long number, double due) {
-        Questions.Question question = questions.oneShot(number, due);
-        Wait wait = question.group() == Questions.Group.STADIUM ? Wait.STADIUM_ONE_SHOT : Wait.ONE_SHOT;
-        stage.timeline().at(due).begin(wait, 1);
+        Questions.Question question = seats.oneShot(number, due);
+        List<Wait> waits = question.group() == Questions.Group.STADIUM
+                ? List.of(Wait.ONE_SHOT, Wait.STADIUM_ONE_SHOT)
+                : List.of(Wait.ONE_SHOT);
+        waits.forEach(wait -> stage.timeline().begin(wait, due, 1));
         long ackedBefore = stage.promises().newestAcked();
         unanswered.incrementAndGet();
         Runnable call = () -> {
@@ -51,7 +55,7 @@ final class OneShots {
                 long waitedNanos = stage.clock().nanosSince(due);
                 stage.library().callBack(() -> {
                     if (failure == null) {
-                        stage.timeline().at(due).end(wait, waitedNanos, 1);
+                        waits.forEach(wait -> stage.timeline().end(wait, due, waitedNanos, 1));
                         check(number, question, answer, ackedBefore);
                     }
                     unanswered.decrementAndGet();
@@ -71,7 +75,7 @@ final class OneShots {
                     .setName(name)
                     .setQuery(question.query())
                     .setSnapshot(answer.getSnapshot());
-            Samples.submit(sample, answer.getMembersList(), stage.city(), stage.evidence());
+            Samples.submit(sample, false, answer.getMembersList(), stage.city(), stage.evidence());
         }
     }
 }

@@ -10,6 +10,11 @@ public record Part(int index, int count) {
         }
     }
 
+    /** Returns how many it has of so many things that are dealt out in turn. */
+    int shareOf(int things) {
+        return (things - index + count - 1) / count;
+    }
+
     /** The first part also watches the cluster and counts the fleet. */
     boolean isFirst() {
         return index == 0;

@@ -3,7 +3,9 @@ package io.starling.bench.load;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Query;
 import io.starling.bench.city.City;
-import io.starling.bench.city.Plan;
+import io.starling.bench.city.Timetable;
+import io.starling.bench.geometry.Bounds;
+import io.starling.bench.geometry.Globe;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Headcount;
 import io.starling.bench.record.Finding;
@@ -17,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Asks who is in the city: nobody before a run, and the whole fleet after it. */
 final class RollCall {
@@ -27,9 +30,14 @@ final class RollCall {
 
     /** Waits for the objects of an earlier run to expire. The oracle could not account for them. */
     static void awaitEmptyCity(StarlingClient client, City city, Consumer<String> progress) throws IOException {
-        City.Bounds bounds = city.bounds();
+        Bounds bounds = city.bounds().pieces().get(0);
         Query.Builder anyone = Queries.nearest(bounds.west() / 1e7, bounds.south() / 1e7, 1);
-        anyone.getNearestBuilder().setMaxMeters(500_000);
+        anyone.getNearestBuilder().setMaxMeters(500_000 + 3 * Globe.METERS_PER_E7 * (bounds.north() - bounds.south()));
+        Timetable timetable = city.fleet().timetable();
+        int ttlSeconds = IntStream.range(0, timetable.slices())
+                .map(timetable::ttlSeconds)
+                .max()
+                .orElse(0);
         for (int waited = 0; ; waited++) {
             Answer answer;
             try {
@@ -43,12 +51,12 @@ final class RollCall {
             if (answer.getMembersCount() == 0) {
                 return;
             }
-            if (waited > Plan.TTL_SECONDS + 2) {
+            if (waited > ttlSeconds + 2) {
                 throw new IOException("The city already holds objects that do not expire, such as '"
                         + answer.getMembers(0).getId() + "'. Stop what writes them, or use a fresh cluster.");
             }
             if (waited == 0) {
-                progress.accept("Waiting up to " + Plan.TTL_SECONDS + " s for the objects of an earlier run to expire");
+                progress.accept("Waiting up to " + ttlSeconds + " s for the objects of an earlier run to expire");
             }
             LockSupport.parkNanos(1_000_000_000);
         }
@@ -59,8 +67,7 @@ final class RollCall {
         ExecutorService pool = Executors.newFixedThreadPool(TILES_AT_ONCE);
         try {
             count.tiles().stream()
-                    .map(tile ->
-                            CompletableFuture.runAsync(() -> count.add(ask(client, Headcount.queryOf(tile))), pool))
+                    .map(tile -> CompletableFuture.runAsync(() -> count.add(ask(client, tile)), pool))
                     .toList()
                     .forEach(CompletableFuture::join);
             count.submit();

@@ -1,79 +1,111 @@
 package io.starling.bench.load;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Tags;
+import io.starling.api.v1.Write;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
 import io.starling.bench.city.Ids;
-import io.starling.bench.city.Plan;
+import io.starling.bench.city.Timetable;
 import io.starling.client.WriteBuffer;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The reports of one slice and round after another, derived in place. */
 final class SliceReports {
-    private static final List<Tags> TAGS = Fleet.TAG_SETS.stream()
-            .map(tags -> Tags.newBuilder().addAllValues(tags).build())
-            .toList();
+    private static final int MOST_KEPT_TAGS = 20_000;
 
     final Fix[] fixes;
+
+    /** Which of them are removals. */
+    final IntList removals = new IntArrayList();
 
     /** See {@link Fleet#reportSlice}. */
     int fetched;
 
+    private final City city;
     private final Fleet fleet;
-    private final long epoch;
     private final byte[] ids;
     private final int[] idLengths;
-    private final boolean[] tagged;
+    private final @Nullable Tags[] tags;
+
+    /** By fleet and tag bits. */
+    private final Long2ObjectOpenHashMap<Tags> keptTags = new Long2ObjectOpenHashMap<>();
+
     private final WriteBuffer writes = new WriteBuffer();
+    private int slice;
     private int round;
-    private int size;
 
     SliceReports(City city) {
+        this.city = city;
         fleet = city.fleet();
-        epoch = city.plan().epoch();
-        int most = fleet.firstOf(1);
+        int most = fleet.timetable().sizeOf(0);
         fixes = Stream.generate(Fix::new).limit(most).toArray(Fix[]::new);
         ids = new byte[most * Ids.MOST_BYTES];
         idLengths = new int[most];
-        tagged = new boolean[most];
+        tags = new Tags[most];
     }
 
-    /**
-     * Tags are left out while they have not changed since a report that is known to be applied. So whichever report is
-     * the newest, the object has that report's tags, and a refusal does not make the next reports larger.
-     *
-     * @param appliedRound the newest that is known to be applied in full, or -1
-     */
-    void derive(int slice, int round, int appliedRound) {
-        int first = fleet.firstOf(slice);
-        double due = fleet.dueTime(slice, round);
-        double appliedDue = fleet.dueTime(slice, appliedRound);
-        boolean known = appliedRound >= 0 && due - appliedDue <= Fleet.STEADY_TAGS_SECONDS;
-        this.round = round;
-        size = fleet.firstOf(slice + 1) - first;
-        fetched += fleet.reportSlice(slice, due, fixes);
-        for (int i = 0; i < size; i++) {
-            idLengths[i] = Ids.put(first + i, ids, i * Ids.MOST_BYTES);
-            tagged[i] = !known || fleet.tagSet(first + i, appliedDue) != fixes[i].tagSet;
+    void derive(int nextSlice, int nextRound, Predicate<Fix> needsTags) {
+        slice = nextSlice;
+        round = nextRound;
+        fetched += fleet.reportSlice(slice, round, fixes);
+        removals.clear();
+        for (int i = 0, size = fleet.timetable().sizeOf(slice); i < size; i++) {
+            idLengths[i] = fleet.ids().put(fixes[i].object, ids, i * Ids.MOST_BYTES);
+            tags[i] = needsTags.test(fixes[i]) ? tagsOf(fixes[i]) : null;
+            if (fixes[i].removed) {
+                removals.add(i);
+            }
         }
     }
 
     /** The buffer is valid until the next call. */
     WriteBuffer encode() {
+        Timetable timetable = fleet.timetable();
+        long epoch = city.plan().epoch();
+        boolean withSpeed = timetable.kindOf(slice).withSpeed();
+        int ttlSeconds = timetable.ttlSeconds(slice);
         writes.clear();
-        for (int i = 0; i < size; i++) {
+        for (int i = 0, size = timetable.sizeOf(slice); i < size; i++) {
             Fix fix = fixes[i];
+            if (fix.removed) {
+                writes.add(Write.newBuilder()
+                        .setOp(Write.Op.REMOVE)
+                        .setIdBytes(ByteString.copyFrom(ids, i * Ids.MOST_BYTES, idLengths[i]))
+                        .setEpoch(epoch)
+                        .setSeq(round)
+                        .build());
+                continue;
+            }
             writes.update(ids, i * Ids.MOST_BYTES, idLengths[i], round, fix.lonE7 / 1e7, fix.latE7 / 1e7)
-                    .epoch(epoch)
-                    .speed(fix.speed)
-                    .heading(fix.heading)
-                    .ttlSeconds(Plan.TTL_SECONDS);
-            if (tagged[i]) {
-                writes.tags(TAGS.get(fix.tagSet));
+                    .epoch(epoch);
+            if (withSpeed) {
+                writes.speed(fix.speed).heading(fix.heading);
+            }
+            writes.ttlSeconds(ttlSeconds);
+            Tags own = tags[i];
+            if (own != null) {
+                writes.tags(own);
             }
         }
         return writes;
+    }
+
+    private Tags tagsOf(Fix fix) {
+        long key = (long) fix.fleet << Integer.SIZE | fix.tagBits;
+        Tags kept = keptTags.get(key);
+        if (kept == null) {
+            kept = Tags.newBuilder().addAllValues(fleet.labels().tagsOf(fix)).build();
+            if (!city.traits().ownTags && keptTags.size() < MOST_KEPT_TAGS) {
+                keptTags.put(key, kept);
+            }
+        }
+        return kept;
     }
 }

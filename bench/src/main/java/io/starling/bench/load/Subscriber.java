@@ -1,6 +1,5 @@
 package io.starling.bench.load;
 
-import io.starling.api.v1.Query;
 import io.starling.bench.city.Questions.Group;
 import io.starling.bench.city.Questions.Question;
 import io.starling.bench.measure.Wait;
@@ -9,6 +8,7 @@ import io.starling.client.Changes;
 import io.starling.client.StandingQuery;
 import io.starling.client.StarlingException;
 import io.starling.client.WatchListener;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +16,20 @@ import org.jspecify.annotations.Nullable;
 final class Subscriber implements WatchListener {
     /** One version of the query, and the newest snapshot that had been acknowledged when it was sent. */
     record Asked(long version, Group group, double due, long ackedBefore) {
-        Wait firstAnswer() {
+        List<Wait> firstAnswer() {
             return switch (group) {
-                case STADIUM -> Wait.STADIUM_FIRST_ANSWER;
-                case DISTRICT -> Wait.DISTRICT_FIRST_ANSWER;
-                case ORDINARY, HOTTEST -> Wait.FIRST_ANSWER;
+                case STADIUM -> List.of(Wait.FIRST_ANSWER, Wait.STADIUM_FIRST_ANSWER);
+                case DISTRICT, ORDINARY, HOTTEST -> List.of(Wait.FIRST_ANSWER);
             };
         }
     }
 
+    /** A first answer of more objects may take longer than the others. */
+    private static final int LARGE_ANSWER = 10_000;
+
     private static final double FRESH = -1;
 
-    final int seat;
+    final int place;
     final int occupant;
     private final String name;
     private final Subscribers all;
@@ -38,6 +40,9 @@ final class Subscriber implements WatchListener {
     /** Another thread reads it only to label a sample. */
     private long resultSnapshot;
 
+    /** The size of the newest result. Other threads may read an older one. */
+    private int size;
+
     // The newest version, in plain fields: a young object in each old subscriber would lengthen the collector's pauses.
     private long version;
     private Group group = Group.ORDINARY;
@@ -47,23 +52,23 @@ final class Subscriber implements WatchListener {
     private double staleSince = FRESH;
     private boolean ended;
 
-    Subscriber(Subscribers all, Stage stage, int seat, int occupant, Question question, double due) {
+    Subscriber(Subscribers all, Stage stage, int place, int occupant, Question question, double due) {
         this.all = all;
         this.stage = stage;
-        this.seat = seat;
+        this.place = place;
         this.occupant = occupant;
-        name = "q" + seat + "-" + occupant;
+        name = "q" + all.seatOf(place) + "-" + occupant;
         setAsked(ask(1, question, due));
     }
 
     /** No other thread may know of this subscriber before. */
-    void start(Query first) {
-        query = stage.client().watch(name, first, false, this);
+    void start(Question first) {
+        query = stage.client().watch(name, first.query(), first.moves(), this);
     }
 
     /** Returns the call that tells the library. */
     Runnable move(double due) {
-        Question question = stage.city().questions().standing(seat, occupant, due);
+        Question question = questionAt(due);
         Asked next = ask(asked().version + 1, question, due);
         return () -> {
             setAsked(next);
@@ -75,6 +80,7 @@ final class Subscriber implements WatchListener {
         onStale(query(), false);
         ended = true;
         query().close();
+        all.lanes.members.add(-size);
     }
 
     /** The client library announces staleness only from the first result on. */
@@ -102,8 +108,8 @@ final class Subscriber implements WatchListener {
     }
 
     /** Derived again, since keeping it would give the collector several more objects for each query. */
-    Query queryOf(Asked asked) {
-        return stage.city().questions().standing(seat, occupant, asked.due).query();
+    Question questionAt(double time) {
+        return stage.city().seats().standing(all.seatOf(place), occupant, time);
     }
 
     ProbeLanes.@Nullable Lane lane() {
@@ -115,39 +121,52 @@ final class Subscriber implements WatchListener {
         return resultSnapshot;
     }
 
+    int size() {
+        return size;
+    }
+
     private Asked ask(long version, Question question, double due) {
         Asked next = new Asked(version, question.group(), due, stage.promises().newestAcked());
-        stage.timeline().at(due).begin(next.firstAnswer(), 1);
+        next.firstAnswer().forEach(wait -> stage.timeline().begin(wait, due, 1));
         return next;
     }
 
     @Override
     public void onResult(StandingQuery standing, Changes changes) {
         long snapshot = changes.snapshot();
-        // A usual result reads one field, which lies in the cache line that the library has fetched.
         if (snapshot < resultSnapshot) {
             stage.promises().onNextResult(name, snapshot, resultSnapshot);
         }
         resultSnapshot = snapshot;
+        all.probes.onResult(place, snapshot);
+        ProbeLanes.Lane own = lane;
+        if (own == null) {
+            own = all.lanes.ofThisThread();
+            lane = own;
+            onStale(standing, false); // From here on the library announces each change, starting from fresh.
+        }
+        int members = standing.size();
+        own.changes += changes.count();
+        own.memberGrowth += members - size;
+        size = members;
         if (changes.first()) {
-            ProbeLanes.Lane own = lane;
-            if (own == null) {
-                own = all.lanes.ofThisThread();
-                lane = own;
-                onStale(standing, false); // From here on the library announces each change, starting from fresh.
-            }
             Asked newest = asked();
-            long version = standing.version();
-            double now = stage.clock().now();
-            own.defer(() -> onFirstAnswer(newest, version, snapshot, now));
+            if (standing.version() == newest.version) {
+                long waitedNanos = stage.clock().nanosSince(newest.due);
+                own.defer(() -> onFirstAnswer(newest, snapshot, members, waitedNanos));
+            }
         }
     }
 
-    private void onFirstAnswer(Asked newest, long version, long snapshot, double time) {
-        if (version == newest.version) {
-            stage.timeline().at(newest.due).end(newest.firstAnswer(), (long) (1e9 * (time - newest.due)), 1);
-            stage.promises().onFirstAnswer(name, snapshot, newest.ackedBefore);
+    private void onFirstAnswer(Asked asked, long snapshot, int members, long waitedNanos) {
+        List<Wait> waits = asked.firstAnswer();
+        if (members > LARGE_ANSWER) {
+            waits.forEach(wait -> stage.timeline().begin(wait, asked.due, -1));
+            waits = List.of(Wait.LARGE_FIRST_ANSWER);
+            stage.timeline().begin(Wait.LARGE_FIRST_ANSWER, asked.due, 1);
         }
+        waits.forEach(wait -> stage.timeline().end(wait, asked.due, waitedNanos, 1));
+        stage.promises().onFirstAnswer(name, snapshot, asked.ackedBefore);
     }
 
     @Override

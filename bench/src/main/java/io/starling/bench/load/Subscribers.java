@@ -1,8 +1,11 @@
 package io.starling.bench.load;
 
-import io.starling.bench.city.Questions;
+import io.starling.bench.city.Questions.Question;
+import io.starling.bench.city.Seats;
 import io.starling.bench.measure.Count;
 import io.starling.bench.measure.Span;
+import io.starling.bench.plan.Stretch;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,112 +19,135 @@ import org.jspecify.annotations.Nullable;
 
 /** This part's standing queries. Starts, moves and ends them on time, and counts how long they are stale. */
 final class Subscribers {
-    /** The target without any overload. Some query is always stale for a moment, while its search is widened. */
-    private static final double USUAL_STALE_SHARE = 1e-4;
-
     private static final double TICK_SECONDS = 0.002;
 
-    /** Seats are visited this often in one step, for the sake of a crowd in a hurry. */
-    private static final int VISITS_PER_STEP = 4;
-
-    /** A prime stride, which mixes riders and areas as the seats fill. */
-    private static final long FILLING_STRIDE = 1_000_000_007;
+    /** A query is left alone for this long after it was asked, or it might never get its first answer. */
+    private static final double LEAST_LIFE_SECONDS = 1;
 
     /** A query without a result counts as stale after this long. */
     private static final double FIRST_ANSWER_GRACE_SECONDS = 0.5;
 
+    private static final int TRIES_FOR_A_TAKEN_SEAT = 30;
+
     private record Newcomer(Subscriber subscriber, double due) {}
 
     final ProbeLanes lanes;
-    private final Stage stage;
-    private final Questions questions;
+    final FreshnessProbes probes;
 
-    /** By the seat's number divided by the number of parts. */
+    private final Stage stage;
+    private final Seats seats;
+
+    /** By place, which is the seat's number divided by the number of parts. */
     private final AtomicReferenceArray<@Nullable Subscriber> seated;
 
+    /** For each place its next visit: the tick in the high half, and the place in the low one. */
+    private final LongHeapPriorityQueue visits = new LongHeapPriorityQueue();
+
+    private final LongAdder present = new LongAdder();
     private final LongAdder stale = new LongAdder();
     private final Queue<Newcomer> newcomers = new ArrayDeque<>();
 
     /** A tick's calls to the library, which are made together so that their time can be told from the bench's. */
     private final List<Runnable> calls = new ArrayList<>();
 
-    private volatile int filled;
-
     Subscribers(Stage stage, ProbeLanes lanes) {
         this.stage = stage;
         this.lanes = lanes;
-        questions = stage.city().questions();
-        Part part = stage.part();
-        seated = new AtomicReferenceArray<>((questions.seats() - part.index() + part.count() - 1) / part.count());
+        seats = stage.city().seats();
+        seated = new AtomicReferenceArray<>(stage.part().shareOf(seats.count()));
+        probes = new FreshnessProbes(stage, this, seated.length(), lanes);
+        for (int place = 0; place < seated.length(); place++) {
+            Stretch stay = seats.stay(seatOf(place));
+            if (stay.from() + LEAST_LIFE_SECONDS <= stay.until()) {
+                visitAt(stay.from(), 0, place);
+            }
+        }
     }
 
     /** Runs until the clock stops. What falls within one tick is due at its end. */
     void run() {
-        long visits = 0;
         for (long tick = 1; stage.clock().await(tick * TICK_SECONDS); tick++) {
             double due = tick * TICK_SECONDS;
-            int wanted = (int) (seated.length() * stage.city().plan().queryShareAt(due));
-            for (int order = filled; order < wanted; order++) {
-                seat(placeOf(order), 0, due);
-            }
             while (!newcomers.isEmpty() && newcomers.element().due < due - FIRST_ANSWER_GRACE_SECONDS) {
                 newcomers.remove().subscriber.markStaleIfUnanswered();
             }
-            boolean hurrying = questions.areVisitorsHurrying(due);
-            for (; visits < (long) (due / Questions.STEP_SECONDS * VISITS_PER_STEP * seated.length()); visits++) {
-                int order = (int) (visits % seated.length());
-                if (order < filled) {
-                    visit(placeOf(order), visits / seated.length() + order, hurrying, due);
-                }
+            while (!visits.isEmpty() && visits.firstLong() >> Integer.SIZE <= tick) {
+                visit((int) visits.dequeueLong(), tick);
             }
             stage.library().call(() -> calls.forEach(Runnable::run));
             calls.clear();
-            filled = Math.max(filled, wanted);
         }
     }
 
-    private void visit(int place, long visit, boolean hurrying, double due) {
+    private void visit(int place, long tick) {
+        double due = tick * TICK_SECONDS;
         int seat = seatOf(place);
-        boolean steps = visit % VISITS_PER_STEP == 0;
-        if (steps && due - at(place).asked().due() < 1) {
-            return; // It has only just joined, in the warm-up, and might not get its first answer.
+        double until = seats.stay(seat).until();
+        Subscriber subscriber = at(place);
+        if (subscriber == null) {
+            seat(place, 0, due);
+            present.increment();
+        } else if (due >= until) {
+            seated.set(place, null);
+            present.decrement();
+            calls.add(subscriber::end);
+            return;
+        } else if (due - subscriber.asked().due() >= LEAST_LIFE_SECONDS) {
+            step(subscriber, due);
         }
-        if (questions.isVisitor(seat) && (steps || hurrying)) {
-            calls.add(at(place).move(due));
-        } else if (questions.isRider(seat) && steps) {
-            Subscriber rider = at(place);
-            if (visit / VISITS_PER_STEP % Questions.STEPS_PER_RIDER == 0) {
-                seat(place, rider.occupant + 1, due);
-                calls.add(rider::end);
-            } else {
-                calls.add(rider.move(due));
-            }
+        double next = seats.nextStep(seat, due);
+        visitAt(next + LEAST_LIFE_SECONDS <= until ? next : until, tick, place);
+    }
+
+    private void step(Subscriber subscriber, double due) {
+        if (seats.changesHands(seatOf(subscriber.place), due)) {
+            seat(subscriber.place, subscriber.occupant + 1, due);
+            calls.add(subscriber::end);
+        } else {
+            calls.add(subscriber.move(due));
+        }
+    }
+
+    private void visitAt(double time, long afterTick, int place) {
+        if (time < Stretch.NEVER) {
+            visits.enqueue(Math.max(afterTick + 1, (long) Math.ceil(time / TICK_SECONDS)) << Integer.SIZE | place);
         }
     }
 
     private void seat(int place, int occupant, double due) {
-        Questions.Question question = questions.standing(seatOf(place), occupant, due);
-        Subscriber subscriber = new Subscriber(this, stage, seatOf(place), occupant, question, due);
+        Question question = seats.standing(seatOf(place), occupant, due);
+        Subscriber subscriber = new Subscriber(this, stage, place, occupant, question, due);
         calls.add(() -> {
-            subscriber.start(question.query());
+            subscriber.start(question);
             seated.setRelease(place, subscriber);
         });
         newcomers.add(new Newcomer(subscriber, due));
     }
 
-    /** Draws a subscriber evenly, or returns null before the first. */
+    /** Draws a subscriber evenly. It may return null while most seats are empty. */
     @Nullable
     Subscriber any() {
-        int present = filled;
-        return present == 0 ? null : at(placeOf(ThreadLocalRandom.current().nextInt(present)));
+        Subscriber drawn = null;
+        for (int tries = 0; drawn == null && tries < TRIES_FOR_A_TAKEN_SEAT && seated.length() > 0; tries++) {
+            drawn = at(ThreadLocalRandom.current().nextInt(seated.length()));
+        }
+        return drawn;
     }
 
     List<Subscriber> all() {
-        return IntStream.range(0, filled).mapToObj(order -> at(placeOf(order))).toList();
+        return IntStream.range(0, seated.length())
+                .mapToObj(this::at)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
-    long exactThrough(int seat) {
-        return at(seat / stage.part().count()).query().exactThrough();
+    @Nullable
+    Subscriber at(int place) {
+        return seated.get(place);
+    }
+
+    int seatOf(int place) {
+        return place * stage.part().count() + stage.part().index();
     }
 
     void onStale() {
@@ -138,24 +164,11 @@ final class Subscribers {
 
     /** Books the query-seconds of a short stretch of time. */
     void book(double since, double now) {
-        Span second = stage.timeline().at(since);
         long micros = Math.round((now - since) * 1e6);
-        long staleNow = Math.max(0, stale.sum());
-        second.count(Count.QUERY_MICROS, filled * micros);
-        second.count(Count.STALE_QUERY_MICROS, staleNow * micros);
-        second.count(Count.LAST_TROUBLE_MICROS, staleNow > USUAL_STALE_SHARE * filled ? (long) (now * 1e6) : 0);
+        stage.timeline().countStale(since, micros, present.sum(), Math.max(0, stale.sum()));
+        Span second = stage.timeline().at(since);
+        second.count(Count.MEMBER_MICROS, lanes.members.sum() * micros);
         second.count(Count.RESULTS, lanes.results.sumThenReset());
-    }
-
-    private Subscriber at(int place) {
-        return Objects.requireNonNull(seated.get(place));
-    }
-
-    private int placeOf(int order) {
-        return (int) (order * FILLING_STRIDE % seated.length());
-    }
-
-    private int seatOf(int place) {
-        return place * stage.part().count() + stage.part().index();
+        second.count(Count.CHANGES, lanes.changes.sumThenReset());
     }
 }

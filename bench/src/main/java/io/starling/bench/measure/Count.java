@@ -2,13 +2,20 @@ package io.starling.bench.measure;
 
 /** What is counted each second. Record files depend on this order. */
 public enum Count {
+    /** New reports. */
     APPLIED,
+    /** Marks, claims and repeated reports that got their outcome. */
+    OTHER_WRITES,
     REFUSED,
     UNKNOWN,
     SUPERSEDED,
     /** Reports that the bench dropped, because too many were unanswered or it was itself a second late. */
     UNSENT,
     RESULTS,
+    /** Members that entered a result, moved in it or left it. */
+    CHANGES,
+    /** The members that all results hold, summed over time. */
+    MEMBER_MICROS,
     QUERY_MICROS,
     STALE_QUERY_MICROS,
     /** The time over which the servers' counters grew. It is not a second if the cluster failed to give its status. */
@@ -20,10 +27,6 @@ public enum Count {
     RESIDENT_BYTES(true),
     LONGEST_STALE_MICROS(true),
     LONGEST_ACK_GAP_MICROS(true),
-    /** How long after it was due a batch was handed to the client library. */
-    GENERATOR_LAG_MICROS(true),
-    /** The last time, from the start of the run, at which many queries were stale or an unapplied report was due. */
-    LAST_TROUBLE_MICROS(true),
     /** Applied reports that lie in another region than the applied one before them. An estimate, from a sample. */
     CROSSINGS,
     /** Regions that began to serve, by a move, a split or a merge. */

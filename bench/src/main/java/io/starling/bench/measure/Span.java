@@ -3,6 +3,7 @@ package io.starling.bench.measure;
 import com.google.protobuf.ByteString;
 import io.starling.bench.record.Tally;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -14,13 +15,24 @@ public final class Span {
     /** Histograms count in this unit, to two digits, which keeps those of a long run small. */
     private static final long UNIT_NANOS = 50_000;
 
+    static final int TENTHS = 10;
+    private static final Limit[] LIMITS = Limit.values();
+
     private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
     private final long[] begun = new long[Wait.values().length];
+
+    /** For each tenth of a second and each limit, how much was due and how much of that was in time. */
+    private final long[] tenths = new long[2 * TENTHS * LIMITS.length];
+
     private final Map<Wait, Histogram> ended = new EnumMap<>(Wait.class);
 
     @SuppressWarnings("EnumOrdinal")
     private static int at(Enum<?> measure) {
         return measure.ordinal();
+    }
+
+    private static int at(int tenth, Limit limit) {
+        return 2 * (tenth * LIMITS.length + at(limit));
     }
 
     /** Takes no lock, and writes only what changes: every query counts here when a stream turns fresh. */
@@ -40,12 +52,32 @@ public final class Span {
         return 1e6 * get(count) / Math.max(1, get(Count.SERVER_WATCHED_MICROS));
     }
 
-    /** Waits that begin and never end are late for ever. */
-    public synchronized void begin(Wait wait, int operations) {
+    synchronized void begin(int tenth, Wait wait, int operations) {
         begun[at(wait)] += operations;
+        for (Limit limit : LIMITS) {
+            tenths[at(tenth, limit)] += limit.wait == wait ? operations : 0;
+        }
     }
 
-    public synchronized void end(Wait wait, long nanos, int operations) {
+    synchronized void countStale(int tenth, long queryMicros, long staleMicros) {
+        count(Count.QUERY_MICROS, queryMicros);
+        count(Count.STALE_QUERY_MICROS, staleMicros);
+        tenths[at(tenth, Limit.STALE_SHARE)] += queryMicros;
+        tenths[at(tenth, Limit.STALE_SHARE) + 1] += queryMicros - staleMicros;
+    }
+
+    synchronized long due(int tenth, Limit limit) {
+        return tenths[at(tenth, limit)];
+    }
+
+    synchronized long late(int tenth, Limit limit) {
+        return due(tenth, limit) - tenths[at(tenth, limit) + 1];
+    }
+
+    synchronized void end(int tenth, Wait wait, long nanos, int operations) {
+        for (Limit limit : LIMITS) {
+            tenths[at(tenth, limit) + 1] += limit.wait == wait && nanos <= limit.nanos ? operations : 0;
+        }
         histogram(wait).recordValueWithCount((Math.max(0, nanos) + UNIT_NANOS - 1) / UNIT_NANOS, operations);
     }
 
@@ -64,6 +96,11 @@ public final class Span {
         return OptionalDouble.of(units * UNIT_NANOS / 1e6);
     }
 
+    /** The part of all query-seconds that were stale. */
+    double staleShare() {
+        return (double) get(Count.STALE_QUERY_MICROS) / Math.max(1, get(Count.QUERY_MICROS));
+    }
+
     /** Adds these measures to a span that no other thread uses. */
     synchronized void addTo(Span total) {
         for (Count count : Count.values()) {
@@ -72,6 +109,7 @@ public final class Span {
         for (Wait wait : Wait.values()) {
             total.begun[at(wait)] += begun(wait);
         }
+        Arrays.setAll(total.tenths, i -> total.tenths[i] + tenths[i]);
         ended.forEach((wait, histogram) -> total.histogram(wait).add(histogram));
     }
 
@@ -86,6 +124,7 @@ public final class Span {
             int length = histogram.getTotalCount() == 0 ? 0 : histogram.encodeIntoByteBuffer(bytes);
             tally.addBegun(begun(wait)).addEnded(ByteString.copyFrom(bytes.array(), 0, length));
         }
+        Arrays.stream(tenths).forEach(tally::addTenths);
         return tally.build();
     }
 
@@ -101,6 +140,7 @@ public final class Span {
                 span.histogram(wait).add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes.toByteArray()), 0));
             }
         }
+        Arrays.setAll(span.tenths, tally::getTenths);
         return span;
     }
 

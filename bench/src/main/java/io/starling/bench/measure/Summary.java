@@ -3,6 +3,7 @@ package io.starling.bench.measure;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Puts a run's {@link Figures} into words. */
 public final class Summary {
@@ -11,18 +12,23 @@ public final class Summary {
 
     private static final String EVERY_RUN = """
             Load          {/updatesPerSecond} updates/s, {/standingQueries} standing queries, {/resultsPerSecond} results/s
+            Results       {/load/members} members, {/load/changesPerSecond} changes/s
+            Fair          {/load/fair}, with {/load/objects} objects and {/load/writesIn100Ms} writes in 100 ms; \
+            over the limit: {/load/over}
             Not applied   {/writes/refused} refused, {/writes/unknown} unknown, {/writes/superseded} superseded, \
             {/writes/unsent} unsent
             Freshness ms  p50 {/freshnessMs/p50}, p99 {/freshnessMs/p99}, p99.9 {/freshnessMs/p999}; \
             p99 of the worst 10 s {/freshnessMs/worstWindowP99}, of the hottest 1% {/freshnessMs/hottestP99}
             Other p99 ms  ack {/ackMs/p99}, first answer {/firstAnswerMs/p99}, one-shot {/oneShotMs/p99}
-            Stale         share {/staleShare}, longest {/longestStaleMs} ms; longest gap in acks {/longestAckGapMs} ms
+            Stale         share {/staleShare}, {/citySeconds} city-seconds, longest {/longestStaleMs} ms
+            Writes        longest {/longestWriteMs} ms, longest gap in acks {/longestAckGapMs} ms
             Servers       {/serverCores} cores, {/serverResidentMb} MB, {/messagesPerSecond} messages/s
             Regions       {/regions/count} on {/regions/loadedNodes} of {/regions/nodes} nodes, \
             busiest thread {/regions/busiestHostCpuOverMean} times the mean CPU ({/regions/busiestHostOverMean} with its waits), {/regions/placed} newly placed
             Borders       {/regions/crossingsPerSecond} crossings/s, {/regions/borderQueries} queries on them
             Client        {/clientCores} cores, {/clientLibraryCores} of them in the library; \
-            at most {/longestGeneratorLagMs} ms behind
+            behind by {/generatorLagP99Ms} ms (p99), at most {/longestGeneratorLagMs}
+            Waits         missed: {/missedWaits}; met from {/waitsMetFromMs} ms, fresh from {/freshFromMs} ms
             """;
     private static final String STADIUM = """
             Stadium p99   freshness {/stadium/freshnessMs/p99} ms, first answer {/stadium/firstAnswerMs/p99} ms, \
@@ -30,7 +36,7 @@ public final class Summary {
             """;
     private static final String OVERLOAD = """
             Overload      {/overload/before/updatesPerSecond} updates/s before, {/overload/during/updatesPerSecond} \
-            during, {/overload/after/updatesPerSecond} after; fresh again after {/overload/freshAgainMs} ms
+            during, {/overload/after/updatesPerSecond} after; fresh again after {/overload/freshAgainMs} ms, the waits after {/overload/waitsAgainMs} ms
             """;
     private static final String VERDICT =
             "Oracle        {/checked} answers checked, {/oracle/fleetCounted} objects counted, {/wrong} wrong";
@@ -50,9 +56,16 @@ public final class Summary {
         if (figure.isNull()) {
             return "never";
         }
+        if (figure.isArray()) {
+            return figure.isEmpty()
+                    ? "none"
+                    : figure.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+        }
         if (figure.isIntegralNumber()) {
             return "%,d".formatted(figure.asLong());
         }
-        return figure.asDouble() > 0 && figure.asDouble() < 1 ? "%.2g".formatted(figure.asDouble()) : figure.asText();
+        return figure.isNumber() && figure.asDouble() > 0 && figure.asDouble() < 1
+                ? "%.2g".formatted(figure.asDouble())
+                : figure.asText();
     }
 }

@@ -8,7 +8,10 @@ public enum Wait {
     ACK,
     FIRST_ANSWER,
     STADIUM_FIRST_ANSWER,
-    DISTRICT_FIRST_ANSWER,
+    /** Of over 10,000 objects. These do not count as {@link #FIRST_ANSWER}. */
+    LARGE_FIRST_ANSWER,
     ONE_SHOT,
-    STADIUM_ONE_SHOT
+    STADIUM_ONE_SHOT,
+    /** Until a batch was handed to the client library. */
+    GENERATOR_LAG
 }

@@ -18,7 +18,7 @@ final class AckLog {
     AckLog(Fleet fleet) {
         this.fleet = fleet;
         roundsBySlice = Stream.generate(TreeMap<Integer, Acks>::new)
-                .limit(fleet.slices())
+                .limit(fleet.timetable().slices())
                 .toList();
     }
 

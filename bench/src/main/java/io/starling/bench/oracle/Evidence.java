@@ -3,6 +3,7 @@ package io.starling.bench.oracle;
 import io.starling.bench.record.Acks;
 import io.starling.bench.record.Census;
 import io.starling.bench.record.Finding;
+import io.starling.bench.record.Marks;
 import io.starling.bench.record.Sample;
 
 /** Takes what a load sent and got back, from any thread: the oracle itself, or a file to be checked later. */
@@ -12,6 +13,12 @@ public interface Evidence {
 
     /** Replaces what {@link #sending} said of the same slice and round. */
     void settled(Acks acks);
+
+    /** Comes before the writes are sent, with their fate unknown. */
+    void sending(Marks unknown);
+
+    /** Replaces what {@link #sending} said under the same number. */
+    void settled(Marks marks);
 
     /** Whether an answer at this snapshot can be checked. */
     boolean wants(long snapshot);

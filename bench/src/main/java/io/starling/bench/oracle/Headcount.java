@@ -2,61 +2,75 @@ package io.starling.bench.oracle;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
-import io.starling.api.v1.Area;
 import io.starling.api.v1.Member;
-import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
-import io.starling.api.v1.Ring;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
-import io.starling.bench.city.Ids;
+import io.starling.bench.geometry.Bounds;
+import io.starling.bench.geometry.Polygons;
+import io.starling.bench.plan.Traits;
 import io.starling.bench.record.Census;
 import io.starling.bench.record.Finding;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Counts the whole fleet once the reports have stopped, through queries that tile the city. */
+/** Counts the whole fleet once the reports have stopped, through queries that tile the map. */
 public final class Headcount {
     /** More than a rounded fate is late. */
     private static final long ROUNDING_MICROS = 2_000_000;
 
+    /** Tiles are quartered until each holds few of a sample of one object in so many. */
+    private static final int SAMPLE_ONE_IN = 199;
+
+    private static final int MOST_SAMPLED_IN_TILE = 50;
+    private static final int LEAST_TILE_E7 = 1000;
+
     private final City city;
     private final Evidence evidence;
-    private final byte[] marks;
+    private final byte[] stamps;
     private final Census.Builder census = Census.newBuilder().setEarliest(Long.MAX_VALUE);
 
     public Headcount(City city, Evidence evidence) {
         this.city = city;
         this.evidence = evidence;
-        marks = new byte[city.fleet().size()];
+        stamps = new byte[city.fleet().size()];
     }
 
-    public List<City.Bounds> tiles() {
-        City.Bounds all = city.bounds();
-        int side = 2 + (int) Math.sqrt(marks.length / 4000.0);
-        int width = (all.east() - all.west()) / side + 1;
-        int height = (all.north() - all.south()) / side + 1;
-        List<City.Bounds> tiles = new ArrayList<>();
-        for (int south = all.south(); south <= all.north(); south += height) {
-            for (int west = all.west(); west <= all.east(); west += width) {
-                // Places are whole numbers, so tiles that stop one short of the next share none and miss none.
-                tiles.add(new City.Bounds(west, south, west + width - 1, south + height - 1));
-            }
+    /** Returns queries that share no place and miss none. */
+    public List<Query> tiles() {
+        List<Fix> sample = new ArrayList<>();
+        for (int object = 0; object < stamps.length; object += SAMPLE_ONE_IN) {
+            Fix fix = new Fix();
+            city.fleet().report(object, city.plan().endSecond(), fix);
+            sample.add(fix);
         }
+        List<Query> tiles = new ArrayList<>();
+        city.bounds().pieces().forEach(piece -> quarter(piece, sample, tiles));
         return tiles;
     }
 
-    public static Query queryOf(City.Bounds tile) {
-        Ring.Builder ring = Ring.newBuilder();
-        for (int corner = 0; corner <= 4; corner++) {
-            ring.addLonLat((corner == 1 || corner == 2 ? tile.east() : tile.west()) / 1e7);
-            ring.addLonLat((corner == 2 || corner == 3 ? tile.north() : tile.south()) / 1e7);
+    private static void quarter(Bounds all, List<Fix> sample, List<Query> tiles) {
+        long lon = (all.west() + all.east()) / 2;
+        long lat = (all.south() + all.north()) / 2;
+        // Places are whole numbers, so each tile stops one short of the next.
+        for (Bounds tile : List.of(
+                new Bounds(all.west(), all.south(), lon, lat),
+                new Bounds(lon + 1, all.south(), all.east(), lat),
+                new Bounds(all.west(), lat + 1, lon, all.north()),
+                new Bounds(lon + 1, lat + 1, all.east(), all.north()))) {
+            List<Fix> held = sample.stream()
+                    .filter(fix -> tile.holds(fix.lonE7, fix.latE7))
+                    .toList();
+            long side = Math.min(tile.east() - tile.west(), tile.north() - tile.south());
+            if (held.size() > MOST_SAMPLED_IN_TILE && side > LEAST_TILE_E7) {
+                quarter(tile, held, tiles);
+            } else {
+                tiles.add(Query.newBuilder().setWithin(Polygons.rectangle(tile)).build());
+            }
         }
-        return Query.newBuilder()
-                .setWithin(Area.newBuilder().addPolygons(Polygon.newBuilder().addRings(ring)))
-                .build();
     }
 
     /** Takes the answer for one tile, from any thread. */
@@ -69,36 +83,44 @@ public final class Headcount {
                 continue;
             }
             int round = (int) member.getSeq();
-            fleet.report(object, fleet.dueTime(fleet.sliceOf(object), round), fix);
+            fleet.reportOfRound(object, round, fix);
+            List<String> tags = fleet.labels().tagsOf(fix);
+            boolean claimed = member.getMarksCount() > 0;
             if (fix.lonE7 != member.getLonE7()
                     || fix.latE7 != member.getLatE7()
-                    || !Fleet.TAG_SETS.get(fix.tagSet).equals(member.getTagsList())) {
+                    || Samples.hashOf(tags, claimed ? List.of(Traits.CLAIMED) : List.of())
+                            != Samples.hashOf(member.getTagsList(), member.getMarksList())) {
                 evidence.found(
                         Finding.Kind.WRONG_ANSWER,
-                        "The final count has %s seq %d at (%d, %d) with %s, but it reported %s."
+                        "The final count has %s seq %d at (%d, %d) with %s and the marks %s, but it reported %s with %s."
                                 .formatted(
                                         member.getId(),
                                         round,
                                         member.getLonE7(),
                                         member.getLatE7(),
                                         member.getTagsList(),
-                                        fix));
+                                        member.getMarksList(),
+                                        fix,
+                                        tags));
             }
-            mark(object, markOf(round), answer.getSnapshot());
+            stamp(object, stampOf(round), claimed, answer.getSnapshot());
         }
         widenTo(answer.getSnapshot());
     }
 
-    private synchronized void mark(int object, int mark, long snapshot) {
-        if (marks[object] == 0) {
-            marks[object] = (byte) mark;
-        } else if (marks[object] == (byte) mark) {
+    private synchronized void stamp(int object, int stamp, boolean claimed, long snapshot) {
+        if (stamps[object] == 0) {
+            if (claimed) {
+                census.addClaimed(object);
+            }
+            stamps[object] = (byte) stamp;
+        } else if (stamps[object] == (byte) stamp) {
             evidence.found(
                     Finding.Kind.WRONG_ANSWER,
                     "The final count has %s twice, at snapshot %d."
-                            .formatted(Ids.of(object).toStringUtf8(), snapshot));
+                            .formatted(city.fleet().ids().text(object), snapshot));
         } else {
-            census.addAgainObjects(object).addAgainMarks(mark);
+            census.addAgainObjects(object).addAgainStamps(stamp);
         }
     }
 
@@ -108,43 +130,55 @@ public final class Headcount {
 
     /** Hands in the count, after every tile's answer. */
     public synchronized void submit() {
-        evidence.counted(census.setMarks(ByteString.copyFrom(marks)).build());
+        evidence.counted(census.setStamps(ByteString.copyFrom(stamps)).build());
     }
 
     /** Holds a count against the acknowledgements, and returns how many objects it found. */
-    static int judge(Census census, AckLog log, Consumer<String> lostWrites) {
+    static int judge(Census census, AckLog log, MarkLog marks, Consumer<String> lostWrites) {
         History history = log.between(census.getEarliest(), census.getLatest() + ROUNDING_MICROS);
+        marks.indexThrough(census.getLatest());
+        var claimed = new IntOpenHashSet(census.getClaimedList());
         int found = 0;
-        for (int object = 0; object < census.getMarks().size(); object++) {
-            int mark = census.getMarks().byteAt(object) & 0xFF;
-            found += mark == 0 ? 0 : 1;
-            judge(object, mark, census, history, lostWrites);
+        for (int object = 0; object < census.getStamps().size(); object++) {
+            int stamp = census.getStamps().byteAt(object) & 0xFF;
+            found += stamp == 0 ? 0 : 1;
+            judge(object, stamp, census, history, lostWrites);
+            if (stamp != 0
+                    && !marks.mayBe(claimed.contains(object), object, census.getEarliest(), census.getLatest())) {
+                lostWrites.accept("The final count, at snapshots %d to %d, has %s %s.%s"
+                        .formatted(
+                                census.getEarliest(),
+                                census.getLatest(),
+                                history.fleet().ids().text(object),
+                                claimed.contains(object) ? "marked" : "without its mark",
+                                marks.describe(object)));
+            }
         }
         for (int i = 0; i < census.getAgainObjectsCount(); i++) {
-            judge(census.getAgainObjects(i), census.getAgainMarks(i), census, history, lostWrites);
+            judge(census.getAgainObjects(i), census.getAgainStamps(i), census, history, lostWrites);
         }
         return found;
     }
 
-    private static void judge(int object, int mark, Census census, History history, Consumer<String> lostWrites) {
+    private static void judge(int object, int stamp, Census census, History history, Consumer<String> lostWrites) {
         List<History.State> states = history.states(object, census.getEarliest(), census.getLatest() + ROUNDING_MICROS);
         // An object that may have moved while the tiles were read may have slipped between two of them.
-        boolean fits = mark == 0 && (states.size() > 1 || states.get(0).mayBeAbsent());
+        boolean fits = stamp == 0 && (states.size() > 1 || states.get(0).mayBeAbsent());
         for (History.State state : states) {
-            fits |= state.mayBePresent() && markOf(state.round()) == mark;
+            fits |= state.mayBePresent() && stampOf(state.round()) == stamp;
         }
         if (!fits) {
             lostWrites.accept("The final count, at snapshots %d to %d, has %s %s.%s"
                     .formatted(
                             census.getEarliest(),
                             census.getLatest(),
-                            Ids.of(object).toStringUtf8(),
-                            mark == 0 ? "nowhere" : "with seq " + (mark - 1) + " (modulo 255)",
+                            history.fleet().ids().text(object),
+                            stamp == 0 ? "nowhere" : "with seq " + (stamp - 1) + " (modulo 255)",
                             history.describe(object)));
         }
     }
 
-    private static int markOf(int round) {
+    private static int stampOf(int round) {
         return 1 + round % 255;
     }
 }

@@ -2,15 +2,13 @@ package io.starling.bench.oracle;
 
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
-import io.starling.bench.city.Plan;
+import io.starling.bench.city.Timetable;
 import io.starling.bench.record.Acks;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The fates of the reports around a short range of snapshots, by slice and then by rising round. */
 record History(Fleet fleet, List<List<Acks>> bySlice) {
-    private static final long TTL_MICROS = Plan.TTL_SECONDS * 1_000_000L;
-
     /**
      * A report that may be an object's newest.
      *
@@ -22,18 +20,23 @@ record History(Fleet fleet, List<List<Acks>> bySlice) {
 
     /** Returns every state that the object may have at some snapshot in the range, newest first. */
     List<State> states(int object, long from, long to) {
-        int slice = fleet.sliceOf(object);
+        int slice = timetable().sliceOf(object);
         List<Acks> rounds = bySlice.get(slice);
+        long ttlMicros = timetable().ttlSeconds(slice) * 1_000_000L;
         List<State> states = new ArrayList<>(2);
         for (int i = rounds.size() - 1; i >= 0; i--) {
             Acks acks = rounds.get(i);
-            long fate = Fates.of(acks, object - fleet.firstOf(slice));
+            long fate = Fates.of(acks, object - timetable().firstOf(slice));
+            boolean placed = !fleet.isRemoved(object, acks.getRound());
             if (fate == Fates.UNKNOWN && acks.getFloor() < to) {
-                states.add(new State(acks.getRound(), fate, true, acks.getFloor() + TTL_MICROS < to));
+                states.add(new State(acks.getRound(), fate, placed, !placed || acks.getFloor() + ttlMicros < to));
             } else if (fate > Fates.UNKNOWN && fate <= to) {
-                long expires = fate + TTL_MICROS;
+                long expires = fate + ttlMicros;
                 states.add(new State(
-                        acks.getRound(), acks.getRounded() ? Fates.UNKNOWN : fate, from < expires, to >= expires));
+                        acks.getRound(),
+                        acks.getRounded() ? Fates.UNKNOWN : fate,
+                        placed && from < expires,
+                        !placed || to >= expires));
                 if (fate <= from) {
                     return states;
                 }
@@ -45,17 +48,19 @@ record History(Fleet fleet, List<List<Acks>> bySlice) {
 
     Fix report(int object, int round) {
         Fix fix = new Fix();
-        fleet.report(object, fleet.dueTime(fleet.sliceOf(object), round), fix);
+        fleet.reportOfRound(object, round, fix);
         return fix;
     }
 
     /** Tells an object's story, for someone who has to find out why an answer was wrong. */
     String describe(int object) {
-        int slice = fleet.sliceOf(object);
+        int slice = timetable().sliceOf(object);
         StringBuilder story = new StringBuilder();
         for (Acks acks : bySlice.get(slice)) {
-            long fate = Fates.of(acks, object - fleet.firstOf(slice));
-            story.append("\n      seq %d: %s, ".formatted(acks.getRound(), report(object, acks.getRound())));
+            long fate = Fates.of(acks, object - timetable().firstOf(slice));
+            Fix fix = report(object, acks.getRound());
+            story.append("\n      seq %d: %s with %s, "
+                    .formatted(acks.getRound(), fix, fleet.labels().tagsOf(fix)));
             if (fate == Fates.UNKNOWN) {
                 story.append("unknown, sent after ").append(acks.getFloor());
             } else {
@@ -63,5 +68,9 @@ record History(Fleet fleet, List<List<Acks>> bySlice) {
             }
         }
         return story.isEmpty() ? " It had not reported." : story.toString();
+    }
+
+    private Timetable timetable() {
+        return fleet.timetable();
     }
 }

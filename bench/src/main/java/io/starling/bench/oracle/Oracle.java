@@ -4,6 +4,7 @@ import io.starling.bench.city.City;
 import io.starling.bench.record.Acks;
 import io.starling.bench.record.Census;
 import io.starling.bench.record.Finding;
+import io.starling.bench.record.Marks;
 import io.starling.bench.record.Sample;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ public final class Oracle implements Evidence {
     private final City city;
     private final Consumer<String> complaints;
     private final AckLog log;
+    private final MarkLog marks = new MarkLog();
     private final Doubts doubts = new Doubts();
     private final PriorityQueue<Sample> waiting = new PriorityQueue<>(Comparator.comparingLong(Sample::getSnapshot));
     private final Map<Sample.Kind, Long> checked = new EnumMap<>(Sample.Kind.class);
@@ -56,6 +58,16 @@ public final class Oracle implements Evidence {
     @Override
     public void settled(Acks acks) {
         log.put(acks);
+    }
+
+    @Override
+    public void sending(Marks unknown) {
+        marks.put(unknown);
+    }
+
+    @Override
+    public void settled(Marks settled) {
+        marks.put(settled);
     }
 
     @Override
@@ -89,15 +101,25 @@ public final class Oracle implements Evidence {
 
     /** Checks the answers that are at least so much older than the newest, on the caller's fork-join pool. */
     public void checkOlderThan(int seconds) {
-        for (List<Trial> trials = nextTrials(seconds); !trials.isEmpty(); trials = nextTrials(seconds)) {
-            long from = trials.get(0).sample.getSnapshot();
-            History history =
-                    log.between(from, trials.get(trials.size() - 1).sample.getSnapshot());
-            new Sweep(city, trials).run(history);
+        for (List<Sample> samples = nextSamples(seconds); !samples.isEmpty(); samples = nextSamples(seconds)) {
+            long from = samples.get(0).getSnapshot();
+            long to = samples.get(samples.size() - 1).getSnapshot();
+            // A claim is judged by what came just before it.
+            History history = log.between(from - 1, to);
+            marks.indexThrough(to);
+            List<Trial> trials = samples.parallelStream()
+                    .filter(Sample::hasQuery)
+                    .map(sample -> new Trial(sample, city.fleet()))
+                    .toList();
+            new Sweep(city.fleet(), trials).run(history, marks);
             trials.parallelStream()
-                    .forEach(trial -> trial.judge(history, doubts).ifPresent(this::found));
-            long horizon = finishSweep(trials, from - HINDSIGHT_MICROS);
-            log.forgetBefore(horizon);
+                    .forEach(trial -> trial.judge(history, marks, doubts).ifPresent(this::found));
+            samples.stream()
+                    .filter(sample -> !sample.hasQuery())
+                    .forEach(claim -> Claims.judge(claim, history, marks).ifPresent(this::found));
+            long horizon = finishSweep(samples, from - HINDSIGHT_MICROS);
+            marks.forgetBefore(horizon - 1);
+            log.forgetBefore(horizon - 1);
             doubts.forgetBefore(horizon - HINDSIGHT_MICROS);
         }
     }
@@ -106,7 +128,7 @@ public final class Oracle implements Evidence {
     public Verdict finish() {
         checkOlderThan(Integer.MIN_VALUE);
         if (census != null) {
-            int found = Headcount.judge(census, log, detail -> found(Finding.Kind.LOST_WRITE, detail));
+            int found = Headcount.judge(census, log, marks, detail -> found(Finding.Kind.LOST_WRITE, detail));
             synchronized (this) {
                 counted = found;
             }
@@ -114,20 +136,20 @@ public final class Oracle implements Evidence {
         return verdict();
     }
 
-    private synchronized List<Trial> nextTrials(int ageSeconds) {
-        List<Trial> trials = new ArrayList<>();
+    private synchronized List<Sample> nextSamples(int ageSeconds) {
+        List<Sample> samples = new ArrayList<>();
         long until = waiting.isEmpty() ? 0 : waiting.element().getSnapshot() + SWEEP_MICROS;
         if (until <= newest - ageSeconds * 1_000_000L) {
             while (!waiting.isEmpty() && waiting.element().getSnapshot() < until) {
-                trials.add(new Trial(waiting.remove()));
+                samples.add(waiting.remove());
             }
         }
-        return trials;
+        return samples;
     }
 
     /** Returns the snapshot before which nothing more will be checked. */
-    private synchronized long finishSweep(List<Trial> trials, long horizon) {
-        trials.forEach(trial -> checked.merge(trial.sample.getKind(), 1L, Long::sum));
+    private synchronized long finishSweep(List<Sample> samples, long horizon) {
+        samples.forEach(sample -> checked.merge(sample.getKind(), 1L, Long::sum));
         long oldest = waiting.isEmpty() ? horizon : waiting.element().getSnapshot();
         forgottenBefore = Math.max(forgottenBefore, Math.min(horizon, oldest));
         return forgottenBefore;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
 import io.starling.bench.Plans;
+import io.starling.bench.plan.Scenario;
+import io.starling.bench.plan.Traits;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -72,41 +74,59 @@ class CityTest {
     @EnumSource(Scenario.class)
     void aSliceReportsWhatItsObjectsDoAlone(Scenario scenario) {
         Fleet fleet = Plans.city(7, scenario, 0.01).fleet();
-        Fix[] fixes = Stream.generate(Fix::new).limit(fleet.firstOf(1)).toArray(Fix[]::new);
-        for (int slice = 0; slice < fleet.slices(); slice += 7) {
-            fleet.reportSlice(slice, slice, fixes);
-            for (int object = fleet.firstOf(slice); object < fleet.firstOf(slice + 1); object++) {
-                assertThat(fixes[object - fleet.firstOf(slice)])
-                        .hasToString(report(fleet, object, slice).toString());
+        Timetable timetable = fleet.timetable();
+        Fix[] fixes = Stream.generate(Fix::new).limit(timetable.firstOf(1)).toArray(Fix[]::new);
+        for (int slice = 0; slice < timetable.slices(); slice += 7) {
+            fleet.reportSlice(slice, slice % 40, fixes);
+            for (int object = timetable.firstOf(slice); object < timetable.firstOf(slice + 1); object++) {
+                Fix alone = report(fleet, object, timetable.fixTime(slice, slice % 40));
+                Fix inSlice = fixes[object - timetable.firstOf(slice)];
+                assertThat(inSlice).hasToString(alone.toString());
+                assertThat(fleet.labels().tagsOf(inSlice))
+                        .isEqualTo(fleet.labels().tagsOf(alone));
             }
         }
     }
 
+    /** Figures of different releases are compared on it. */
     @Test
-    void tagsNeverChangeAndChangeBackWithinTheSteadyTime() {
-        double end = 100 + Fleet.STEADY_TAGS_SECONDS;
-        assertThat(share(object -> FLEET.tagSet(object, 100) == FLEET.tagSet(object, end)
-                        && IntStream.range(100, (int) end)
-                                .anyMatch(time -> FLEET.tagSet(object, time) != FLEET.tagSet(object, end))))
-                .isZero();
+    void theRushHourIsThatOfEarlierReleases() {
+        Fix fix = new Fix();
+        long reports = 0;
+        for (int object = 0; object < FLEET.size(); object++) {
+            FLEET.reportOfRound(object, object % 40, fix);
+            String text = FLEET.ids().text(object) + " " + fix.lonE7 + " " + fix.latE7 + " " + fix.speed + " "
+                    + fix.heading + " " + FLEET.labels().tagsOf(fix);
+            reports = 31 * reports + text.hashCode();
+        }
+        Seats seats = Plans.city(1, Scenario.RUSH, 0.05).seats();
+        long queries = 0;
+        for (int seat = 0; seat < seats.count(); seat++) {
+            queries = 31 * queries
+                    + Arrays.hashCode(seats.standing(seat, seat % 3, 30).query().toByteArray());
+            queries = 31 * queries
+                    + Arrays.hashCode(seats.oneShot(seat, 30).query().toByteArray());
+        }
+        assertThat(List.of(reports, queries)).containsExactly(-4934652990236916340L, 5108106171179310553L);
     }
 
     @Test
     void tagsChangeAtTheStatedRate() {
-        assertThat(share(object -> FLEET.tagSet(object, 100) == 1)).isCloseTo(0.30, within(0.01));
-        double changesPerSecond = share(object -> FLEET.tagSet(object, 100) != FLEET.tagSet(object, 110)) / 10;
-        assertThat(changesPerSecond * Fleet.FULL_SIZE).isCloseTo(20_000, within(1000.0));
+        assertThat(share(object -> isFree(object, 100))).isCloseTo(0.30, within(0.01));
+        double changesPerSecond = share(object -> isFree(object, 100) != isFree(object, 110)) / 10;
+        assertThat(changesPerSecond * Traits.FULL_OBJECTS).isCloseTo(20_000, within(1000.0));
     }
 
     @Test
     void idsHaveEveryLengthAndNameTheirObject() {
         assertThat(IntStream.range(0, 1000)
-                        .map(object -> Ids.of(object).size())
+                        .map(object -> FLEET.ids().of(object).size())
                         .distinct()
                         .sorted())
                 .containsExactlyElementsOf(IntStream.rangeClosed(20, 36).boxed().toList());
-        assertThat(share(object -> Ids.objectOf(Ids.of(object)) == object)).isEqualTo(1);
-        assertThat(Ids.objectOf(ByteString.copyFromUtf8("car-1"))).isNegative();
+        assertThat(share(object -> FLEET.ids().objectOf(FLEET.ids().of(object)) == object))
+                .isEqualTo(1);
+        assertThat(FLEET.ids().objectOf(ByteString.copyFromUtf8("car-1"))).isNegative();
     }
 
     @Test
@@ -123,10 +143,10 @@ class CityTest {
 
     @Test
     void anOverloadMultipliesTheRoundsOfTheMiddleThird() {
-        Plan plan = Plans.city(1, Scenario.OVERLOAD, 0.001).plan();
-        assertThat(plan.timeOfRound(20)).isEqualTo(40);
-        assertThat(plan.timeOfRound(50)).isEqualTo(60);
-        assertThat(plan.timeOfRound(60)).isEqualTo(80);
+        Timetable timetable = Plans.city(1, Scenario.OVERLOAD, 0.001).fleet().timetable();
+        assertThat(timetable.dueTime(0, 20)).isEqualTo(40);
+        assertThat(timetable.dueTime(0, 50)).isEqualTo(60);
+        assertThat(timetable.dueTime(0, 60)).isEqualTo(80);
     }
 
     @Test
@@ -137,21 +157,21 @@ class CityTest {
         for (int object = 0; object < city.fleet().size(); object++) {
             Fix fix = report(city.fleet(), object, 30);
             places.addTo(((long) fix.lonE7 << 32) + fix.latE7, 1);
-            rare += fix.tagSet / 2;
+            rare += city.fleet().labels().tagsOf(fix).contains("wheelchair") ? 1 : 0;
         }
         assertThat(places.values().intStream().filter(count -> count > 3))
                 .hasSize(10)
                 .allMatch(count -> count > 320);
         assertThat(rare).isBetween(25, 60);
-        List<Query> queries = IntStream.range(0, city.questions().seats())
-                .mapToObj(seat -> city.questions().standing(seat, 0, 30).query())
+        List<Query> queries = IntStream.range(0, city.seats().count())
+                .mapToObj(seat -> city.seats().standing(seat, 0, 30).query())
                 .toList();
         assertThat(queries.stream()
                         .filter(query -> query.getNearest().getK() >= 20)
                         .count())
                 .isBetween(1100L, 1300L);
         assertThat(queries.stream()
-                        .filter(query -> query.getFilter().getAllList().contains(Fleet.RARE))
+                        .filter(query -> query.getFilter().getAllList().contains("wheelchair"))
                         .count())
                 .isBetween(190L, 290L);
         assertThat(queries.stream().filter(query -> query.getSerializedSize() > 5000 * 16))
@@ -160,10 +180,10 @@ class CityTest {
 
     @Test
     void aboutOneQueryInAHundredIsAmongTheHottest() {
-        Questions questions = Plans.city(1, Scenario.RUSH, 0.25).questions();
-        assertThat(questions.seats()).isEqualTo(75_000);
-        assertThat(IntStream.range(0, questions.seats())
-                        .filter(seat -> questions.standing(seat, 0, 50).group() == Questions.Group.HOTTEST)
+        Seats seats = Plans.city(1, Scenario.RUSH, 0.25).seats();
+        assertThat(seats.count()).isEqualTo(75_000);
+        assertThat(IntStream.range(0, seats.count())
+                        .filter(seat -> seats.standing(seat, 0, 50).group() == Questions.Group.HOTTEST)
                         .count())
                 .isBetween(600L, 1000L);
     }
@@ -179,6 +199,10 @@ class CityTest {
         return fixes.stream()
                 .filter(fix -> Math.hypot(fix.x - x, fix.y - y) < meters)
                 .count();
+    }
+
+    private static boolean isFree(int object, double time) {
+        return FLEET.labels().isFree(report(FLEET, object, time));
     }
 
     private static boolean goes(int object, double least, double most) {

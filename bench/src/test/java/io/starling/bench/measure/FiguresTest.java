@@ -4,21 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.starling.bench.Plans;
-import io.starling.bench.city.Plan;
-import io.starling.bench.city.Scenario;
+import io.starling.bench.city.City;
 import io.starling.bench.oracle.Verdict;
+import io.starling.bench.plan.Scenario;
 import io.starling.bench.record.Measurements;
 import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FiguresTest {
-    private static final Plan PLAN = Plans.city(1, Scenario.OVERLOAD, 0.0005).plan();
+    private static final City CITY = Plans.city(1, Scenario.OVERLOAD, 0.0005);
 
     @Test
     void oneBadSecondShowsInTheWorstWindowAndTheFarTail() {
         Timeline timeline = steady(10);
-        timeline.at(50).begin(Wait.FRESHNESS, 200);
+        timeline.begin(Wait.FRESHNESS, 70, 200);
         JsonNode freshness = figures(timeline).get("freshnessMs");
         assertThat(freshness.get("p99").asDouble()).isEqualTo(10);
         assertThat(freshness.get("p999").isNull()).isTrue();
@@ -29,7 +29,7 @@ class FiguresTest {
     @Test
     void theWarmUpDoesNotCount() {
         Timeline timeline = steady(10);
-        timeline.at(19.9).begin(Wait.FRESHNESS, 1_000_000);
+        timeline.begin(Wait.FRESHNESS, 19.9, 1_000_000);
         JsonNode figures = figures(timeline);
         assertThat(figures.at("/freshnessMs/p999").asDouble()).isEqualTo(10);
         assertThat(figures.get("window").toString()).isEqualTo("[1020000,1080000]");
@@ -38,7 +38,7 @@ class FiguresTest {
     @Test
     void partsAddUp() {
         Timeline slow = steady(90);
-        slow.at(61).count(Count.LAST_TROUBLE_MICROS, 61_500_000);
+        slow.begin(Wait.ACK, 61.45, 1);
         JsonNode figures = figures(steady(10), steady(10), slow);
         assertThat(figures.get("updatesPerSecond").asInt()).isEqualTo(3000);
         assertThat(figures.at("/freshnessMs/p50").asDouble()).isEqualTo(10);
@@ -46,12 +46,45 @@ class FiguresTest {
         assertThat(figures.at("/overload/freshAgainMs").asDouble()).isEqualTo(1500);
     }
 
+    @Test
+    void namesTheWaitsThatWereMissedOutsideAnOverload() {
+        Timeline timeline = steady(10);
+        timeline.begin(Wait.ACK, 62.9, 1);
+        assertThat(figures(timeline).get("meetsWaits").asBoolean()).isTrue();
+        timeline.begin(Wait.ONE_SHOT, 63, 1);
+        timeline.end(Wait.ONE_SHOT, 63, 51_000_000, 1);
+        timeline.begin(Wait.FRESHNESS, 25, 200);
+        JsonNode figures = figures(timeline);
+        assertThat(figures.get("meetsWaits").asBoolean()).isFalse();
+        assertThat(figures.get("missedWaits"))
+                .map(JsonNode::asText)
+                .containsExactly("freshnessP999", "oneShotP99", "worstWindowP99");
+        assertThat(figures.get("longestWriteMs").isNull()).isTrue();
+    }
+
+    @Test
+    void aFaultShowsAsCitySecondsAndAsTheTimeFromWhichTheWaitsAreMet() {
+        Timeline timeline = steady(10);
+        for (int tenth = 0; tenth < 15; tenth++) {
+            timeline.at(30).count(Count.STALE_QUERY_MICROS, 100_000 * 400);
+            timeline.begin(Wait.FRESHNESS, 30.2 + tenth / 10.0, 50);
+        }
+        JsonNode figures = figures(timeline);
+        assertThat(figures.get("citySeconds").asDouble()).isEqualTo(0.6);
+        assertThat(figures.get("troubleMs")).hasToString("[[10200,11700]]");
+        assertThat(figures.get("waitsMetFromMs").asDouble()).isEqualTo(11_700);
+    }
+
     private static Timeline steady(int millis) {
         Timeline timeline = new Timeline();
-        for (int second = 0; second < PLAN.endSecond(); second++) {
+        for (int second = 0; second < CITY.plan().endSecond(); second++) {
             timeline.at(second).count(Count.APPLIED, 1000);
-            timeline.at(second).begin(Wait.FRESHNESS, 1000);
-            timeline.at(second).end(Wait.FRESHNESS, millis * 1_000_000L, 1000);
+            for (int tenth = 0; tenth < 10; tenth++) {
+                double due = second + tenth / 10.0;
+                timeline.begin(Wait.FRESHNESS, due, 100);
+                timeline.end(Wait.FRESHNESS, due, millis * 1_000_000L, 100);
+                timeline.countStale(due, 100_000, 1000, 0);
+            }
         }
         return timeline;
     }
@@ -60,9 +93,9 @@ class FiguresTest {
         var measurements = Arrays.stream(parts)
                 .map(part -> Measurements.newBuilder()
                         .setStartMillis(1_000_000)
-                        .addAllSeconds(part.encode(PLAN.endSecond()))
+                        .addAllSeconds(part.encode(CITY.plan().endSecond()))
                         .build())
                 .toList();
-        return new Figures(PLAN, measurements).toJson(new Verdict(Map.of(), Map.of(), 0));
+        return new Figures(CITY, measurements).toJson(new Verdict(Map.of(), Map.of(), 0));
     }
 }

@@ -3,30 +3,35 @@ package io.starling.bench.oracle;
 import static io.starling.bench.ToyCluster.snapshotAt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.bench.Plans;
 import io.starling.bench.ToyCluster;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
-import io.starling.bench.city.Ids;
-import io.starling.bench.city.Scenario;
+import io.starling.bench.plan.Scenario;
+import io.starling.bench.plan.Traits;
 import io.starling.bench.record.Finding;
+import io.starling.bench.record.Marks;
+import io.starling.bench.record.Sample;
 import io.starling.client.Queries;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class OracleTest {
     private static final City CITY = Plans.city(1, Scenario.AWKWARD, 0.001);
     private static final Query NEAREST = Queries.nearest(13.4, 52.5, 5).build();
     private static final Query AREA =
-            CITY.questions().standing(CITY.questions().seats() - 1, 0, 0).query();
+            CITY.seats().standing(CITY.seats().count() - 1, 0, 0).query();
     private static final long SNAPSHOT = snapshotAt(5);
 
     private final List<String> complaints = new ArrayList<>();
@@ -34,7 +39,7 @@ class OracleTest {
     private final ToyCluster cluster = new ToyCluster(CITY, oracle);
 
     @ParameterizedTest
-    @EnumSource(names = {"AWKWARD", "AHEAD", "STADIUM"})
+    @EnumSource(names = {"AWKWARD", "AHEAD", "STADIUM", "FLEETS", "DEPOTS"})
     void acceptsTrueAnswersThroughUnknownWritesRefusalsAndExpiry(Scenario scenario) {
         City city = Plans.city(2, scenario, 0.0005);
         Oracle judge = new Oracle(city, complaints::add);
@@ -49,6 +54,86 @@ class OracleTest {
         assertThat(complaints).isEmpty();
         assertThat(verdict.checked()).isEqualTo(500);
         assertThat(verdict.counted()).isEqualTo(city.fleet().size());
+    }
+
+    /** Each answer is also told with one member dropped, so that a scan which misses reports cannot pass. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void tellsTrueFromFalseAnswersOnDrawnLoads(int seed) {
+        City city = Plans.city(seed, Scenario.MIXED, 0.0003);
+        Oracle judge = new Oracle(city, complaints::add);
+        ToyCluster toy = new ToyCluster(city, judge);
+        toy.write(12, 0, 0);
+        for (int object = 0; object < city.fleet().size(); object += 3) {
+            toy.mark(object, Marks.Effect.SET, snapshotAt(1), true);
+            toy.mark(object, Marks.Effect.CLEAR, snapshotAt(object % 40 + 2), true);
+        }
+        long snapshot = snapshotAt(22);
+        List<Query> queries = IntStream.range(0, city.seats().count())
+                .mapToObj(seat -> city.seats().standing(seat, 0, 22).query())
+                .toList();
+        queries.forEach(query -> toy.tell(query, snapshot, toy.answer(query, snapshot)));
+        judge.checkOlderThan(Integer.MIN_VALUE);
+        assertThat(complaints).isEmpty();
+        long falsified = 0;
+        for (Query query : queries) {
+            List<Member> members = toy.answer(query, snapshot);
+            if (!members.isEmpty()) {
+                // The last member of a circle may be within the millimetre in which either answer is right.
+                members.remove(query.hasCircle() ? 0 : members.size() - 1);
+                toy.tell(query, snapshot, members);
+                falsified++;
+            }
+        }
+        assertThat(judge.finish().wrong()).isEqualTo(falsified);
+    }
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, 24);
+    }
+
+    @Test
+    void catchesAMarkThatWasAcknowledgedAndNotApplied() {
+        cluster.write(4, 0, 0);
+        Query unclaimed = NEAREST.toBuilder()
+                .setFilter(Filter.newBuilder().addNone(Traits.CLAIMED))
+                .build();
+        int object = CITY.fleet()
+                .ids()
+                .objectOf(cluster.answer(NEAREST, SNAPSHOT).get(0).getIdBytes());
+        cluster.mark(object, Marks.Effect.SET, snapshotAt(4), false);
+        cluster.tell(unclaimed, SNAPSHOT, cluster.answer(unclaimed, SNAPSHOT));
+        cluster.count(snapshotAt(9));
+        assertThat(oracle.finish().wrongByKind())
+                .isEqualTo(Map.of(Finding.Kind.WRONG_ANSWER, 1L, Finding.Kind.LOST_WRITE, 1L));
+    }
+
+    @Test
+    void catchesTwoClaimsThatBothWinAndOneThatLosesForNoReason() {
+        cluster.write(4, 0, 0);
+        Query free = NEAREST.toBuilder().setFilter(Queries.having(Traits.FREE)).build();
+        int[] objects = cluster.answer(free, SNAPSHOT).stream()
+                .mapToInt(member -> CITY.fleet().ids().objectOf(member.getIdBytes()))
+                .toArray();
+        for (int object : new int[] {objects[0], objects[1], objects[1]}) {
+            cluster.mark(object, Marks.Effect.CLAIM, SNAPSHOT, true);
+        }
+        claim(objects[0], Sample.Kind.CLAIM_WON);
+        claim(objects[0], Sample.Kind.CLAIM_LOST);
+        oracle.checkOlderThan(Integer.MIN_VALUE);
+        assertThat(complaints).isEmpty();
+        claim(objects[1], Sample.Kind.CLAIM_WON);
+        claim(objects[2], Sample.Kind.CLAIM_LOST);
+        assertThat(oracle.finish().wrongByKind()).isEqualTo(Map.of(Finding.Kind.WRONG_CLAIM, 2L));
+    }
+
+    @Test
+    void catchesAMemberWithTheWrongTags() {
+        plant(
+                NEAREST,
+                members ->
+                        members.set(0, members.get(0).toBuilder().addTags("old").build()),
+                "not as it is");
     }
 
     @Test
@@ -134,12 +219,14 @@ class OracleTest {
     void catchesAnUnknownWriteThatIsAppliedAndThenIsNot() {
         cluster.write(1, 0, 0);
         cluster.write(1, 1, 0);
-        int object = Ids.objectOf(cluster.answer(NEAREST, SNAPSHOT).get(0).getIdBytes());
+        int object = CITY.fleet()
+                .ids()
+                .objectOf(cluster.answer(NEAREST, SNAPSHOT).get(0).getIdBytes());
         cluster.tamper(object, 1, snapshotAt(4.5));
         cluster.tell(NEAREST, SNAPSHOT, cluster.answer(NEAREST, SNAPSHOT));
         cluster.tamper(object, 1, Long.MAX_VALUE);
         cluster.tell(NEAREST, snapshotAt(12), cluster.answer(NEAREST, snapshotAt(12)));
-        assertFound(Finding.Kind.UNKNOWN_WRITE_FLICKERS, Ids.of(object).toStringUtf8());
+        assertFound(Finding.Kind.UNKNOWN_WRITE_FLICKERS, CITY.fleet().ids().text(object));
     }
 
     @Test
@@ -147,7 +234,7 @@ class OracleTest {
         cluster.write(3, 0, 0);
         cluster.tamper(1234, 2, Long.MAX_VALUE);
         cluster.count(snapshotAt(7));
-        assertFound(Finding.Kind.LOST_WRITE, Ids.of(1234).toStringUtf8() + " with seq 1");
+        assertFound(Finding.Kind.LOST_WRITE, CITY.fleet().ids().text(1234) + " with seq 1");
     }
 
     @Test
@@ -187,7 +274,7 @@ class OracleTest {
     @Test
     void remembersReportsWhoseSuccessorsWereRefusedBeforeAnySnapshotWasSeen() {
         cluster.write(1, 0, 0);
-        for (int slice = 0; slice < CITY.fleet().slices(); slice++) {
+        for (int slice = 0; slice < CITY.fleet().timetable().slices(); slice++) {
             oracle.settled(Fates.settle(Fates.unknown(slice, 1, 0), 1, report -> Fates.NEVER));
         }
         for (int time : new int[] {5, 15, 25}) {
@@ -195,6 +282,14 @@ class OracleTest {
         }
         assertThat(oracle.finish().checked()).isEqualTo(3);
         assertThat(complaints).isEmpty();
+    }
+
+    private void claim(int object, Sample.Kind outcome) {
+        oracle.answered(Sample.newBuilder()
+                .setKind(outcome)
+                .setSnapshot(SNAPSHOT)
+                .addObjects(object)
+                .build());
     }
 
     private void plant(Query query, Consumer<List<Member>> fault, String complaint) {

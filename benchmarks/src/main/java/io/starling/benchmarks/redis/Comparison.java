@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.starling.bench.PlanOptions;
 import io.starling.bench.city.City;
-import io.starling.bench.city.Scenario;
+import io.starling.bench.plan.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

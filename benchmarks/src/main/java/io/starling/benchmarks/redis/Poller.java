@@ -1,6 +1,7 @@
 package io.starling.benchmarks.redis;
 
-import io.starling.bench.city.Questions;
+import io.starling.bench.city.Seats;
+import io.starling.bench.plan.Askers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +15,7 @@ final class Poller implements AutoCloseable {
 
     private static final int MOST_IN_FLIGHT = 5000;
 
-    private final Questions questions;
+    private final Seats seats;
     private final Strips strips;
     private final List<Connection> partitions;
     private final int index;
@@ -24,13 +25,13 @@ final class Poller implements AutoCloseable {
     private long polls;
     private long oneShots;
 
-    Poller(Questions questions, Strips strips, List<Connection> partitions, int index, int count) {
-        this.questions = questions;
+    Poller(Seats seats, Strips strips, List<Connection> partitions, int index, int count) {
+        this.seats = seats;
         this.strips = strips;
         this.partitions = partitions;
         this.index = index;
         this.count = count;
-        searches = new Search[(questions.seats() - index + count - 1) / count];
+        searches = new Search[(seats.count() - index + count - 1) / count];
         steps = new int[searches.length];
     }
 
@@ -48,8 +49,8 @@ final class Poller implements AutoCloseable {
             due.add(searchOf((int) (polls % searches.length * 1_000_000_007 % searches.length), time));
         }
         int standing = due.size();
-        for (; oneShots < elapsed * questions.oneShotsPerSecond() / count; oneShots++) {
-            due.add(new Search(questions.oneShot(oneShots * count + index, time).query(), 2 * FIRST_RADIUS_METERS));
+        for (; oneShots < elapsed * seats.oneShotsPerSecond() / count; oneShots++) {
+            due.add(new Search(seats.oneShot(oneShots * count + index, time).query(), 2 * FIRST_RADIUS_METERS));
         }
         run(due);
         return standing;
@@ -68,15 +69,13 @@ final class Poller implements AutoCloseable {
     /** Riders move and are replaced at the bench's rates, and keep the radius that they have learnt while they move. */
     private Search searchOf(int place, double time) {
         int seat = place * count + index;
-        int step = questions.isRider(seat)
-                ? (int) (time / Questions.STEP_SECONDS + place * 0.618 % Questions.STEPS_PER_RIDER)
+        int step = seats.kindOf(seat).shape() instanceof Askers.Nearest
+                ? (int) (time / Askers.RIDER_STEP_SECONDS + place * 0.618 % Askers.STEPS_PER_ASKER)
                 : 0;
         if (searches[place] == null || step != steps[place]) {
-            boolean isNew = searches[place] == null || step % Questions.STEPS_PER_RIDER == 0;
+            boolean isNew = searches[place] == null || step % Askers.STEPS_PER_ASKER == 0;
             searches[place] = new Search(
-                    questions
-                            .standing(seat, step / Questions.STEPS_PER_RIDER, time)
-                            .query(),
+                    seats.standing(seat, step / Askers.STEPS_PER_ASKER, time).query(),
                     isNew ? FIRST_RADIUS_METERS : searches[place].radiusMeters());
             steps[place] = step;
         }

@@ -2,7 +2,6 @@ package io.starling.benchmarks.redis;
 
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
-import io.starling.bench.city.Plan;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -60,13 +59,12 @@ final class RedisRun implements AutoCloseable {
                 .mapToObj(i -> new Reporter(city.fleet(), strips, servers.connect(0), stored, i, count))
                 .toList();
         pollers = IntStream.range(0, POLLERS)
-                .mapToObj(
-                        i -> new Poller(city.questions(), strips, servers.connect(i % RedisServers.COPIES), i, POLLERS))
+                .mapToObj(i -> new Poller(city.seats(), strips, servers.connect(i % RedisServers.COPIES), i, POLLERS))
                 .toList();
     }
 
     Outcome measure() {
-        double filled = Plan.REPORT_EVERY_SECONDS;
+        double filled = city.fleet().timetable().kindOf(0).everySeconds();
         reporters.parallelStream().forEach(reporter -> reporter.sendUntil(filled));
         reporters.forEach(Reporter::awaitAllCopies);
 
@@ -97,8 +95,10 @@ final class RedisRun implements AutoCloseable {
         DoubleSummaryStatistics cores = IntStream.range(0, serversAfter.length)
                 .mapToDouble(server -> (serversAfter[server] - serversBefore[server]) / seconds)
                 .summaryStatistics();
-        boolean carried = isNear(updateRate, city.fleet().size() / Plan.REPORT_EVERY_SECONDS)
-                && isNear(pollRate, city.questions().seats() * 1000.0 / pollMs);
+        boolean carried = isNear(
+                        updateRate,
+                        city.fleet().size() / city.fleet().timetable().kindOf(0).everySeconds())
+                && isNear(pollRate, city.seats().count() * 1000.0 / pollMs);
         List<Search> sample = sampleAtRest(filled + since(start));
         List<Fix> fleet = List.of(stored);
         return new Outcome(
@@ -110,7 +110,9 @@ final class RedisRun implements AutoCloseable {
                 pollRate,
                 carried,
                 sample.size(),
-                sample.parallelStream().filter(search -> !search.isRight(fleet)).count());
+                sample.parallelStream()
+                        .filter(search -> !search.isRight(fleet, city.fleet()))
+                        .count());
     }
 
     private List<Search> sampleAtRest(double time) {

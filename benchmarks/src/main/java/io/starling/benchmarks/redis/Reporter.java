@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
-import io.starling.bench.city.Ids;
+import io.starling.bench.city.Timetable;
+import io.starling.bench.plan.Traits;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +18,7 @@ import redis.clients.jedis.Protocol.Command;
  * GEOADD for each key and batch. Speeds, sequence numbers and expiry are left out.
  */
 final class Reporter implements AutoCloseable {
-    /** By {@link Fix#tagSet}. */
-    static final List<String> KEYS = List.of("busy", Fleet.FREE);
+    static final List<String> KEYS = List.of("busy", Traits.FREE);
 
     private final Fleet fleet;
     private final Strips strips;
@@ -49,15 +49,18 @@ final class Reporter implements AutoCloseable {
 
     /** Sends the reports that are due, a round at most, and waits for two synced copies. Returns how many. */
     int sendUntil(double time) {
+        Timetable timetable = fleet.timetable();
         int reports = 0;
-        for (int slices = 0; slices < fleet.slices(); slices++, slicesSent++) {
-            int slice = (int) (slicesSent % fleet.slices());
-            double due = fleet.dueTime(slice, (int) (slicesSent / fleet.slices()));
+        for (int slices = 0; slices < timetable.slices(); slices++, slicesSent++) {
+            int slice = (int) (slicesSent % timetable.slices());
+            double due = timetable.dueTime(slice, (int) (slicesSent / timetable.slices()));
             if (due > time) {
                 break;
             }
             if (slice % count == index) {
-                for (int object = fleet.firstOf(slice); object < fleet.firstOf(slice + 1); object++, reports++) {
+                for (int object = timetable.firstOf(slice);
+                        object < timetable.firstOf(slice + 1);
+                        object++, reports++) {
                     add(object, due);
                 }
             }
@@ -73,7 +76,7 @@ final class Reporter implements AutoCloseable {
     private void add(int object, double due) {
         Fix fix = new Fix();
         fleet.report(object, due, fix);
-        byte[] id = Ids.of(object).toByteArray();
+        byte[] id = fleet.ids().of(object).toByteArray();
         if (stored[object] != null && homeOf(stored[object]) != homeOf(fix)) {
             removals.get(homeOf(stored[object])).add(id);
         }
@@ -107,7 +110,7 @@ final class Reporter implements AutoCloseable {
     }
 
     private int homeOf(Fix fix) {
-        return strips.of(fix.lonE7 / 1e7) * KEYS.size() + fix.tagSet;
+        return strips.of(fix.lonE7 / 1e7) * KEYS.size() + (fleet.labels().isFree(fix) ? 1 : 0);
     }
 
     private static byte[] degrees(int e7) {

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
-import io.starling.bench.city.Ids;
+import io.starling.bench.plan.Traits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -71,7 +71,7 @@ final class Search {
         String radius = String.valueOf((int) radiusMeters);
         if (k > 0) {
             return List.<String[]>of(new String[] {
-                Fleet.FREE, "FROMLONLAT", lonText, latText, "BYRADIUS", radius, "m", "ASC", "COUNT", "" + k, "WITHHASH"
+                Traits.FREE, "FROMLONLAT", lonText, latText, "BYRADIUS", radius, "m", "ASC", "COUNT", "" + k, "WITHHASH"
             });
         }
         return Reporter.KEYS.stream()
@@ -107,14 +107,14 @@ final class Search {
     }
 
     /** Compares the answer with a full scan of the fleet. */
-    boolean isRight(List<Fix> fleet) {
-        double[] meters = fleet.stream()
-                .mapToDouble(fix -> k > 0 && !Reporter.KEYS.get(fix.tagSet).equals(Fleet.FREE)
+    boolean isRight(List<Fix> stored, Fleet fleet) {
+        double[] meters = stored.stream()
+                .mapToDouble(fix -> k > 0 && !fleet.labels().isFree(fix)
                         ? Double.POSITIVE_INFINITY
                         : metersTo(fix.lonE7 / 1e7, fix.latE7 / 1e7))
                 .toArray();
         Set<Integer> members = hits.stream()
-                .map(hit -> Ids.objectOf(ByteString.copyFrom(hit.id)))
+                .map(hit -> fleet.ids().objectOf(ByteString.copyFrom(hit.id)))
                 .collect(Collectors.toSet());
         double edge = k == 0 ? radiusMeters : hits.get(hits.size() - 1).meters;
         return members.size() == (k == 0 ? hits.size() : k)

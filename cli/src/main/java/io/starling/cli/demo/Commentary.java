@@ -2,13 +2,13 @@ package io.starling.cli.demo;
 
 import io.starling.api.v1.Member;
 import io.starling.bench.city.City;
-import io.starling.bench.city.Fleet;
 import io.starling.bench.measure.Count;
 import io.starling.bench.measure.Span;
 import io.starling.bench.measure.Timeline;
 import io.starling.bench.measure.Wait;
 import io.starling.bench.oracle.Oracle;
 import io.starling.bench.oracle.Verdict;
+import io.starling.bench.plan.Traits;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
 import io.starling.client.QueryResult;
@@ -40,7 +40,7 @@ final class Commentary implements AutoCloseable {
         this.oracle = oracle;
         client = StarlingClient.connect(ClientOptions.servers(gateways));
         var nearestFree = Queries.nearest(city.stadium().lon(), city.stadium().lat(), 3)
-                .setFilter(Queries.having(Fleet.FREE))
+                .setFilter(Queries.having(Traits.FREE))
                 .build();
         rider = client.watch("rider-at-the-stadium", nearestFree, (query, changes) -> {});
     }
@@ -50,7 +50,7 @@ final class Commentary implements AutoCloseable {
         if (second == 0) {
             System.err.printf(
                     "Filling the city with %,d vehicles and %,d standing queries%n",
-                    city.fleet().size(), city.questions().seats());
+                    city.fleet().size(), city.seats().count());
         } else if (played > 0
                 && (played % SECONDS_PER_LINE == 0 || played == city.plan().seconds())) {
             // The waits of the second that has just ended are not all over yet.

@@ -1,6 +1,7 @@
 package io.starling.cli.demo;
 
 import io.starling.bench.city.City;
+import io.starling.bench.geometry.Bounds;
 import io.starling.bench.load.Load;
 import io.starling.bench.oracle.Oracle;
 import io.starling.bench.oracle.Verdict;
@@ -13,7 +14,7 @@ final class Controls {
     record Stadium(double lon, double lat, boolean called) {}
 
     /** The page gets this as JSON. */
-    record State(Stadium stadium, City.Bounds bounds, List<DemoCluster.Node> nodes, long checked, long wrong) {}
+    record State(Stadium stadium, Bounds bounds, List<DemoCluster.Node> nodes, long checked, long wrong) {}
 
     private final DemoCluster cluster;
     private final City city;

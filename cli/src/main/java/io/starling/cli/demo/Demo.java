@@ -1,13 +1,13 @@
 package io.starling.cli.demo;
 
 import io.starling.bench.city.City;
-import io.starling.bench.city.Plan;
-import io.starling.bench.city.Scenario;
 import io.starling.bench.load.Load;
 import io.starling.bench.load.Part;
 import io.starling.bench.oracle.BackgroundCheck;
 import io.starling.bench.oracle.Oracle;
 import io.starling.bench.oracle.Verdict;
+import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Scenario;
 import io.starling.client.ClientOptions;
 import java.io.IOException;
 import java.net.URI;

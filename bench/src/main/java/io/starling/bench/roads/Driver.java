@@ -1,10 +1,10 @@
-package io.starling.bench.city;
+package io.starling.bench.roads;
 
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.util.SplittableRandom;
 
 /** Lays one route. At each junction it prefers large roads that lead towards its goal, and it needs no map search. */
-final class Driver {
+public final class Driver {
     private static final double ARRIVED_METERS = 80;
 
     private final Roads roads;
@@ -14,7 +14,7 @@ final class Driver {
     private int cameFrom = -1;
     private double meters;
 
-    Driver(Roads roads, int start, SplittableRandom random) {
+    public Driver(Roads roads, int start, SplittableRandom random) {
         this.roads = roads;
         this.random = random;
         junction = start;
@@ -22,7 +22,7 @@ final class Driver {
     }
 
     /** Forgets the way so far. */
-    void startHere() {
+    public void startHere() {
         meters = 0;
         corners.clear();
         addCorner();
@@ -33,14 +33,14 @@ final class Driver {
     }
 
     /** Drives to a place that is drawn from a normal distribution around a junction. */
-    void driveNear(int center, double spreadMeters) {
+    public void driveNear(int center, double spreadMeters) {
         driveTo(
                 mirror(roads.x[center] + spreadMeters * bell(), roads.halfWidth),
                 mirror(roads.y[center] + spreadMeters * bell(), roads.halfHeight));
     }
 
     /** Drives from place to place around a junction, for at least so far. */
-    void cruise(int center, double spreadMeters, double leastMeters) {
+    public void cruise(int center, double spreadMeters, double leastMeters) {
         double until = meters + leastMeters;
         while (meters < until) {
             driveNear(center, spreadMeters);
@@ -65,10 +65,10 @@ final class Driver {
 
     /** The arguments are those of {@link Route#Route}. */
     Route finish(double leaveMeters, double arriveMeters) {
-        return new Route(corners.toFloatArray(), leaveMeters, arriveMeters);
+        return new Route(roads.town, corners.toFloatArray(), leaveMeters, arriveMeters);
     }
 
-    Route finish() {
+    public Route finish() {
         return finish(Route.STAYS, Route.STAYS);
     }
 

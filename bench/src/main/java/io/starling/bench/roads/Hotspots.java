@@ -1,9 +1,10 @@
-package io.starling.bench.city;
+package io.starling.bench.roads;
 
+import io.starling.bench.plan.Traits;
 import java.util.SplittableRandom;
 
 /** The places that half of the fleet heads for, with Zipf weights. Lays the routes of that half. */
-final class Hotspots {
+public final class Hotspots {
     /** Sets the hotspots' widths. Chosen so that the busiest 1% of cells keep over 15% of the fleet all the time. */
     private static final double PEAK_OBJECTS_PER_SQUARE_METER = 0.020;
 
@@ -16,7 +17,7 @@ final class Hotspots {
     private final double[] weights;
     private final double[] spreadMeters;
 
-    Hotspots(Roads roads, double scale, SplittableRandom random) {
+    public Hotspots(Roads roads, double scale, SplittableRandom random) {
         this.roads = roads;
         int count = (int) Math.max(2, Math.round(200 * scale));
         centers = new int[count];
@@ -29,7 +30,7 @@ final class Hotspots {
         for (int rank = 0; rank < count; rank++) {
             centers[rank] = roads.innerJunction(random);
             weights[rank] = 1.0 / (rank + 1) / total;
-            double objects = weights[rank] * scale * Fleet.FULL_SIZE / 2;
+            double objects = weights[rank] * scale * Traits.FULL_OBJECTS / 2;
             spreadMeters[rank] = Math.sqrt(objects / (2 * Math.PI * PEAK_OBJECTS_PER_SQUARE_METER));
         }
         neighbours = new int[count];
@@ -38,8 +39,13 @@ final class Hotspots {
         }
     }
 
+    /** Holds most of the largest hotspot's traffic. */
+    public Spot busiestDistrict() {
+        return roads.spotAt(centers[0], 2 * spreadMeters[0]);
+    }
+
     /** Lays a route in the hotspot that holds the given quantile of the weights. */
-    Route route(double quantile, SplittableRandom random) {
+    public Route route(double quantile, SplittableRandom random) {
         int rank = 0;
         for (double rest = quantile; rank < centers.length - 1 && rest >= weights[rank]; rank++) {
             rest -= weights[rank];

@@ -1,4 +1,4 @@
-package io.starling.bench.city;
+package io.starling.bench.roads;
 
 import crosby.binary.BinaryParser;
 import crosby.binary.Osmformat;
@@ -43,7 +43,7 @@ final class OsmRoads extends BinaryParser {
             x[junction] = (float) projection.x(osm.lons.getDouble(junction));
             y[junction] = (float) projection.y(osm.lats.getDouble(junction));
         }
-        return new Roads(projection, x, y, osm.links);
+        return new Roads(0, projection, x, y, osm.links);
     }
 
     private static double middle(DoubleArrayList degrees) {

@@ -1,4 +1,4 @@
-package io.starling.bench.city;
+package io.starling.bench.plan;
 
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scale multiplies the counts and the city's area
  * @param density multiplies the counts alone, all but the area queries
+ * @param warmupSeconds 0 starts the whole load at once
  * @param burst how many times the usual rate of reports an overload has
  * @param roads an OpenStreetMap PBF file, or null for generated roads
  * @param epoch the epoch of every report, higher than that of any earlier run on the cluster
@@ -23,8 +24,9 @@ public record Plan(
         Crowd crowd,
         @Nullable String roads,
         long epoch) {
-    public static final double REPORT_EVERY_SECONDS = 2;
-    public static final int TTL_SECONDS = 30;
+    private static final double FLEET_JOINED_AT = 0.5;
+    private static final double QUERIES_START_AT = 0.1;
+    private static final double QUERIES_JOINED_AT = 0.75;
 
     /**
      * How the stadium's crowd behaves.
@@ -39,7 +41,7 @@ public record Plan(
         STAYS,
         /** It sets out when the measuring starts, and goes home from half time on. */
         LEAVES,
-        /** It waits for {@link Stadium#turn}. */
+        /** It waits to be called. */
         ON_CALL
     }
 
@@ -52,22 +54,34 @@ public record Plan(
         return warmupSeconds + seconds;
     }
 
-    public int burstStartSecond() {
-        return warmupSeconds + seconds / 3;
+    /** When a scenario's incident begins, and when one that passes is over. */
+    Stretch incident() {
+        return new Stretch(warmupSeconds + 0.3 * seconds, warmupSeconds + 0.7 * seconds);
     }
 
-    public int burstEndSecond() {
-        return endSecond() - seconds / 3;
+    /** Returns how long a change takes that would take so long in a run of 30 s or more. */
+    double within(double usualSeconds) {
+        return usualSeconds * Math.min(1, seconds / 30.0);
     }
 
     /** The share of the fleet that has joined. It starts gently, because a fresh cluster has one region and cold code. */
     public double fleetShareAt(double time) {
-        return ramp(time, 0, 0.5);
+        return ramp(time, 0, FLEET_JOINED_AT);
+    }
+
+    /** The inverse of {@link #fleetShareAt}. */
+    public double timeOfFleetShare(double share) {
+        return timeOnRamp(share, 0, FLEET_JOINED_AT);
     }
 
     /** The share of the queries that has started. A trickle comes first, so that their code is compiled for the rush. */
     public double queryShareAt(double time) {
-        return ramp(time, 0.1, 0.75);
+        return ramp(time, QUERIES_START_AT, QUERIES_JOINED_AT);
+    }
+
+    /** The inverse of {@link #queryShareAt}. */
+    public double timeOfQueryShare(double share) {
+        return timeOnRamp(share, QUERIES_START_AT, QUERIES_JOINED_AT);
     }
 
     /** Rises smoothly from 0 to 1 between two shares of the warm-up. */
@@ -79,13 +93,8 @@ public record Plan(
         return done * done * (3 - 2 * done);
     }
 
-    /** Returns the time by which every object has reported so often. */
-    public double timeOfRound(double rounds) {
-        double usual = rounds * REPORT_EVERY_SECONDS;
-        if (scenario != Scenario.OVERLOAD || usual <= burstStartSecond()) {
-            return usual;
-        }
-        double hurried = Math.min(usual - burstStartSecond(), (burstEndSecond() - burstStartSecond()) * burst);
-        return usual - hurried + hurried / burst;
+    private double timeOnRamp(double share, double from, double to) {
+        double done = 0.5 - StrictMath.sin(StrictMath.asin(1 - 2 * share) / 3);
+        return warmupSeconds * (from + done * (to - from));
     }
 }

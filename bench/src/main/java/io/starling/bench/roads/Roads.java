@@ -1,12 +1,14 @@
-package io.starling.bench.city;
+package io.starling.bench.roads;
 
+import io.starling.bench.geometry.Bounds;
+import io.starling.bench.geometry.Polygons.Corner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** A graph of two-way roads on a flat map whose centre is (0, 0). */
-final class Roads {
+public final class Roads {
     /** A class of road, and how much drivers prefer it. */
     enum Kind {
         STREET(1),
@@ -23,13 +25,12 @@ final class Roads {
     /** A straight piece of road between two junctions. */
     record Link(int from, int to, Kind kind) {}
 
-    private static final double BLOCK_METERS = 120;
-
-    final Projection projection;
+    public final Projection projection;
+    public final double halfWidth;
+    public final double halfHeight;
+    final int town;
     final float[] x;
     final float[] y;
-    final double halfWidth;
-    final double halfHeight;
 
     /** The exits of junction j are those from {@code firstExit[j]} up to {@code firstExit[j + 1]}. */
     final int[] firstExit;
@@ -40,7 +41,8 @@ final class Roads {
     /** The junctions of the largest connected part, on which all traffic stays. */
     private final IntArrayList connected;
 
-    Roads(Projection projection, float[] x, float[] y, List<Link> links) {
+    Roads(int town, Projection projection, float[] x, float[] y, List<Link> links) {
+        this.town = town;
         this.projection = projection;
         this.x = x;
         this.y = y;
@@ -70,17 +72,18 @@ final class Roads {
         connected = largestPart();
     }
 
-    /** Makes a crooked grid around Berlin: streets with gaps, a main road every kilometre, a motorway every eight. */
-    static Roads generate(double sideMeters, SplittableRandom random) {
-        int side = Math.max(4, (int) Math.round(sideMeters / BLOCK_METERS));
+    /** Makes a crooked grid: streets with gaps, a main road every eight blocks, a motorway every 64. */
+    static Roads generate(
+            int town, Projection projection, double sideMeters, double blockMeters, SplittableRandom random) {
+        int side = Math.max(4, (int) Math.round(sideMeters / blockMeters));
         float[] x = new float[side * side];
         float[] y = new float[side * side];
         List<Link> links = new ArrayList<>();
         for (int row = 0; row < side; row++) {
             for (int column = 0; column < side; column++) {
                 int junction = row * side + column;
-                x[junction] = (float) ((column - side / 2.0 + random.nextDouble(0.25, 0.75)) * BLOCK_METERS);
-                y[junction] = (float) ((row - side / 2.0 + random.nextDouble(0.25, 0.75)) * BLOCK_METERS);
+                x[junction] = (float) ((column - side / 2.0 + random.nextDouble(0.25, 0.75)) * blockMeters);
+                y[junction] = (float) ((row - side / 2.0 + random.nextDouble(0.25, 0.75)) * blockMeters);
                 if (column > 0 && (kindOfLine(row) != Kind.STREET || random.nextInt(10) > 0)) {
                     links.add(new Link(junction - 1, junction, kindOfLine(row)));
                 }
@@ -89,7 +92,7 @@ final class Roads {
                 }
             }
         }
-        return new Roads(new Projection(13.4, 52.5), x, y, links);
+        return new Roads(town, projection, x, y, links);
     }
 
     private static Kind kindOfLine(int line) {
@@ -99,12 +102,22 @@ final class Roads {
         return line % 8 == 2 ? Kind.MAIN_ROAD : Kind.STREET;
     }
 
-    int anyJunction(SplittableRandom random) {
+    public Spot spotAt(int junction, double radiusMeters) {
+        return new Spot(town, x[junction], y[junction], radiusMeters);
+    }
+
+    Bounds bounds(double marginMeters) {
+        Corner southWest = projection.corner(-halfWidth - marginMeters, -halfHeight - marginMeters);
+        Corner northEast = projection.corner(halfWidth + marginMeters, halfHeight + marginMeters);
+        return new Bounds(southWest.lon(), southWest.lat(), northEast.lon(), northEast.lat());
+    }
+
+    public int anyJunction(SplittableRandom random) {
         return connected.getInt(random.nextInt(connected.size()));
     }
 
     /** Draws a junction away from the city's edge, if a few tries find one. */
-    int innerJunction(SplittableRandom random) {
+    public int innerJunction(SplittableRandom random) {
         int junction = anyJunction(random);
         for (int tries = 0; tries < 100 && isNearEdge(junction); tries++) {
             junction = anyJunction(random);

@@ -1,6 +1,9 @@
-package io.starling.bench.city;
+package io.starling.bench.roads;
 
-/** Lays the city's flat map, in metres east and north of its centre, on the globe. */
+import io.starling.bench.geometry.Bounds;
+import io.starling.bench.geometry.Polygons.Corner;
+
+/** Lays a town's flat map, in metres east and north of its centre, on the globe. */
 public final class Projection {
     private static final double METERS_PER_DEGREE = 111_195;
 
@@ -14,8 +17,13 @@ public final class Projection {
         this.metersPerLonDegree = METERS_PER_DEGREE * StrictMath.cos(Math.toRadians(centerLat));
     }
 
+    /** Never gives the 180th meridian itself, which has two names. */
     public int lonE7(double x) {
-        return (int) Math.round((centerLon + x / metersPerLonDegree) * 1e7);
+        long lon = unwrappedLonE7(x);
+        if (Math.abs(lon) >= Bounds.HALF_TURN) {
+            lon -= Long.signum(lon) * (2 * Bounds.HALF_TURN - 1);
+        }
+        return (int) lon;
     }
 
     public int latE7(double y) {
@@ -30,11 +38,24 @@ public final class Projection {
         return latE7(y) / 1e7;
     }
 
+    public Corner corner(double x, double y) {
+        return new Corner(unwrappedLonE7(x), latE7(y));
+    }
+
+    /** The projection of a town whose centre lies here. */
+    Projection at(double x, double y) {
+        return new Projection(unwrappedLonE7(x) / 1e7, lat(y));
+    }
+
     double x(double lon) {
         return (lon - centerLon) * metersPerLonDegree;
     }
 
     double y(double lat) {
         return (lat - centerLat) * METERS_PER_DEGREE;
+    }
+
+    private long unwrappedLonE7(double x) {
+        return Math.round((centerLon + x / metersPerLonDegree) * 1e7);
     }
 }

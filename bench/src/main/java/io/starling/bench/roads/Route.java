@@ -1,7 +1,9 @@
-package io.starling.bench.city;
+package io.starling.bench.roads;
+
+import it.unimi.dsi.fastutil.HashCommon;
 
 /** A way along the roads, which many objects share. They shuttle on it, each at its own pace. */
-final class Route {
+public final class Route {
     static final double STAYS = -1;
 
     /** A corner is four floats: metres from the start, x, y, and the heading of the road that follows. */
@@ -10,6 +12,10 @@ final class Route {
     /** Those who move on do so within this much driving, about an hour's. */
     private static final double MOVING_ON_METERS = 30_000;
 
+    private static final double DISTRICT_METERS = 4000;
+
+    private final int town;
+    private final int district;
     private final float[] corners;
     private final double meters;
     private final double leaveMeters;
@@ -19,51 +25,60 @@ final class Route {
      * Unless they are {@link #STAYS}, the part before {@code leaveMeters} lies in one hotspot and the part after
      * {@code arriveMeters} in another. An object shuttles on the first, moves on once, and shuttles on the second.
      */
-    Route(float[] corners, double leaveMeters, double arriveMeters) {
+    Route(int town, float[] corners, double leaveMeters, double arriveMeters) {
+        this.town = town;
+        int column = (int) Math.floor(corners[1] / DISTRICT_METERS);
+        int row = (int) Math.floor(corners[2] / DISTRICT_METERS);
+        district = HashCommon.murmurHash3((town * 1000 + row) * 1000 + column + 1);
         this.corners = corners;
         this.meters = corners[corners.length - STRIDE];
         this.leaveMeters = leaveMeters;
         this.arriveMeters = arriveMeters;
     }
 
-    double meters() {
+    /** The same for routes that start near each other, and otherwise as if random. */
+    public int district() {
+        return district;
+    }
+
+    public double meters() {
         return meters;
     }
 
     /** Returns where on a stretch one is after driving it back and forth, negated while on the way back. */
-    static double shuttle(double driven, double stretch) {
+    public static double shuttle(double driven, double stretch) {
         double lap = driven - 2 * stretch * (long) (driven / (2 * stretch));
         return lap <= stretch ? lap : lap - 2 * stretch;
     }
 
     /** Says where on the route an object is that has driven so far. {@code lot}, from 0 to 1, sets it apart from the others. */
-    void aim(double driven, double lot, Fix fix) {
+    public void aim(double driven, double lot, Position position) {
         if (leaveMeters == STAYS) {
             double at = shuttle(driven + 2 * meters * lot, meters);
-            aimAt(Math.abs(at), at >= 0, fix);
+            aimAt(Math.abs(at), at >= 0, position);
             return;
         }
         double transfer = arriveMeters - leaveMeters;
         double sinceLeaving = driven + transfer - lot * MOVING_ON_METERS;
         if (sinceLeaving < 0) {
             double at = shuttle(-sinceLeaving, leaveMeters);
-            aimAt(leaveMeters - Math.abs(at), at >= 0, fix);
+            aimAt(leaveMeters - Math.abs(at), at >= 0, position);
         } else if (sinceLeaving < transfer) {
-            aimAt(leaveMeters + sinceLeaving, true, fix);
+            aimAt(leaveMeters + sinceLeaving, true, position);
         } else {
             double at = shuttle(sinceLeaving - transfer, meters - arriveMeters);
-            aimAt(arriveMeters + Math.abs(at), at >= 0, fix);
+            aimAt(arriveMeters + Math.abs(at), at >= 0, position);
         }
     }
 
-    void aimAt(double alongMeters, boolean forwards, Fix fix) {
-        fix.route = this;
-        fix.alongMeters = alongMeters;
-        fix.forwards = forwards;
+    public void aimAt(double alongMeters, boolean forwards, Position position) {
+        position.route = this;
+        position.alongMeters = alongMeters;
+        position.forwards = forwards;
     }
 
     /** Reads the route into the processor's cache, and returns a number that means nothing. */
-    int fetch() {
+    public int fetch() {
         return corners.length;
     }
 
@@ -76,8 +91,8 @@ final class Route {
     }
 
     /** Turns a place on this route into one on the map. */
-    void locate(Fix fix) {
-        double at = fix.alongMeters;
+    void locate(Position position) {
+        double at = position.alongMeters;
         int last = corners.length - 2 * STRIDE;
         int corner = guessCorner(at);
         while (corner > 0 && corners[corner] > at) {
@@ -88,9 +103,10 @@ final class Route {
         }
         int next = corner + STRIDE;
         double part = Math.min(1, (at - corners[corner]) / Math.max(0.01, corners[next] - corners[corner]));
-        fix.x = corners[corner + 1] + part * (corners[next + 1] - corners[corner + 1]);
-        fix.y = corners[corner + 2] + part * (corners[next + 2] - corners[corner + 2]);
-        fix.heading = ((int) corners[corner + 3] + (fix.forwards ? 0 : 180)) % 360;
+        position.town = town;
+        position.x = corners[corner + 1] + part * (corners[next + 1] - corners[corner + 1]);
+        position.y = corners[corner + 2] + part * (corners[next + 2] - corners[corner + 2]);
+        position.heading = ((int) corners[corner + 3] + (position.forwards ? 0 : 180)) % 360;
     }
 
     /** Roads are of similar length, so a guess in proportion saves most of a search's cache misses. */

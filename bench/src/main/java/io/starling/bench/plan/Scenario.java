@@ -1,0 +1,27 @@
+package io.starling.bench.plan;
+
+/** What a run adds to the rush hour. {@link Scenarios} has the numbers. */
+public enum Scenario {
+    /** Nothing. */
+    RUSH,
+    /** A crowd of objects and riders converges on a few hundred metres. */
+    STADIUM,
+    /** Reports come several times as often during the middle third of the run. */
+    OVERLOAD,
+    /** Large k, rare tags, piles on one coordinate, and huge polygons. */
+    AWKWARD,
+    /** The nearest queries look 10 to 60 s ahead. */
+    AHEAD,
+    /** Free cars all but vanish from the busiest district, while riders pour in. */
+    SHORTAGE,
+    /** Thousands of fleets in hundreds of towns, and queries for one fleet or a rare tag at any distance. */
+    FLEETS,
+    /** The stadium's crowd stands in a few clumps, where few cars are free. */
+    GATES,
+    /** Long reports that come in step, and a backlog. */
+    PULSE,
+    /** Piles that leave together, many areas, and a few that cover half the city. */
+    DEPOTS,
+    /** The seed draws every trait, and one incident. */
+    MIXED
+}
