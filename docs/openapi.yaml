@@ -93,6 +93,7 @@ paths:
                   speed: {type: number}
                   heading: {type: number}
                   expires: {$ref: "#/components/schemas/Snapshot"}
+                  markExpires: {type: object, additionalProperties: {$ref: "#/components/schemas/Snapshot"}}
                   snapshot: {$ref: "#/components/schemas/Snapshot"}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
@@ -202,6 +203,7 @@ components:
         heading: {type: number, minimum: 0, maximum: 360}
         tags: {$ref: "#/components/schemas/Tags"}
         ttlSeconds: {type: number, exclusiveMinimum: 0, maximum: 315360000}
+        fixTime: {type: number, minimum: 0, description: Milliseconds since 1970.}
     Remove:
       type: object
       required: [op, id, seq]
@@ -224,6 +226,7 @@ components:
         add: {$ref: "#/components/schemas/Tags"}
         drop: {$ref: "#/components/schemas/Tags"}
         if: {$ref: "#/components/schemas/Filter"}
+        ttlSeconds: {type: number, exclusiveMinimum: 0, maximum: 315360000}
     Outcome:
       type: object
       required: [id, outcome]

@@ -5,6 +5,7 @@ import io.starling.bench.MergeCommand;
 import io.starling.cli.demo.DemoCommand;
 import io.starling.cli.remote.BackupCommand;
 import io.starling.cli.remote.DrainCommand;
+import io.starling.cli.remote.ForgetCommand;
 import io.starling.cli.remote.GetCommand;
 import io.starling.cli.remote.QueryCommand;
 import io.starling.cli.remote.ReplayCommand;
@@ -64,6 +65,7 @@ public final class Main {
                 DrainCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,
+                ForgetCommand.class,
                 CommandLine.HelpCommand.class);
     }
 

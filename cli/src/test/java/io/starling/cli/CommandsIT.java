@@ -38,8 +38,10 @@ class CommandsIT extends EndToEnd {
                 {"at":0,"op":"update","id":"gone","seq":1,"lon":1,"lat":2}
                 {"at":1,"op":"remove","id":"gone","seq":2}
                 {"at":2,"op":"mark","id":"unborn","add":["vip"],"key":"k"}
-                {"at":3,"op":"update","id":"van","epoch":3,"seq":1,"lon":1,"lat":2,"speed":9,"heading":270,"tags":["free"],"ttlSeconds":3600}
-                {"at":4,"op":"mark","id":"van","add":["claimed"],"key":"k"}
+                {"at":3,"op":"update","id":"van","epoch":3,"seq":1,"lon":1,"lat":2,"speed":90,"heading":270,"tags":["free"],"ttlSeconds":3600}
+                {"at":4,"op":"mark","id":"van","add":["claimed"],"if":{"all":["free"],"none":["claimed"]},"key":"k"}
+                {"at":5,"op":"mark","id":"van","add":["held"],"ttlSeconds":3600,"key":"hold"}
+                {"at":6,"op":"update","id":"late","seq":1,"lon":5,"lat":6,"fixTime":1000000000000.5}
                 """);
         starling.run("replay trace --timeout 60 --server " + source);
         List<WriteResults> rounds = backUpUnderLoad(source);
@@ -48,7 +50,10 @@ class CommandsIT extends EndToEnd {
         Map<String, StoredObject> saved = new HashMap<>();
         long snapshot = BackupFile.read(folder.resolve("backup"), part -> addTo(saved, part))
                 .snapshot();
-        assertThat(saved).hasSize(CARS + 3).containsKeys("gone", "unborn", "van");
+        assertThat(saved).hasSize(CARS + 4).containsKeys("gone", "unborn");
+        assertThat(saved.get("van").getSpeedMicros()).isEqualTo(90_000_000);
+        assertThat(saved.get("van").getMarkExpiresMap()).containsOnlyKeys("held");
+        assertThat(saved.get("late").getFixTime()).isEqualTo(1_000_000_000_000L);
         for (int car = 0; car < CARS; car++) {
             assertThat(saved.get("car-" + car).getSeq()).isEqualTo(roundsUpTo(snapshot, rounds, car));
         }

@@ -131,6 +131,11 @@ public final class WriteBuffer {
         return putDouble(Write.TTL_SECONDS_FIELD_NUMBER, seconds);
     }
 
+    /** When the position was taken, in milliseconds since 1970. */
+    public WriteBuffer fixTime(long millis) {
+        return putVarint(Write.FIX_TIME_FIELD_NUMBER, WIRETYPE_VARINT, millis);
+    }
+
     public WriteBuffer tags(Tags tags) {
         putVarint(Write.TAGS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, tags.getSerializedSize());
         putMessage(tags);

@@ -4,13 +4,14 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import java.time.Duration;
 import java.util.List;
 
 /** Short ways to make a write. */
 public final class Writes {
     private Writes() {}
 
-    /** Starts a position report. The builder takes speed, heading, expiry, epoch and {@link #tags}. */
+    /** Starts a position report. The builder takes speed, heading, expiry, fix time, epoch and {@link #tags}. */
     public static Write.Builder update(String id, long seq, double lon, double lat) {
         return Write.newBuilder().setId(id).setSeq(seq).setLon(lon).setLat(lat);
     }
@@ -24,9 +25,9 @@ public final class Writes {
     }
 
     /**
-     * Adds a mark if the object matches the condition and lacks the mark, so that of racing claims exactly one wins.
+     * Adds a mark if the object is present, matches the condition and lacks the mark, so that of racing claims exactly one wins.
      *
-     * @param key names this attempt: for ten minutes, a write to this object with the same key gets the first outcome
+     * @param key names this attempt: for ten minutes, a retry with the same key gets the first outcome
      */
     public static Write claim(String id, String mark, Filter.Builder condition, String key) {
         return mark(
@@ -35,6 +36,24 @@ public final class Writes {
                         .addAdd(mark)
                         .setCondition(condition.clone().addNone(mark))
                         .setKey(key));
+    }
+
+    /** The same, and the mark goes by itself after this time, so that a dispatcher that dies strands nobody. */
+    public static Write claim(String id, String mark, Filter.Builder condition, String key, Duration ttl) {
+        return expiring(claim(id, mark, condition, key), ttl);
+    }
+
+    /**
+     * Gives marks a new time to live, if the object is present and still has them all. Each renewal needs a key of its own.
+     * It cannot tell who added the mark, so make a claim with a second mark that names its holder, and renew both.
+     */
+    public static Write renew(String id, List<String> marks, String key, Duration ttl) {
+        var renewal = Mark.newBuilder().addAllAdd(marks).setKey(key);
+        return expiring(mark(id, renewal.setCondition(Filter.newBuilder().addAllAll(marks))), ttl);
+    }
+
+    private static Write expiring(Write mark, Duration ttl) {
+        return mark.toBuilder().setTtlSeconds(ttl.toNanos() / 1e9).build();
     }
 
     /** Drops a mark. The key must differ from that of the claim. */

@@ -40,6 +40,9 @@ public final class Limits {
     /** Ten years. */
     public static final int TTL_SECONDS = 315_360_000;
 
+    /** An id is not forgotten sooner after it has gone, since results that are on their way name it by its slot. */
+    public static final int LEAST_GONE_SECONDS = 60;
+
     public static final int WATCHES_PER_STREAM = 1_000_000;
 
     /** One gRPC message, one query's body, and one watch line. */

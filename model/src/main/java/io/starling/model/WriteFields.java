@@ -7,43 +7,36 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
+import io.starling.api.v1.Forget;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One {@link Write} after another, read where it lies. Parsing each into a message would be a quarter of a node's
  * garbage, so an update makes no object here. The getters mean what the message's do, but a speed or heading of -1 is absent.
  */
 public final class WriteFields {
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long HIGH_BITS = 0x8080808080808080L;
     /** By field number. */
     private static final int[] TYPES = wireTypes();
 
-    private static final int KEPT_TAG_SETS = 256;
-    private static final int KEPT_TAG_SET_BYTES = 256;
-
     private final Fields field = new Fields();
     /** By field number. */
-    private final long[] numbers = new long[Write.TTL_SECONDS_FIELD_NUMBER + 1];
-    /** A fleet has few distinct sets of tags. */
-    private final Map<ByteString, List<String>> tagSets = new HashMap<>();
+    private final long[] numbers = new long[TYPES.length];
+
+    private final TagFields tags = new TagFields();
     /** One bit for each field number. */
     private int present;
 
     private int idStart;
     private int idEnd;
-    private List<String> tags = List.of();
+    private int tagsStart;
+    private int tagsEnd;
+    private Forget forget = Forget.getDefaultInstance();
     private Mark mark = Mark.getDefaultInstance();
     private StoredObject stored = StoredObject.getDefaultInstance();
 
@@ -63,7 +56,7 @@ public final class WriteFields {
                 readField();
             }
         } catch (Cursor.Broken | InvalidProtocolBufferException broken) {
-            throw BadInput.of("the entry is no valid Write: %s", String.valueOf(broken.getMessage()));
+            throw noWrite(broken);
         }
         dropIfUnknown(Write.SPEED_FIELD_NUMBER);
         dropIfUnknown(Write.HEADING_FIELD_NUMBER);
@@ -155,8 +148,36 @@ public final class WriteFields {
         return has(Write.TAGS_FIELD_NUMBER);
     }
 
-    public List<String> getTags() {
-        return hasTags() ? tags : List.of();
+    /** Valid only if the write has tags. */
+    public TagFields tags() {
+        return tags;
+    }
+
+    /** The tags as they were given, which is the slow way to get them. */
+    List<String> tagsAsGiven() {
+        try {
+            return Tags.parser()
+                    .parseFrom(bytes(), tagsStart, tagsEnd - tagsStart)
+                    .getValuesList();
+        } catch (InvalidProtocolBufferException broken) {
+            throw noWrite(broken);
+        }
+    }
+
+    public boolean hasFixTime() {
+        return has(Write.FIX_TIME_FIELD_NUMBER);
+    }
+
+    public long getFixTime() {
+        return numbers[Write.FIX_TIME_FIELD_NUMBER];
+    }
+
+    public boolean hasForget() {
+        return has(Write.FORGET_FIELD_NUMBER);
+    }
+
+    public Forget getForget() {
+        return hasForget() ? forget : Forget.getDefaultInstance();
     }
 
     public boolean hasMark() {
@@ -202,24 +223,16 @@ public final class WriteFields {
         return new BadInput("the write has fields that this server does not know");
     }
 
+    private static BadInput noWrite(Exception broken) {
+        return BadInput.of("the entry is no valid Write: %s", String.valueOf(broken.getMessage()));
+    }
+
     private void readId() {
         idStart = field.start();
         idEnd = field.end();
-        if (!isAscii(bytes(), idStart, idEnd) && !content().isValidUtf8()) {
+        if (!Utf8.isValid(bytes(), idStart, idEnd)) {
             throw new Cursor.Broken("its id is not in UTF-8");
         }
-    }
-
-    /** Says no for a short text, which costs little to check the long way. */
-    private static boolean isAscii(byte[] text, int from, int to) {
-        if (to - from < Long.BYTES) {
-            return false;
-        }
-        long allBits = (long) WORD.get(text, to - Long.BYTES);
-        for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
-            allBits |= (long) WORD.get(text, at);
-        }
-        return (allBits & HIGH_BITS) == 0;
     }
 
     /** No encoder writes a message field twice, and merging very many would take long. */
@@ -228,24 +241,17 @@ public final class WriteFields {
             throw new Cursor.Broken("it has field " + field.number() + " twice");
         }
         switch (field.number()) {
-            case Write.TAGS_FIELD_NUMBER -> tags = tagSet(content());
+            case Write.TAGS_FIELD_NUMBER -> readTags();
+            case Write.FORGET_FIELD_NUMBER -> forget = Forget.parseFrom(content());
             case Write.MARK_FIELD_NUMBER -> mark = Mark.parseFrom(content());
             default -> stored = StoredObject.parseFrom(content());
         }
     }
 
-    private List<String> tagSet(ByteString encoded) throws InvalidProtocolBufferException {
-        List<String> set = tagSets.get(encoded);
-        if (set == null) {
-            set = List.copyOf(Tags.parseFrom(encoded).getValuesList());
-            if (tagSets.size() == KEPT_TAG_SETS) {
-                tagSets.clear();
-            }
-            if (encoded.size() <= KEPT_TAG_SET_BYTES) {
-                tagSets.put(ByteString.copyFrom(encoded.asReadOnlyByteBuffer()), set);
-            }
-        }
-        return set;
+    private void readTags() {
+        tagsStart = field.start();
+        tagsEnd = field.end();
+        tags.read(field);
     }
 
     private ByteString content() {

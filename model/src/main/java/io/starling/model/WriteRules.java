@@ -18,6 +18,13 @@ public final class WriteRules {
     }
 
     public static void check(WriteFields write) {
+        if (write.getOpValue() == Write.Op.FORGET_VALUE) {
+            checkForget(write);
+            return;
+        }
+        if (write.hasForget()) {
+            throw new BadInput("forget belongs to no op but forget");
+        }
         if (write.idLength() == 0 || write.idLength() > Limits.ID_BYTES) {
             checkId(write.getId());
         }
@@ -33,7 +40,8 @@ public final class WriteRules {
             }
             case Write.Op.MARK_VALUE -> {
                 forbidOrder(write, "mark");
-                forbidReport(write, "mark");
+                forbidPlace(write, "mark");
+                checkTtl(write);
                 forbid(write.hasStored(), "stored", "mark");
                 checkMark(write.getMark());
             }
@@ -67,12 +75,39 @@ public final class WriteRules {
             throw BadInput.of(
                     "heading must be from 0 to 360, but is %s; leave it out or give -1 if unknown", write.getHeading());
         }
+        checkTtl(write);
+        checkFixTime(write.getFixTime());
+        if (write.hasTags() && !write.tags().isWithinLimits()) {
+            checkLabels("tags", write.tagsAsGiven());
+        }
+    }
+
+    private static void checkTtl(WriteFields write) {
         if (write.hasTtlSeconds() && !(write.getTtlSeconds() > 0 && write.getTtlSeconds() <= Limits.TTL_SECONDS)) {
             throw BadInput.of(
                     "ttlSeconds must be above 0 and at most %d, but is %s", Limits.TTL_SECONDS, write.getTtlSeconds());
         }
-        if (write.hasTags()) {
-            checkLabels("tags", write.getTags());
+    }
+
+    /** A time in seconds would fall in early 1970, and the object would expire at once without a word. */
+    private static void checkFixTime(long millis) {
+        if (millis < 0 || (millis >= 1_000_000_000L && millis < 10_000_000_000L)) {
+            throw BadInput.of(
+                    "fixTime must be in milliseconds since 1970, but is %d%s",
+                    millis, millis < 0 ? "" : "; is that in seconds?");
+        }
+    }
+
+    private static void checkForget(WriteFields write) {
+        forbid(write.idLength() > 0, "id", "forget");
+        forbidOrder(write, "forget");
+        forbidReport(write, "forget");
+        forbidOthers(write, "forget");
+        long seconds = write.getForget().getGoneSeconds();
+        if (seconds < Limits.LEAST_GONE_SECONDS || seconds > Limits.TTL_SECONDS) {
+            throw BadInput.of(
+                    "forget.goneSeconds must be from %d to %d, but is %d",
+                    Limits.LEAST_GONE_SECONDS, Limits.TTL_SECONDS, seconds);
         }
     }
 
@@ -104,9 +139,17 @@ public final class WriteRules {
         checkRange("stored.lonE7", stored.getLonE7(), -HALF_TURN_E7, HALF_TURN_E7);
         checkRange("stored.latE7", stored.getLatE7(), -HALF_TURN_E7 / 2, HALF_TURN_E7 / 2);
         checkRange("stored.headingE7", stored.getHeadingE7(), -HALF_TURN_E7, HALF_TURN_E7);
-        checkRange("stored.speedMicros", stored.getSpeedMicros(), 0, Limits.SPEED * 1_000_000);
+        checkRange("stored.speedMicros", stored.getSpeedMicros(), 0, Limits.STORED_SPEED * 1_000_000);
+        checkRange("stored.derivedSpeedMicros", stored.getDerivedSpeedMicros(), 0, Limits.STORED_SPEED * 1_000_000);
+        checkCount("stored.fixTime", stored.getFixTime());
         checkLabels("stored.tags", stored.getTagsList());
         checkLabels("stored.marks", stored.getMarksList());
+        stored.getMarkExpiresMap().forEach((mark, expires) -> {
+            checkCount("stored.markExpires", expires);
+            if (!stored.getMarksList().contains(mark)) {
+                throw BadInput.of("%s is in stored.markExpires, but not in stored.marks", BadInput.quote(mark));
+            }
+        });
     }
 
     private static void checkKey(StoredObject stored) {
@@ -150,11 +193,16 @@ public final class WriteRules {
     }
 
     private static void forbidReport(WriteFields write, String op) {
+        forbidPlace(write, op);
+        forbid(write.hasTtlSeconds(), "ttlSeconds", op);
+    }
+
+    private static void forbidPlace(WriteFields write, String op) {
         forbid(write.hasLon(), "lon", op);
         forbid(write.hasLat(), "lat", op);
         forbid(write.hasSpeed(), "speed", op);
         forbid(write.hasHeading(), "heading", op);
-        forbid(write.hasTtlSeconds(), "ttlSeconds", op);
+        forbid(write.hasFixTime(), "fixTime", op);
         forbid(write.hasTags(), "tags", op);
     }
 

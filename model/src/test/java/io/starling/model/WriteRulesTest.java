@@ -36,6 +36,12 @@ class WriteRulesTest {
             id:'a' op:MARK seq:1 mark{key:'k'}                 | seq does not belong to the op mark
             id:'a' op:RESTORE stored{id:'b'}                   | stored.id is 'b'
             id:'a' op:RESTORE stored{seq:1 lat_e7:900000001}   | stored.latE7 must be
+            id:'a' seq:1 lon:1 lat:2 fix_time:1799097673       | is that in seconds?
+            id:'a' seq:1 lon:1 lat:2 fix_time:-1               | fixTime must be
+            id:'a' op:MARK mark{key:'k'} ttl_seconds:-1        | ttlSeconds must be above 0
+            id:'a' op:MARK mark{key:'k'} fix_time:1            | fixTime does not belong to the op mark
+            id:'a' op:RESTORE stored{mark_expires{key:'x'}}    | not in stored.marks
+            op:FORGET forget{gone_seconds:59}                  | must be from 60
             id:'a' op:9                                        | op 9 is not known
             """)
     void namesTheFieldAndTheCause(String text, String error) throws TextFormat.ParseException {

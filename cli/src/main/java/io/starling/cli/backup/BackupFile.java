@@ -26,7 +26,7 @@ import java.util.zip.CheckedOutputStream;
  */
 public final class BackupFile {
     private static final byte[] MAGIC = "starling backup\n".getBytes(StandardCharsets.US_ASCII);
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int MAX_PART_BYTES = 128 << 20;
     private static final int BUFFER_BYTES = 1 << 16;
 
@@ -74,9 +74,10 @@ public final class BackupFile {
                 throw BadInput.of("%s is not a Starling backup", file);
             }
             int version = in.readInt();
-            if (version != VERSION) {
+            if (version < 1 || version > VERSION) {
                 throw BadInput.of(
-                        "%s has format %d, and this program reads format %d. Use a newer one", file, version, VERSION);
+                        "%s has format %d, and this program reads up to format %d. Use a newer one",
+                        file, version, VERSION);
             }
             while (true) {
                 int length = in.readInt();

@@ -75,44 +75,44 @@ public final class Backups {
     }
 
     /**
-     * Writes back a file that has been checked, and returns the outcomes in words. An object with a newer report may
-     * have lost its marks or have had them dropped, and only the operator can tell: that is {@code addMarks}.
+     * Writes back a file that has been checked, and returns the outcomes in words. Where the cluster cannot tell
+     * whether it has dropped an object's marks, only the operator can: that is {@code addMarks}.
      */
     public static String restore(
             StarlingClient client, Path file, BackupFile.Summary checked, boolean addMarks, Consumer<String> progress)
             throws IOException {
         var tally = new Tally(client);
         var others = new Tally(client);
-        Queue<StoredObject> passedOver = new ConcurrentLinkedQueue<>();
+        Queue<StoredObject> leftOut = new ConcurrentLinkedQueue<>();
         BackupFile.read(file, part -> {
-            write(tally, part.getObjectsList(), passedOver::add);
+            write(tally, part.getObjectsList(), leftOut::add);
             write(others, part.getKeysList(), key -> {});
             progress.accept("Restored " + tally.settled() + " of " + checked.objects() + " objects");
         });
         String outcomes = tally.finish();
         if (addMarks) {
-            passedOver.forEach(object -> others.write(List.of(marking(object, checked)), index -> name(object)));
+            leftOut.forEach(object -> others.write(List.of(marking(object, checked)), index -> name(object)));
         }
         others.finish();
-        if (passedOver.isEmpty()) {
+        if (leftOut.isEmpty()) {
             return outcomes;
         }
-        return outcomes + ". Of the superseded, " + passedOver.size() + " have marks in the file, such as "
-                + BadInput.quote(passedOver.element().getId())
+        return outcomes + ". Those in conflict have too many marks, or have had too many dropped to tell"
+                + " which of the file's still hold, such as "
+                + BadInput.quote(leftOut.element().getId())
                 + (addMarks
-                        ? ". Those were added."
-                        : ". Those were left out; to add them, run it again with --add-marks.");
+                        ? ". The file's marks were added."
+                        : ". The file's marks were left out; to add them, run it again with --add-marks.");
     }
 
-    private static void write(Tally tally, List<StoredObject> stored, Consumer<StoredObject> supersededWithMarks) {
+    private static void write(Tally tally, List<StoredObject> stored, Consumer<StoredObject> leftOut) {
         if (stored.isEmpty()) {
             return;
         }
         tally.write(stored.stream().map(Backups::restoring).toList(), index -> name(stored.get(index)), results -> {
             for (int index = 0; index < results.size(); index++) {
-                if (results.outcome(index) == Outcome.SUPERSEDED
-                        && stored.get(index).getMarksCount() > 0) {
-                    supersededWithMarks.accept(stored.get(index));
+                if (results.outcome(index) == Outcome.CONFLICT) {
+                    leftOut.accept(stored.get(index));
                 }
             }
         });
@@ -122,10 +122,13 @@ public final class Backups {
         return "Object " + BadInput.quote(stored.getId());
     }
 
+    /** A mark that expires is left to the service that renews it. */
     private static Write marking(StoredObject stored, BackupFile.Summary backup) {
-        return Writes.mark(
-                stored.getId(),
-                Mark.newBuilder().addAllAdd(stored.getMarksList()).setKey("restore-" + backup.snapshot()));
+        var mark = Mark.newBuilder().setKey("restore-" + backup.snapshot());
+        stored.getMarksList().stream()
+                .filter(name -> !stored.containsMarkExpires(name))
+                .forEach(mark::addAdd);
+        return Writes.mark(stored.getId(), mark);
     }
 
     private static Write restoring(StoredObject stored) {

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
         name = "restore",
         description = {
             "Checks a backup, and then writes it into a cluster of any size.",
-            "An object with a newer report stays as it is, so it is safe to run again."
+            "It undoes no newer report, release or removal, so it is safe to run again."
         })
 public final class RestoreCommand implements Callable<Integer> {
     @Mixin
@@ -26,7 +26,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--check", description = "Only check the file. This needs no cluster.")
     boolean checkOnly;
 
-    @Option(names = "--add-marks", description = "Give an object with a newer report its marks from the file, too.")
+    @Option(names = "--add-marks", description = "Add the marks that it would leave out as being in conflict.")
     boolean addMarks;
 
     @Override

@@ -10,6 +10,7 @@ import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.Backups;
 import io.starling.client.Queries;
 import io.starling.client.Writes;
+import io.starling.model.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +80,7 @@ class FormatsTest {
 
     @ParameterizedTest
     @MethodSource("releases")
-    void marksThatANewerReportKeepsOutAreNamedAndCanBeAdded(Path release) throws Exception {
+    void marksThatMayHaveBeenDroppedAreNamedAndCanBeAdded(Path release) throws Exception {
         Path file = release.resolve(BACKUP);
         BackupFile.Summary summary = BackupFile.read(file, part -> {});
         StoredObject marked = contents(release).getObjectsList().stream()
@@ -87,13 +88,13 @@ class FormatsTest {
                 .findFirst()
                 .orElseThrow();
         try (var node = new FixtureNode(data)) {
-            node.client
-                    .write(Writes.update(marked.getId(), 1, 0, 0)
-                            .setEpoch(marked.getEpoch() + 1)
-                            .build())
-                    .join();
+            for (int key = 0; key <= Limits.TAGS; key++) {
+                node.client
+                        .write(Writes.release(marked.getId(), "ride-" + key, "key-" + key))
+                        .join();
+            }
             assertThat(Backups.restore(node.client, file, summary, false, progress -> {}))
-                    .contains("1 have marks", "--add-marks");
+                    .contains("1 conflict", "--add-marks");
             assertThat(marksOf(marked, node)).isEmpty();
             Backups.restore(node.client, file, summary, true, progress -> {});
             assertThat(marksOf(marked, node)).isEqualTo(marked.getMarksList());

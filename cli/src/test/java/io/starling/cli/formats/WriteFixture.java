@@ -1,6 +1,8 @@
 package io.starling.cli.formats;
 
 import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cli.backup.Backups;
 import io.starling.client.Queries;
@@ -9,6 +11,7 @@ import io.starling.client.Writes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,12 +33,14 @@ public final class WriteFixture {
         try (var node = new FixtureNode(data)) {
             // Each kind of record is written twice: early for the checkpoints, and last for the log alone.
             write(node.client, oddities("early"));
+            write(node.client, changed("early"));
             for (int seq = 1;
                     files(data).stream().filter(WriteFixture::isCheckpoint).count() < CHECKPOINTS;
                     seq++) {
                 write(node.client, reports(seq));
             }
             write(node.client, oddities("late"));
+            write(node.client, changed("late"));
             Backups.save(node.client, fixture.resolve(FormatsTest.BACKUP), progress -> {});
             String text =
                     TextFormat.printer().printToString(node.export().toBuilder().clearSnapshot());
@@ -75,13 +80,42 @@ public final class WriteFixture {
                 .build());
         writes.add(Writes.update(prefix + "-removed", 1, 1, 2).build());
         writes.add(Writes.remove(prefix + "-removed", 2).build());
+        writes.add(Writes.update(prefix + "-jet", 1, 1, 2).setSpeed(90).build());
+        writes.add(Writes.update(prefix + "-late", 1, 1, 2)
+                .setFixTime(1_000_000_000_000L)
+                .build());
+        writes.add(Writes.claim(prefix + "-jet", "claimed", Queries.having(), "brief", Duration.ofNanos(1000)));
+        writes.add(Writes.update(prefix + "-walker", 1, 1, 2).build());
+        return writes;
+    }
+
+    /** Writes whose meaning has changed between releases. They follow the oddities. */
+    private static List<Write> changed(String prefix) {
+        List<Write> writes = new ArrayList<>();
+        writes.add(Writes.update(prefix + "-walker", 2, 1.001, 2).build());
+        writes.add(Writes.release(prefix + "-van", "claimed", "winner"));
+        writes.add(Writes.claim(prefix + "-expired", "claimed", Queries.having("free"), "ride"));
+        writes.add(Writes.claim(prefix + "-removed", "claimed", Queries.having(), "ride"));
+        for (int seq = 1; seq <= 3; seq++) {
+            String id = prefix + "-restored-" + seq;
+            writes.add(Writes.update(id, 2, 3, 4).build());
+            writes.add(Writes.mark(id, Mark.newBuilder().addAdd("own").setKey("own")));
+            writes.add(Write.newBuilder()
+                    .setOp(Write.Op.RESTORE)
+                    .setId(id)
+                    .setStored(StoredObject.newBuilder()
+                            .setSeq(seq)
+                            .setPlaced(true)
+                            .addMarks("saved"))
+                    .build());
+        }
         return writes;
     }
 
     private static void write(StarlingClient client, List<Write> writes) {
         for (var future : writes.stream().map(client::write).toList()) {
             String error = future.join().error();
-            if (!error.isEmpty()) {
+            if (!error.isEmpty() && !error.startsWith("key was used")) {
                 throw new IllegalStateException(error);
             }
         }

@@ -131,9 +131,14 @@ public final class FeedPublisher implements ShardWatcher {
         if (Snapshots.isFed(history.reached(), snapshot, feedMicros)) {
             newSnapshots.add(snapshot);
         }
-        history.reach(snapshot);
-        feedOf(shard).routeChanges(subscribersByShard.get(shard), tree, batch);
+        passed(shard, snapshot);
         history.trim(MORE_FEEDS_KEPT * feedMicros + MICROS_KEPT_PER_HOST * subscriptions.size());
+    }
+
+    @Override
+    public void passed(int shard, long micros) {
+        feedOf(shard).history.reach(micros);
+        feedOf(shard).routeChanges(subscribersByShard.get(shard), tree, batch);
     }
 
     @Override

@@ -147,7 +147,7 @@ final class Reads {
                 slot++) {
             List<StoredObject> found = ask.getKeys()
                     ? image.keys(slot, ask.getSnapshot())
-                    : image.stored(slot).stream().toList();
+                    : image.stored(slot, ask.getSnapshot()).stream().toList();
             slice.addAllObjects(found);
             // An empty slot counts a little too, so that a long run of them does not hold up the ledger.
             bytes += EMPTY_SLOT_BYTES

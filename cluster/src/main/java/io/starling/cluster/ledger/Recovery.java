@@ -167,7 +167,6 @@ final class Recovery {
             return null;
         }
         copy.apply(applier, step, exceptions -> {});
-        copy.table.freeClaims(step.getSnapshot());
         copy.log.learn(step);
         copy.log.dropOld(copy.applied(), nowNanos, KEPT_BYTES);
         return copy;

@@ -124,8 +124,8 @@ final class Rounds {
     /** Applies whole steps until it has had a slice, and returns how many rows that was. */
     private int advance(Copy copy) {
         LongConsumer onReached = snapshot -> {
-            copy.table.freeClaims(snapshot);
             reads.onUnchangedThrough(copy, snapshot);
+            copy.table.reach(snapshot, watcher);
             watcher.reached(copy.shard, snapshot);
         };
         copy.reach(onReached);

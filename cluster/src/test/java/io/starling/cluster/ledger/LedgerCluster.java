@@ -235,6 +235,9 @@ final class LedgerCluster {
         }
 
         @Override
+        public void passed(int shard, long micros) {}
+
+        @Override
         public void flush() {}
     }
 }

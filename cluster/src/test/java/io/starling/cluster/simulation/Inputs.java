@@ -74,7 +74,7 @@ final class Inputs {
         return pick(ids);
     }
 
-    Write report(String id, long epoch, long seq) {
+    Write report(String id, long epoch, long seq, long nowMicros) {
         var write = Write.newBuilder().setId(id).setEpoch(epoch).setSeq(seq);
         if (random.nextInt(15) == 0) {
             return write.setOp(Write.Op.REMOVE).build();
@@ -93,10 +93,14 @@ final class Inputs {
         if (random.nextInt(3) == 0) {
             write.setTags(Tags.newBuilder().addAllValues(some(random.nextInt(20) == 0 ? List.of("rare") : TAGS)));
         }
+        // The oracle learns when a plain report applied from its age, so such a one has no fix time.
+        if ((write.hasTags() || write.hasTtlSeconds()) && random.nextBoolean()) {
+            write.setFixTime(Math.max(0, nowMicros / 1000 + random.nextInt(-500, 100)));
+        }
         return write.build();
     }
 
-    /** A claim, a release, or a mark with the name of a tag. */
+    /** A claim, a release, or a mark with the name of a tag. Half of what is added expires. */
     Write mark(String id, boolean claim) {
         var mark = Mark.newBuilder().setKey("key-" + keys++);
         if (claim) {
@@ -104,9 +108,16 @@ final class Inputs {
         } else if (random.nextInt(4) > 0) {
             mark.addDrop("claimed").addDrop("van");
         } else {
-            mark.addAdd("van").setCondition(filter());
+            mark.addAdd("van");
+            if (random.nextInt(3) > 0) {
+                mark.setCondition(filter());
+            }
         }
-        return Write.newBuilder().setOp(Write.Op.MARK).setId(id).setMark(mark).build();
+        var write = Write.newBuilder().setOp(Write.Op.MARK).setId(id).setMark(mark);
+        if (mark.getAddCount() > 0 && random.nextBoolean()) {
+            write.setTtlSeconds(random.nextInt(1, 64) / 64.0);
+        }
+        return write.build();
     }
 
     Query query() {

@@ -75,7 +75,7 @@ final class Oracle {
                 .setSeq(stored.getSeq())
                 .setLonE7(stored.getLonE7())
                 .setLatE7(stored.getLatE7())
-                .setReported(stored.getReported())
+                .setReported(stored.hasFixTime() ? stored.getFixTime() * 1000 : stored.getReported())
                 .addAllTags(stored.getTagsList())
                 .addAllMarks(stored.getMarksList())
                 .build();
@@ -85,7 +85,7 @@ final class Oracle {
         Spot spot = Objects.requireNonNull(state.spot());
         return member.getEpoch() == state.report().getEpoch()
                 && member.getSeq() == state.report().getSeq()
-                && (member.getReported() == state.reported() || state.reported() == Timeline.SOMETIME)
+                && (member.getReported() == state.taken() || state.reported() == Timeline.SOMETIME)
                 && member.getLonE7() == spot.lonE7()
                 && member.getLatE7() == spot.latE7()
                 && same(member.getTagsList(), state.tags())

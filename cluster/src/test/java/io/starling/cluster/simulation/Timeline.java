@@ -1,6 +1,7 @@
 package io.starling.cluster.simulation;
 
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.Violation.Promise;
@@ -30,10 +31,26 @@ final class Timeline {
     static final long SOMETIME = -1;
 
     /** The spot is null until the first report and after a removal. */
-    record State(Write report, long reported, @Nullable Spot spot, Set<String> tags, Set<String> marks) {
+    record State(Write report, long reported, @Nullable Spot spot, Set<String> tags, Map<String, Long> expiries) {
+        /** From when its age counts. */
+        long taken() {
+            return report.hasFixTime() ? Math.min(reported, report.getFixTime() * 1000) : reported;
+        }
+
         boolean present(long snapshot) {
-            return spot != null
-                    && (!report.hasTtlSeconds() || snapshot < reported + Math.round(report.getTtlSeconds() * 1e6));
+            return spot != null && snapshot < expiry(report, taken());
+        }
+
+        Set<String> marks() {
+            return expiries.keySet();
+        }
+
+        /** Without the marks that have expired. */
+        State at(long snapshot) {
+            Map<String, Long> left = new TreeMap<>(expiries);
+            return left.values().removeIf(expiry -> expiry <= snapshot)
+                    ? new State(report, reported, spot, tags, left)
+                    : this;
         }
 
         boolean matches(Filter filter) {
@@ -44,7 +61,7 @@ final class Timeline {
         }
 
         private boolean has(String label) {
-            return tags.contains(label) || marks.contains(label);
+            return tags.contains(label) || expiries.containsKey(label);
         }
 
         @Override
@@ -56,7 +73,7 @@ final class Timeline {
                             reported,
                             spot == null ? "absent" : report.getLon() + " " + report.getLat(),
                             tags,
-                            marks,
+                            expiries,
                             report.getTtlSeconds());
         }
     }
@@ -72,14 +89,14 @@ final class Timeline {
         this.id = id;
         this.events = events;
         this.doubts = doubts;
-        states.put(0L, List.of(new State(Write.getDefaultInstance(), 0, null, Set.of(), Set.of())));
+        states.put(0L, List.of(new State(Write.getDefaultInstance(), 0, null, Set.of(), Map.of())));
         Map<Long, List<Event>> bySnapshot = new TreeMap<>();
         events.forEach(event -> bySnapshot
                 .computeIfAbsent(event.snapshot, unused -> new ArrayList<>())
                 .add(event));
         bySnapshot.forEach((snapshot, racing) -> {
             Set<State> after = new LinkedHashSet<>();
-            states.floorEntry(snapshot).getValue().forEach(before -> explain(before, racing, after));
+            states.floorEntry(snapshot).getValue().forEach(before -> explain(before.at(snapshot), racing, after));
             if (after.isEmpty()) {
                 throw new Violation(
                         Promise.DURABLE, "no order explains the outcomes " + racing + " of " + id + " " + at(snapshot));
@@ -89,7 +106,9 @@ final class Timeline {
     }
 
     List<State> at(long snapshot) {
-        List<State> certain = states.floorEntry(snapshot).getValue();
+        List<State> certain = states.floorEntry(snapshot).getValue().stream()
+                .map(state -> state.at(snapshot))
+                .toList();
         if (doubts.isEmpty()) {
             return certain;
         }
@@ -135,7 +154,7 @@ final class Timeline {
         return one.getEpoch() != epoch ? one.getEpoch() > epoch : one.getSeq() > seq;
     }
 
-    private static void explain(State state, List<Event> left, Set<State> ends) {
+    private void explain(State state, List<Event> left, Set<State> ends) {
         if (left.isEmpty()) {
             ends.add(state);
         }
@@ -148,25 +167,42 @@ final class Timeline {
         }
     }
 
+    private static long expiry(Write write, long from) {
+        return write.hasTtlSeconds() ? from + Math.round(write.getTtlSeconds() * 1e6) : Long.MAX_VALUE;
+    }
+
+    /** Whether a report in doubt may have brought an absent object back. */
+    private boolean mayBeBack(State state, long snapshot) {
+        return doubts.stream()
+                .anyMatch(doubt ->
+                        snapshot > doubt.afterSnapshot && step(state, new Event(doubt.report, SOMETIME, true)) != null);
+    }
+
     /** Returns null if the event could not have had its outcome in this state. */
-    private static @Nullable State step(State state, Event event) {
+    private @Nullable State step(State state, Event event) {
         Write write = event.write;
         if (write.getOp() == Write.Op.MARK) {
-            if (state.matches(write.getMark().getCondition()) != event.applied) {
+            Mark mark = write.getMark();
+            boolean needsPresence = mark.hasCondition() && mark.getAddCount() > 0;
+            boolean due = state.matches(mark.getCondition())
+                    && (!needsPresence
+                            || state.present(event.snapshot)
+                            || (event.applied && mayBeBack(state, event.snapshot)));
+            if (due != event.applied) {
                 return null;
             }
-            Set<String> marks = new TreeSet<>(state.marks);
+            Map<String, Long> marks = new TreeMap<>(state.expiries);
             if (event.applied) {
-                marks.addAll(write.getMark().getAddList());
-                marks.removeAll(write.getMark().getDropList());
+                mark.getAddList().forEach(added -> marks.put(added, expiry(write, event.snapshot)));
+                mark.getDropList().forEach(marks::remove);
             }
             return new State(state.report, state.reported, state.spot, state.tags, marks);
         } else if (state.reported != 0 && !newer(write, state.report.getEpoch(), state.report.getSeq())) {
             return null;
         } else if (write.getOp() == Write.Op.REMOVE) {
-            return new State(write, event.snapshot, null, Set.of(), Set.of());
+            return new State(write, event.snapshot, null, Set.of(), Map.of());
         }
         Set<String> tags = write.hasTags() ? new TreeSet<>(write.getTags().getValuesList()) : state.tags;
-        return new State(write, event.snapshot, Spot.ofDegrees(write.getLon(), write.getLat()), tags, state.marks);
+        return new State(write, event.snapshot, Spot.ofDegrees(write.getLon(), write.getLat()), tags, state.expiries);
     }
 }

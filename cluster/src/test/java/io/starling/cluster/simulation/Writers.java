@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
  */
 final class Writers {
     private static final long TIMEOUT_NANOS = World.millis(700);
+    private static final long KEY_MICROS = 10_000_000;
     private static final int MAX_OPEN_MARKS = 4;
     private static final int MAX_OPEN_REPORTS = 3;
 
@@ -29,6 +30,7 @@ final class Writers {
         long snapshot;
         boolean open = true;
         boolean queued = true;
+        boolean reusesKey;
 
         /** For each attempt that may have applied it, when it reached a gateway. */
         final List<Long> arrivals = new ArrayList<>();
@@ -99,6 +101,8 @@ final class Writers {
                     retry();
                     mark(phone, id, true);
                 }
+            } else if (kind == 6 && !errands.isEmpty()) {
+                reuseKey(errands.get(errands.size() - 1 - random.nextInt(Math.min(errands.size(), 200))));
             } else if (kind == 3 && !phone.reports.isEmpty()) {
                 Errand old = phone.reports.get(random.nextInt(phone.reports.size()));
                 if (old.snapshot != 0) {
@@ -125,12 +129,22 @@ final class Writers {
             phone.epoch++;
             phone.seq = -1;
         }
-        phone.reports.add(begin(inputs.report(id, phone.epoch, ++phone.seq)));
+        phone.reports.add(begin(inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot())));
     }
 
     private void mark(Phone phone, String id, boolean claim) {
         phone.openMarks++;
         begin(inputs.mark(id, claim));
+    }
+
+    /** Sends another mark with the key of this write, if that is a recent mark. */
+    private void reuseKey(Errand used) {
+        if (used.write.hasMark() && used.snapshot > Math.max(0, history.newestSnapshot() - KEY_MICROS)) {
+            var other = used.write.toBuilder();
+            other.getMarkBuilder().addAdd("rare");
+            phones.get(other.getId()).openMarks++;
+            begin(other.build()).reusesKey = true;
+        }
     }
 
     private Errand begin(Write write) {
@@ -301,6 +315,13 @@ final class Writers {
             history.saw(snapshot);
             Write write = errand.write;
             boolean mark = write.getOp() == Write.Op.MARK;
+            if (errand.reusesKey) {
+                if (outcome != Outcome.INVALID) {
+                    throw broken(errand, "has another mark's key, but got " + outcome);
+                }
+                close(errand);
+                return;
+            }
             if (outcome == Outcome.SUPERSEDED && !mark) {
                 onSuperseded(errand);
                 return;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
@@ -16,7 +17,8 @@ import java.util.regex.Pattern;
 
 /** A node's folder: locked against a second process, marked with its owner, and divided among the actors. */
 public final class DataFolder implements AutoCloseable {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
+    private static final List<String> READABLE_FORMATS = List.of("1", "2");
     private static final String IDENTITY_FILE = "identity";
     private static final Pattern FORMAT_LINE = Pattern.compile("format=(\\d+)\n");
     private static final Pattern OWNER_LINES = Pattern.compile("cluster=(\\p{Graph}+)\nnode=(\\p{Graph}+)\n");
@@ -38,10 +40,14 @@ public final class DataFolder implements AutoCloseable {
         FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
         try {
             awaitLock(lock, folder);
-            if (Files.exists(folder.resolve(IDENTITY_FILE))) {
+            Path file = folder.resolve(IDENTITY_FILE);
+            String identity = "format=" + FORMAT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
+            boolean known = Files.exists(file);
+            if (known) {
                 checkIdentity(folder, cluster, node);
-            } else {
-                String identity = "format=" + FORMAT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
+            }
+            // An earlier release would misread what this one adds to the log.
+            if (!known || !Files.readString(file, ISO_8859_1).equals(identity)) {
                 top.replace(IDENTITY_FILE, identity.getBytes(ISO_8859_1));
             }
             return new DataFolder(folder, lock);
@@ -75,8 +81,8 @@ public final class DataFolder implements AutoCloseable {
         String text = Files.readString(file, ISO_8859_1);
         Matcher format = FORMAT_LINE.matcher(text);
         boolean hasFormat = format.lookingAt();
-        if (hasFormat && !format.group(1).equals(Integer.toString(FORMAT))) {
-            throw new IOException(folder + " has format " + format.group(1) + ", and this release reads format "
+        if (hasFormat && !READABLE_FORMATS.contains(format.group(1))) {
+            throw new IOException(folder + " has format " + format.group(1) + ", and this release reads up to format "
                     + FORMAT + ". Run the release that wrote it.");
         }
         Matcher owner = OWNER_LINES.matcher(hasFormat ? text.substring(format.end()) : "");

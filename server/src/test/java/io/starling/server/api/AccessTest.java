@@ -106,7 +106,9 @@ class AccessTest {
                     .setNearest(Nearest.newBuilder().setLon(0).setLat(0).setK(1));
             needs(channel, StarlingGrpc.getWriteMethod(), update.build(), WRITER, READER);
             needs(channel, StarlingGrpc.getWriteMethod(), restore.build(), ADMIN, WRITER);
-            assertThat(cluster.writes).hasValue(3);
+            var forget = update.clone().addWrites(Write.newBuilder().setOp(Write.Op.FORGET));
+            needs(channel, StarlingGrpc.getWriteMethod(), forget.build(), ADMIN, WRITER);
+            assertThat(cluster.writes).hasValue(5);
             needs(channel, StarlingGrpc.getQueryMethod(), query.build(), READER, WRITER);
             needs(
                     channel,

@@ -63,7 +63,7 @@ final class Fleet {
                     : state -> question.mayHold(life.id, state, snapshot)
                             && shows(member, state, question, detail.apply(member));
             if (!isExplained(event, life, span, snapshot, fits)) {
-                boolean belongs = question.mayHold(life.id, span.state, snapshot);
+                boolean belongs = question.mayHold(life.id, span.state.at(snapshot), snapshot);
                 findings.add(
                         classify(life, span.state, member, belongs),
                         event,
@@ -78,9 +78,14 @@ final class Fleet {
     /** The member must show a report that was its object's newest at some snapshot in the range. */
     void checkWasTrue(Event event, Member member, long from, long to) {
         Life life = life(member.getId());
-        Life.Span span = life.at(member.getReported());
+        Operation report = life.report(version(member));
+        long applied = report != null && report.write.hasFixTime() ? report.appliedAt() : member.getReported();
+        if (applied == 0) {
+            return; // The run ended before that report had its outcome.
+        }
+        Life.Span span = life.at(applied);
         if (life.at(from).state.version().isAbove(version(member))
-                || member.getReported() > to
+                || applied > to
                 || !span.state.version().equals(version(member))
                 || !isAt(member, span.state)) {
             findings.add(
@@ -107,11 +112,11 @@ final class Fleet {
     }
 
     private boolean isExplained(Event event, Life life, Life.Span span, long snapshot, Predicate<State> fits) {
-        boolean known = fits.test(span.state);
+        boolean known = fits.test(span.state.at(snapshot));
         if (span.doubts.isEmpty()) {
             return known;
         }
-        boolean doubted = span.doubts.stream().anyMatch(fits);
+        boolean doubted = span.doubts.stream().map(state -> state.at(snapshot)).anyMatch(fits);
         if (known != doubted) {
             if (known) {
                 span.stillKnownAt = Math.max(span.stillKnownAt, snapshot);
@@ -143,7 +148,8 @@ final class Fleet {
 
     private static boolean isCurrent(Member member, State state) {
         return version(member).equals(state.version())
-                && member.getReported() == state.reported()
+                && (member.getReported() == state.taken()
+                        || (!state.dated() && state.report().hasFixTime()))
                 && Set.copyOf(member.getTagsList()).equals(state.tags())
                 && Set.copyOf(member.getMarksList()).equals(state.marks());
     }
@@ -181,7 +187,7 @@ final class Fleet {
                 .setSeq(object.getSeq())
                 .setLonE7(object.getLonE7())
                 .setLatE7(object.getLatE7())
-                .setReported(object.getReported())
+                .setReported(object.hasFixTime() ? object.getFixTime() * 1000 : object.getReported())
                 .addAllTags(object.getTagsList())
                 .addAllMarks(object.getMarksList())
                 .build();

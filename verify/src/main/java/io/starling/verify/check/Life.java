@@ -46,6 +46,13 @@ final class Life {
         Operation operation = write.getOp() == Write.Op.MARK
                 ? marks.computeIfAbsent(write.getMark().getKey(), key -> new Operation(write, attempt.event(), index))
                 : reports.computeIfAbsent(Version.of(write), key -> new Operation(write, attempt.event(), index));
+        if (operation.isMark() && !operation.write.equals(write)) {
+            findings.count("keys used again");
+            if (attempt.holds() || attempt.outcome() == Outcome.CONFLICT) {
+                findings.add(Violation.WRONG_OUTCOME, attempt.event(), () -> attempt + " with the key of " + operation);
+            }
+            return;
+        }
         operation.attempts.add(attempt);
         if (attempt.event().sent() < operation.first.sent()) {
             operation.first = attempt.event();
@@ -108,7 +115,7 @@ final class Life {
         if (report.wasRefused()) {
             return;
         }
-        report.seenFrom = sightings.getOrDefault(report.version, 0L);
+        report.seenFrom = report.write.hasFixTime() ? 0 : sightings.getOrDefault(report.version, 0L);
         if (report.count(Outcome.APPLIED) > 1) {
             findings.add(Violation.RETRY_DIFFERS, report.first, () -> "applied twice: " + report);
         }
@@ -125,8 +132,6 @@ final class Life {
     }
 
     private void replayRace(List<Operation> race, Times times) {
-        State before = spans.lastEntry().getValue().state;
-        boolean due = before.matches(race.get(0).write.getMark().getCondition());
         var winners = race.stream().filter(mark -> mark.appliedAt() != 0).toList();
         var losers =
                 race.stream().filter(mark -> mark.count(Outcome.CONFLICT) > 0).toList();
@@ -136,22 +141,36 @@ final class Life {
         findings.count(race.size() > 1 ? "races" : "lone marks");
         if (winners.stream().anyMatch(losers::contains)) {
             findings.add(Violation.RETRY_DIFFERS, race.get(0).first, () -> "both won and lost: " + race);
-        } else if (winners.size() > (due ? 1 : 0)
-                || (due && winners.isEmpty() && open.isEmpty() && !losers.isEmpty())) {
-            findings.add(
-                    Violation.WRONG_CLAIM,
-                    race.get(0).first,
-                    () -> winners.size() + " won of " + race + " on " + before);
         }
         for (Operation mark : race) {
             if (mark.count(Outcome.INVALID) + mark.count(Outcome.SUPERSEDED) + mark.count(Outcome.DUPLICATE) > 0) {
                 findings.add(Violation.WRONG_OUTCOME, mark.first, mark::toString);
             }
         }
-        if (!winners.isEmpty()) {
-            apply(winners.get(0), times);
-        } else if (due) {
-            open.forEach(mark -> doubt(mark, times));
+        // A claim or its object may expire between two racers, so each is judged at its own snapshot.
+        race.stream()
+                .filter(mark -> winners.contains(mark) || losers.contains(mark))
+                .sorted(Comparator.comparingLong(Operation::settledAt).thenComparing(mark -> !winners.contains(mark)))
+                .forEach(mark -> replayMark(mark, race, !open.isEmpty(), times));
+        for (Operation mark : open) {
+            Span last = spans.lastEntry().getValue();
+            if (last.state.at(Long.MAX_VALUE - 1).matches(mark.write.getMark().getCondition())) {
+                doubt(mark, times);
+                if (mark.write.hasTtlSeconds()) {
+                    last.doubts.add(last.state);
+                }
+            }
+        }
+    }
+
+    private void replayMark(Operation mark, List<Operation> race, boolean othersOpen, Times times) {
+        State before = spans.lastEntry().getValue().state;
+        boolean won = mark.appliedAt() != 0;
+        if (won != before.admits(mark.write.getMark(), mark.settledAt()) && (won || !othersOpen)) {
+            findings.add(Violation.WRONG_CLAIM, mark.first, () -> mark + " of " + race + " on " + before);
+        }
+        if (won) {
+            apply(mark, times);
         }
     }
 

@@ -59,6 +59,11 @@ final class Operation {
                 .orElse(seenFrom);
     }
 
+    /** The snapshot that applied a mark, or at which it conflicted. */
+    long settledAt() {
+        return attempts.stream().mapToLong(Attempt::snapshot).max().orElse(0);
+    }
+
     long count(Outcome outcome) {
         return attempts.stream().filter(attempt -> attempt.outcome == outcome).count();
     }

@@ -1,8 +1,10 @@
 package io.starling.verify.check;
 
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Write;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,9 +12,16 @@ import java.util.Set;
  *
  * @param report the newest update or removal
  * @param reported the snapshot that applied it; if not {@code dated}, a snapshot before that one
+ * @param expiries each mark, with the first snapshot that lacks it
  */
 record State(
-        Version version, Write report, Point point, long reported, boolean dated, Set<String> tags, Set<String> marks) {
+        Version version,
+        Write report,
+        Point point,
+        long reported,
+        boolean dated,
+        Set<String> tags,
+        Map<String, Long> expiries) {
     private static final double TOP_SPEED = 70;
 
     static final State UNBORN = new State(
@@ -22,17 +31,19 @@ record State(
             0,
             true,
             Set.of(),
-            Set.of());
+            Map.of());
 
     State after(Write write, long snapshot, boolean exactly) {
         return switch (write.getOp()) {
             case MARK -> {
-                var changed = new HashSet<>(marks);
+                var changed = new HashMap<>(expiries);
                 write.getMark().getDropList().forEach(changed::remove);
-                changed.addAll(write.getMark().getAddList());
-                yield new State(version, report, point, reported, dated, tags, Set.copyOf(changed));
+                write.getMark()
+                        .getAddList()
+                        .forEach(added -> changed.put(added, exactly ? expiry(write, snapshot) : Long.MAX_VALUE));
+                yield new State(version, report, point, reported, dated, tags, Map.copyOf(changed));
             }
-            case REMOVE -> new State(Version.of(write), write, point, snapshot, exactly, Set.of(), Set.of());
+            case REMOVE -> new State(Version.of(write), write, point, snapshot, exactly, Set.of(), Map.of());
             default ->
                 new State(
                         Version.of(write),
@@ -41,13 +52,41 @@ record State(
                         snapshot,
                         exactly,
                         write.hasTags() ? Set.copyOf(write.getTags().getValuesList()) : tags,
-                        marks);
+                        expiries);
         };
     }
 
+    /** Without the marks that have expired. */
+    State at(long snapshot) {
+        if (expiries.values().stream().allMatch(expiry -> expiry > snapshot)) {
+            return this;
+        }
+        var left = new HashMap<>(expiries);
+        left.values().removeIf(expiry -> expiry <= snapshot);
+        return new State(version, report, point, reported, dated, tags, left);
+    }
+
+    Set<String> marks() {
+        return expiries.keySet();
+    }
+
+    /** From when its age counts. */
+    long taken() {
+        return report.hasFixTime() ? Math.min(reported, report.getFixTime() * 1000) : reported;
+    }
+
+    /** Whether the mark must apply at this snapshot. */
+    boolean admits(Mark mark, long snapshot) {
+        return at(snapshot).matches(mark.getCondition())
+                && (!mark.hasCondition() || mark.getAddCount() == 0 || mustExistAt(snapshot));
+    }
+
     boolean mustExistAt(long snapshot) {
-        return report.getOp() == Write.Op.UPDATE
-                && (!report.hasTtlSeconds() || snapshot < reported + Math.round(report.getTtlSeconds() * 1e6));
+        return report.getOp() == Write.Op.UPDATE && snapshot < expiry(report, taken());
+    }
+
+    private static long expiry(Write write, long from) {
+        return write.hasTtlSeconds() ? from + Math.round(write.getTtlSeconds() * 1e6) : Long.MAX_VALUE;
     }
 
     boolean mayExistAt(long snapshot) {
@@ -69,7 +108,7 @@ record State(
     private int count(Iterable<String> labels) {
         int count = 0;
         for (String label : labels) {
-            count += tags.contains(label) || marks.contains(label) ? 1 : 0;
+            count += tags.contains(label) || expiries.containsKey(label) ? 1 : 0;
         }
         return count;
     }
@@ -78,6 +117,6 @@ record State(
     public String toString() {
         return report.getOp() + " " + version + (dated ? " at " : " unknown, after ") + reported + " place "
                 + point.lonE7() + "," + point.latE7() + (report.hasTtlSeconds() ? " ttl " + report.getTtlSeconds() : "")
-                + " tags " + tags + " marks " + marks;
+                + " tags " + tags + " marks " + expiries;
     }
 }

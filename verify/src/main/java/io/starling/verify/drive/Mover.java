@@ -77,11 +77,12 @@ final class Mover {
             needsTags = inputs.chance(0.8);
             insist(Writes.remove(id, ++seq).setEpoch(epoch).build());
         } else if (draw < 81) {
+            double ttlSeconds = inputs.chance(0.5) ? 0 : inputs.random.nextInt(1, 64) / 32.0;
             for (int racer = 0; racer < RACERS; racer++) {
                 var claim =
                         Writes.claim(id, Inputs.CLAIMED, Queries.having(Inputs.FREE), round + "/" + racer).toBuilder();
                 claim.getMarkBuilder().addAdd(winner(racer));
-                insist(claim.build());
+                insist((ttlSeconds > 0 ? claim.setTtlSeconds(ttlSeconds) : claim).build());
             }
         } else if (draw < 89) {
             var release = Writes.release(id, Inputs.CLAIMED, round + "/").toBuilder();
@@ -111,6 +112,9 @@ final class Mover {
         if (inputs.chance(0.15)) {
             update.setTtlSeconds(0.25 * (1 + inputs.random.nextInt(inputs.chance(0.5) ? 2 : 40)));
         }
+        if (inputs.chance(0.2)) {
+            update.setFixTime(System.currentTimeMillis() + inputs.random.nextInt(-1500, 300));
+        }
         if (withTags) {
             var tags = update.getTagsBuilder().addValues(inputs.tag);
             if (inputs.chance(0.6)) {
@@ -124,14 +128,18 @@ final class Mover {
     }
 
     private void report(List<Write> updates) {
-        send(updates, inputs.chance(0.5), outcome -> needsTags = !isSettled(outcome));
+        // An answer tells when a report without a fix time applied. Of one that has it, only its outcome does.
+        send(
+                updates,
+                inputs.chance(0.5) || updates.stream().anyMatch(Write::hasFixTime),
+                outcome -> needsTags = !isSettled(outcome));
     }
 
     private void insist(Write write) {
         send(List.of(write), true, outcome -> {});
     }
 
-    /** Sends again what is settled, or a report from the phone before the present one. Neither may change anything. */
+    /** Sends what must change nothing: a settled write, an earlier phone's report, or a new mark with a used key. */
     private void repeat() {
         settled.removeIf(old -> loop.nowMicros() - old.sentMicros > REPEAT_WITHIN_MICROS);
         if (settled.isEmpty()) {
@@ -145,6 +153,9 @@ final class Mover {
                     .setEpoch(write.getEpoch() - 1)
                     .setSeq(1_000_000_000L + round)
                     .build();
+        }
+        if (write.hasMark() && inputs.chance(0.3)) {
+            write = write.toBuilder().setTtlSeconds(write.getTtlSeconds() + 1).build();
         }
         open++;
         routes.get().write(List.of(write), outcome -> finish());

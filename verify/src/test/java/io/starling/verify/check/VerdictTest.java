@@ -3,6 +3,7 @@ package io.starling.verify.check;
 import static io.starling.api.v1.Outcome.APPLIED;
 import static io.starling.api.v1.Outcome.CONFLICT;
 import static io.starling.api.v1.Outcome.DUPLICATE;
+import static io.starling.api.v1.Outcome.INVALID;
 import static io.starling.api.v1.Outcome.REFUSED;
 import static io.starling.api.v1.Outcome.UNKNOWN;
 import static io.starling.verify.check.Violation.*;
@@ -166,6 +167,26 @@ class VerdictTest {
                         RETRY_DIFFERS,
                         (s, bad) ->
                                 s.write(claim("1/0"), APPLIED, 30).write(claim("1/0"), bad ? CONFLICT : APPLIED, 30)),
+                new Case(
+                        "an expired claim stays",
+                        WRONG_CLAIM,
+                        (s, bad) -> s.write(claim("1/0").setTtlSeconds(10e-6), APPLIED, 30)
+                                .write(claim("2/0"), bad ? CONFLICT : APPLIED, 40)),
+                new Case(
+                        "an expired driver is claimed",
+                        WRONG_CLAIM,
+                        (s, bad) -> s.write(
+                                        Writes.update("a", 9, 0, 0)
+                                                .setFixTime(0)
+                                                .setTtlSeconds(35e-6),
+                                        APPLIED,
+                                        30)
+                                .write(claim("1/0"), bad ? APPLIED : CONFLICT, 40)),
+                new Case(
+                        "a key answers for another mark",
+                        WRONG_OUTCOME,
+                        (s, bad) -> s.write(claim("1/0"), APPLIED, 30)
+                                .write(claim("1/0").setTtlSeconds(1), bad ? APPLIED : INVALID, bad ? 30 : 0)),
                 new Case(
                         "a mark is lost",
                         WRONG_MEMBER,

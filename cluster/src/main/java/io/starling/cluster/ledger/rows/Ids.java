@@ -6,7 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Hashes ids. With the seed 0 the hash picks the shard, so it is part of the disk format. */
+/** Hashes ids. The hash picks the shard and tells marks apart, so it is part of the disk format. */
 public final class Ids {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ODD = 0x9E3779B97F4A7C15L;
@@ -22,6 +22,10 @@ public final class Ids {
     }
 
     public static int hash(byte[] bytes, int offset, int length, long seed) {
+        return (int) (longHash(bytes, offset, length, seed) >>> 16);
+    }
+
+    public static long longHash(byte[] bytes, int offset, int length, long seed) {
         long hash = fold(seed + length);
         int end = offset + length;
         if (length < Long.BYTES) {
@@ -36,7 +40,7 @@ public final class Ids {
             }
             hash = fold(hash ^ (long) LONG.get(bytes, end - Long.BYTES));
         }
-        return (int) (fold(hash) >>> 16);
+        return fold(hash);
     }
 
     /** Compares four words at a time, of which the last overlap. A loop's end would be guessed wrong for most ids. */

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.rows;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.starling.api.Cursor;
 import io.starling.api.v1.Write;
 import io.starling.model.Limits;
@@ -13,22 +15,30 @@ import java.nio.ByteOrder;
  * One packed write, as read from an array. An instance is refilled for each row.
  *
  * <pre>
- * row:     flags (the op in the low two bits), the id's length, the id, body
- * update:  seq, epoch?, lon, lat, speed?, heading?, ttl?, payload? (the tags, as a Member)
+ * row:     flags (the op in the low two bits), the id's length, the id, more flags and the {@link Room} in two bytes, body
+ * update:  seq, epoch?, lon, lat, speed?, heading?, ttl?, fix time?, payload? (the tags, as a LabelRecord)
  * remove:  seq, epoch?
- * mark:    payload (a Mark)
+ * mark:    ttl?, payload (a Mark, with sorted lists)
  * restore: payload (a StoredObject)
+ * forget:  payload (a Forget); the op's bits are those of a restore, and the id means nothing
  * </pre>
  *
- * Places, speeds and headings take four bytes each. Other numbers, and a payload's length, are varints.
+ * Places, speeds and headings take four bytes each. Other numbers, and a payload's length, are varints. A row of
+ * format 1 lacks the two bytes, and the flag that announces them.
  */
 public final class Row {
+    /** Later than any snapshot. */
+    public static final long NO_FIX_TIME = Long.MAX_VALUE / 1000;
+
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     static final int EPOCH = 4;
     static final int SPEED = 8;
     static final int HEADING = 16;
     static final int TTL = 32;
     static final int PAYLOAD = 64;
+    static final int MORE = 128;
+    static final int FIX_TIME = 1 << (Byte.SIZE + Room.BITS);
+    static final int FORGET = FIX_TIME << 1;
     private static final int OP_MASK = 3;
     private static final int HALF_TURN_E7 = 1_800_000_000;
     private static final long MOST_TTL_MICROS = Limits.TTL_SECONDS * 1_000_000L;
@@ -36,6 +46,10 @@ public final class Row {
     /** The number of a {@link Write.Op}. */
     public int op;
 
+    /** It is of format 1, and so means what it meant in the release that logged it. */
+    public boolean old;
+
+    public int room;
     public int idOffset;
     public int idLength;
     public long epoch;
@@ -48,6 +62,9 @@ public final class Row {
     /** 0 for none. */
     public long ttlMicros;
 
+    /** Milliseconds since 1970, or {@link #NO_FIX_TIME}. */
+    public long fixTime;
+
     public boolean hasPayload;
     public int payloadOffset;
     public int payloadLength;
@@ -58,10 +75,15 @@ public final class Row {
      * @throws Cursor.Broken if no whole row follows
      */
     public void read(Cursor in) {
-        int flags = in.oneByte();
-        op = flags & OP_MASK;
+        int flags = Byte.toUnsignedInt(in.oneByte());
         idLength = in.oneByte();
         idOffset = in.skip(idLength);
+        old = (flags & MORE) == 0;
+        if (!old) {
+            flags |= Byte.toUnsignedInt(in.oneByte()) << 8 | Byte.toUnsignedInt(in.oneByte()) << 16;
+        }
+        op = (flags & FORGET) == 0 ? flags & OP_MASK : Write.Op.FORGET_VALUE;
+        room = flags >> Byte.SIZE & ((1 << Room.BITS) - 1);
         epoch = 0;
         seq = 0;
         if (op == Write.Op.UPDATE_VALUE || op == Write.Op.REMOVE_VALUE) {
@@ -72,7 +94,9 @@ public final class Row {
         if (op == Write.Op.UPDATE_VALUE) {
             inRange &= readReport(in, flags);
         }
-        if (!inRange) {
+        ttlMicros = (flags & TTL) == 0 ? 0 : in.varint();
+        fixTime = (flags & FIX_TIME) == 0 ? NO_FIX_TIME : in.varint();
+        if (!inRange || (ttlMicros | fixTime) < 0 || ttlMicros > MOST_TTL_MICROS || fixTime > NO_FIX_TIME) {
             throw new Cursor.Broken("a field is out of range");
         }
         hasPayload = (flags & PAYLOAD) != 0;
@@ -81,17 +105,23 @@ public final class Row {
         payloadLength = (int) length;
     }
 
+    /** Parses the payload, in the array that the row was read from. Throws {@link Malformed} if it cannot. */
+    public <T> T payload(byte[] bytes, Parser<T> parser) {
+        try {
+            return parser.parseFrom(bytes, payloadOffset, payloadLength);
+        } catch (InvalidProtocolBufferException e) {
+            throw new Malformed("a row's payload cannot be read", e);
+        }
+    }
+
     /** Returns whether all is in range. */
     private boolean readReport(Cursor in, int flags) {
         lonE7 = in.fixed32();
         latE7 = in.fixed32();
         speedMicros = (flags & SPEED) == 0 ? ObjectState.NO_SPEED : in.fixed32();
         headingE7 = (flags & HEADING) == 0 ? ObjectState.NO_HEADING : in.fixed32();
-        ttlMicros = (flags & TTL) == 0 ? 0 : in.varint();
         return Box.GLOBE.contains(lonE7, latE7)
-                && ((flags & SPEED) == 0 || (speedMicros >= 0 && speedMicros <= Limits.SPEED * 1_000_000))
-                && ((flags & HEADING) == 0 || (headingE7 >= -HALF_TURN_E7 && headingE7 <= HALF_TURN_E7))
-                && ttlMicros >= 0
-                && ttlMicros <= MOST_TTL_MICROS;
+                && ((flags & SPEED) == 0 || (speedMicros >= 0 && speedMicros <= Limits.STORED_SPEED * 1_000_000))
+                && ((flags & HEADING) == 0 || (headingE7 >= -HALF_TURN_E7 && headingE7 <= HALF_TURN_E7));
     }
 }

@@ -1,15 +1,22 @@
 package io.starling.cluster.ledger.rows;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.WireFormat;
 import io.starling.api.Varints;
+import io.starling.api.v1.Forget;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Member;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Shards;
+import io.starling.model.BadInput;
 import io.starling.model.Limits;
+import io.starling.model.TagFields;
 import io.starling.model.WriteFields;
 import io.starling.model.geo.Degrees;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.TreeSet;
 
 /** Packs valid writes one after another, in the form that {@link Row} reads. */
 public final class RowWriter {
@@ -17,10 +24,9 @@ public final class RowWriter {
     private static final int MOST_FIXED_BYTES = 128;
 
     private static final int USUAL_ROW_BYTES = 64;
-    private static final int KEPT_TAG_SETS = 64;
+    private static final int TAG_FIELD = Member.TAGS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-    // A request has few distinct sets of tags, and to sort and encode one costs more than the rest of a row.
-    private final Map<List<String>, ByteString> encodedTags = new HashMap<>();
+    private int room = Room.ANY;
     private byte[] bytes;
     private int size;
 
@@ -40,31 +46,72 @@ public final class RowWriter {
     /** Forgets the rows, and keeps the room that they took. */
     public void clear() {
         size = 0;
-        if (encodedTags.size() > KEPT_TAG_SETS) {
-            encodedTags.clear();
-        }
+    }
+
+    /** Gives the rows that follow this {@link Room}. */
+    public void allow(int newRoom) {
+        room = newRoom;
     }
 
     public int add(Write write) {
         return add(WriteFields.of(write));
     }
 
-    /** Appends a row and returns its shard. */
+    /**
+     * Appends a row and returns its shard.
+     *
+     * @throws BadInput if it names a shard that does not exist
+     */
     public int add(WriteFields write) {
+        boolean forget = write.getOpValue() == Write.Op.FORGET_VALUE;
+        int shard = forget ? shardOf(write.getForget()) : Ids.shard(write.bytes(), write.idStart(), write.idLength());
         reserve(MOST_FIXED_BYTES);
         int start = size;
-        int idBytes = write.idLength();
-        System.arraycopy(write.bytes(), write.idStart(), bytes, start + 2, idBytes);
+        int idBytes = forget ? 1 : write.idLength();
         bytes[start + 1] = (byte) idBytes;
-        size += 2 + idBytes;
-        int flags = switch (write.getOpValue()) {
-            case Write.Op.UPDATE_VALUE -> putOrder(write) | putReport(write);
-            case Write.Op.REMOVE_VALUE -> putOrder(write);
-            case Write.Op.MARK_VALUE -> putPayload(write.getMark().toByteString());
-            default -> putPayload(write.getStored().toByteString());
+        bytes[start + 2] = 0;
+        System.arraycopy(write.bytes(), write.idStart(), bytes, start + 2, write.idLength());
+        int more = start + 2 + idBytes;
+        size = more + 2;
+        int flags = Row.MORE | room << Byte.SIZE | putBody(write);
+        bytes[start] = (byte) flags;
+        bytes[more] = (byte) (flags >> 8);
+        bytes[more + 1] = (byte) (flags >> 16);
+        return shard;
+    }
+
+    private static int shardOf(Forget forget) {
+        if (Integer.compareUnsigned(forget.getShard(), Shards.COUNT) >= 0) {
+            throw BadInput.of("forget.shard must be below %d", Shards.COUNT);
+        }
+        return forget.getShard();
+    }
+
+    /** Like the methods that it calls, it returns the flags of what it has put. */
+    private int putBody(WriteFields write) {
+        int op = write.getOpValue();
+        return switch (op) {
+            case Write.Op.UPDATE_VALUE -> op | putOrder(write) | putReport(write);
+            case Write.Op.REMOVE_VALUE -> op | putOrder(write);
+            case Write.Op.MARK_VALUE -> op | putTtl(write) | putPayload(sorted(write.getMark()));
+            case Write.Op.RESTORE_VALUE -> op | putPayload(write.getStored());
+            default -> Write.Op.RESTORE_VALUE | Row.FORGET | putPayload(write.getForget());
         };
-        bytes[start] = (byte) (flags | write.getOpValue());
-        return Ids.shard(write.bytes(), write.idStart(), idBytes);
+    }
+
+    /** A retry then has the same bytes, in whatever order its sender lists things. */
+    private static Mark sorted(Mark mark) {
+        var sorted = Mark.newBuilder()
+                .setKey(mark.getKey())
+                .addAllAdd(new TreeSet<>(mark.getAddList()))
+                .addAllDrop(new TreeSet<>(mark.getDropList()));
+        if (mark.hasCondition()) {
+            sorted.getConditionBuilder()
+                    .addAllAll(new TreeSet<>(mark.getCondition().getAllList()))
+                    .addAllAny(new TreeSet<>(mark.getCondition().getAnyList()))
+                    .addAllNone(new TreeSet<>(mark.getCondition().getNoneList()));
+        }
+        return sorted.build();
     }
 
     private int putOrder(WriteFields write) {
@@ -82,24 +129,49 @@ public final class RowWriter {
         putInt(Degrees.toE7(write.getLat()));
         if (write.hasSpeed()) {
             flags |= Row.SPEED;
-            putInt((int) Math.round(Math.min(write.getSpeed(), Limits.SPEED) * 1e6));
+            putInt((int) Math.round(Math.min(write.getSpeed(), Limits.STORED_SPEED) * 1e6));
         }
         if (write.hasHeading()) {
             flags |= Row.HEADING;
             double heading = write.getHeading();
             putInt(Degrees.toE7(heading > 180 ? heading - 360 : heading));
         }
-        if (write.hasTtlSeconds()) {
-            flags |= Row.TTL;
-            putCount(Math.max(1, Math.round(write.getTtlSeconds() * 1e6)));
+        flags |= putTtl(write);
+        if (write.hasFixTime()) {
+            flags |= Row.FIX_TIME;
+            putCount(Math.min(write.getFixTime(), Row.NO_FIX_TIME));
         }
-        if (write.hasTags()) {
-            flags |= putPayload(encodedTags.computeIfAbsent(write.getTags(), Labels::encodeTags));
-        }
-        return flags;
+        return write.hasTags() ? flags | putTags(write.bytes(), write.tags()) : flags;
     }
 
-    private int putPayload(ByteString payload) {
+    private int putTtl(WriteFields write) {
+        if (!write.hasTtlSeconds()) {
+            return 0;
+        }
+        putCount(Math.max(1, Math.round(write.getTtlSeconds() * 1e6)));
+        return Row.TTL;
+    }
+
+    private int putTags(byte[] source, TagFields tags) {
+        int total = 0;
+        for (int tag = 0; tag < tags.count(); tag++) {
+            int length = tags.end(tag) - tags.start(tag);
+            total += 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length;
+        }
+        putCount(total);
+        reserve(total);
+        for (int tag = 0; tag < tags.count(); tag++) {
+            int length = tags.end(tag) - tags.start(tag);
+            bytes[size++] = TAG_FIELD;
+            putCount(length);
+            System.arraycopy(source, tags.start(tag), bytes, size, length);
+            size += length;
+        }
+        return Row.PAYLOAD;
+    }
+
+    private int putPayload(MessageLite message) {
+        ByteString payload = message.toByteString();
         putCount(payload.size());
         reserve(payload.size());
         payload.copyTo(bytes, size);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a step's rows to their records. Reads that do not depend on each other wait for memory together, so rows go in
- * groups, across the ends of entries: first all their index cells are read, then all their records.
+ * groups, across the ends of entries: first all their index cells are read, then all their records, then their tags.
  */
 public final class Applier {
     private static final int GROUP_ROWS = 128;
@@ -25,6 +25,7 @@ public final class Applier {
     /** More than one, or a fleet of short-lived ids would outrun the sweep and the table would grow for ever. */
     private static final int SWEPT_SLOTS_PER_NEW_ID = 4;
 
+    private final @Nullable ShardWatcher watcher;
     private final Effects effects;
     private final Cursor in = new Cursor();
     private final byte[] buffer = new byte[KEPT_BUFFER_BYTES];
@@ -43,6 +44,7 @@ public final class Applier {
     private int touched;
 
     public Applier(@Nullable ShardWatcher watcher) {
+        this.watcher = watcher;
         effects = new Effects(watcher);
         Arrays.setAll(rows, i -> new Row());
     }
@@ -54,6 +56,7 @@ public final class Applier {
      * @param onEntry gets, after each entry, those of its rows that were not simply applied, in a list that is used again
      */
     public int apply(Table table, List<ByteString> entries, long snapshot, Consumer<List<RowResult>> onEntry) {
+        table.reach(snapshot, watcher);
         table.snapshot = snapshot;
         idsBeforeEntry = table.ids;
         int applied = 0;
@@ -74,7 +77,6 @@ public final class Applier {
             entry.copyTo(bytes, at);
             at += entry.size();
         }
-        effects.readFrom(bytes);
         int applied = 0;
         at = 0;
         for (ByteString entry : entries) {
@@ -86,7 +88,7 @@ public final class Applier {
                 }
             } catch (Cursor.Broken e) {
                 applied += applyGroup(table, onEntry);
-                effects.invalid("a row cannot be read: " + e.getMessage());
+                effects.outcomes.invalid("a row cannot be read: " + e.getMessage());
             }
             entryEnds[entryCount++] = rowCount;
             if (entryCount == entryEnds.length) {
@@ -133,6 +135,11 @@ public final class Applier {
         for (int i = 0; i < count; i++) {
             sum += guesses[i] == IdIndex.ABSENT ? 0 : table.pages.touch(guesses[i], rows[i].idLength);
         }
+        for (int i = 0; i < count; i++) {
+            if (rows[i].hasPayload && guesses[i] != IdIndex.ABSENT) {
+                sum += table.labelSets.touch(table.pages.record(guesses[i]).labels(), rows[i].payloadLength);
+            }
+        }
         touched = sum;
     }
 
@@ -141,10 +148,10 @@ public final class Applier {
         for (int i = from; i < to; i++) {
             Row row = rows[i];
             int slot = guesses[i];
-            if (slot == IdIndex.ABSENT || !table.index.hasId(slot, bytes, row.idOffset, row.idLength)) {
+            if (slot == IdIndex.ABSENT || !table.pages.record(slot).hasId(bytes, row.idOffset, row.idLength)) {
                 slot = table.index.find(hashes[i], bytes, row.idOffset, row.idLength);
             }
-            effects.apply(table, slot, row);
+            effects.apply(table, slot, row, bytes);
         }
     }
 
@@ -153,7 +160,7 @@ public final class Applier {
         table.sweep((table.applied % ENTRIES_PER_SWEEP == 0 ? SLOTS_PER_SWEEP : 0)
                 + (table.ids - idsBeforeEntry) * SWEPT_SLOTS_PER_NEW_ID);
         idsBeforeEntry = table.ids;
-        onEntry.accept(effects.exceptions);
-        effects.nextEntry();
+        onEntry.accept(effects.outcomes.exceptions);
+        effects.outcomes.nextEntry();
     }
 }

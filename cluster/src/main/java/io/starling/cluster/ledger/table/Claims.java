@@ -19,17 +19,21 @@ import org.jspecify.annotations.Nullable;
  * The first outcome of each mark of the last ten minutes, by object and key.
  *
  * <p>They lie in pages in the order of their age, so that millions cost the collector nothing. A record is the snapshot
- * in eight bytes, the outcome, the name's length and the name.
+ * and the operation's hash in eight bytes each, the outcome, the name's length and the name.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every page is allocated here.
 final class Claims implements IdIndex.Names {
+    /** In place of the hash, which format 1 lacks. */
+    static final long ANY_OPERATION = 0;
+
     /** Ten real minutes, even while snapshot time runs 5% fast to meet the clocks. */
     private static final long KEPT_MICROS = TimeUnit.SECONDS.toMicros(630);
 
     private static final int PAGE_BYTES = 4096;
-    private static final int OUTCOME = 8;
-    private static final int NAME_LENGTH = 9;
-    private static final int NAME = 10;
+    private static final int OPERATION = 8;
+    private static final int OUTCOME = 16;
+    private static final int NAME_LENGTH = 17;
+    private static final int NAME = 18;
 
     /** A record's slot is its page's number and its offset. The numbers wrap around, so that slots fit an int. */
     private static final int PAGE_NUMBERS = Integer.MAX_VALUE / PAGE_BYTES;
@@ -40,8 +44,9 @@ final class Claims implements IdIndex.Names {
     private final IdIndex index;
     private int firstPageNumber;
     private int firstOffset;
+    private long weight;
 
-    record Claim(long snapshot, Outcome outcome) {}
+    record Claim(long snapshot, Outcome outcome, long operation) {}
 
     Claims(long hashSeed) {
         index = new IdIndex(this, hashSeed);
@@ -63,7 +68,10 @@ final class Claims implements IdIndex.Names {
             return null;
         }
         int at = slot % PAGE_BYTES;
-        return new Claim(page(slot).getLong(at), Outcome.forNumber(page(slot).get(at + OUTCOME)));
+        return new Claim(
+                page(slot).getLong(at),
+                Outcome.forNumber(page(slot).get(at + OUTCOME)),
+                page(slot).getLong(at + OPERATION));
     }
 
     /** Takes the place of an expired claim with the same name. */
@@ -77,14 +85,16 @@ final class Claims implements IdIndex.Names {
         }
         ByteBuffer page = pages.get(pages.size() - 1);
         int slot = (firstPageNumber + pages.size() - 1) % PAGE_NUMBERS * PAGE_BYTES + page.position();
-        page.putLong(claim.snapshot()).put((byte) claim.outcome().getNumber());
+        weight += Growth.weightOfKey(name.length);
+        page.putLong(claim.snapshot()).putLong(claim.operation()).put((byte)
+                claim.outcome().getNumber());
         page.put((byte) name.length).put(name);
         index.add(slot);
     }
 
-    /** Frees up to {@code most} expired claims. No outcome depends on when that is done. */
-    void free(long snapshot, int most) {
-        for (int i = 0; i < most && !pages.isEmpty(); i++) {
+    /** Frees expired claims, up to the first that still holds. */
+    void free(long snapshot) {
+        while (!pages.isEmpty()) {
             int slot = firstPageNumber * PAGE_BYTES + firstOffset;
             if (!isExpired(slot, snapshot)) {
                 return;
@@ -92,6 +102,7 @@ final class Claims implements IdIndex.Names {
             if (index.find(idBytes(slot), idOffset(slot), idLength(slot)) == slot) {
                 index.remove(slot);
             }
+            weight -= Growth.weightOfKey(idLength(slot));
             firstOffset += NAME + idLength(slot);
             if (firstOffset == pages.get(0).position()) {
                 pages.remove(0);
@@ -103,6 +114,14 @@ final class Claims implements IdIndex.Names {
 
     long bytes() {
         return (long) pages.size() * PAGE_BYTES;
+    }
+
+    long indexBytes() {
+        return index.bytes();
+    }
+
+    long weight() {
+        return weight;
     }
 
     /** Runs of whole records, oldest first. */
@@ -120,6 +139,7 @@ final class Claims implements IdIndex.Names {
         for (ByteBuffer records = run.asReadOnlyByteBuffer(); records.hasRemaining(); ) {
             claims.addClaims(ClaimRecord.newBuilder()
                     .setSnapshot(records.getLong())
+                    .setOperation(records.getLong())
                     .setOutcomeValue(records.get())
                     .setName(ByteString.copyFrom(records, Byte.toUnsignedInt(records.get()))));
         }
@@ -136,6 +156,7 @@ final class Claims implements IdIndex.Names {
                 var key = MarkKey.newBuilder()
                         .setKeyBytes(name.substring(idEnd))
                         .setSnapshot(claim.getSnapshot())
+                        .setOperation(claim.getOperation())
                         .setOutcome(claim.getOutcome());
                 keys.add(StoredObject.newBuilder()
                         .setIdBytes(name.substring(1, idEnd))
@@ -151,7 +172,7 @@ final class Claims implements IdIndex.Names {
                 claim.getName().size() <= 1 + Limits.ID_BYTES + Limits.KEY_BYTES
                         && claim.getOutcome() != Outcome.UNRECOGNIZED,
                 "a claim is out of range");
-        add(claim.getName().toByteArray(), new Claim(claim.getSnapshot(), claim.getOutcome()));
+        add(claim.getName().toByteArray(), new Claim(claim.getSnapshot(), claim.getOutcome(), claim.getOperation()));
     }
 
     @Override

@@ -17,6 +17,7 @@ final class IdIndex {
     private final long seed;
     private final long[][] parts = new long[1 << PART_BITS][];
     private final int[] sizes = new int[1 << PART_BITS];
+    private long cellCount = FIRST_CELLS << PART_BITS;
 
     /** Where each slot's id lies. */
     interface Names {
@@ -74,13 +75,7 @@ final class IdIndex {
         int hash = hashOf(slot);
         int part = part(hash);
         if (++sizes[part] > parts[part].length / 4 * 3) {
-            long[] grown = new long[parts[part].length * 2];
-            for (long cell : parts[part]) {
-                if (cell != 0) {
-                    put(grown, cell);
-                }
-            }
-            parts[part] = grown;
+            resize(part, parts[part].length * 2);
         }
         put(parts[part], (long) hash << 32 | (slot + 1L));
     }
@@ -102,12 +97,29 @@ final class IdIndex {
             }
         }
         cells[hole] = 0;
-        sizes[part(hash)]--;
+        if (--sizes[part(hash)] < cells.length / 8 && cells.length > FIRST_CELLS) {
+            resize(part(hash), cells.length / 2);
+        }
     }
 
-    boolean hasId(int slot, byte[] id, int offset, int length) {
+    long bytes() {
+        return cellCount * Long.BYTES;
+    }
+
+    private boolean hasId(int slot, byte[] id, int offset, int length) {
         return names.idLength(slot) == length
                 && Ids.equal(names.idBytes(slot), names.idOffset(slot), id, offset, length);
+    }
+
+    private void resize(int part, int length) {
+        long[] resized = new long[length];
+        for (long cell : parts[part]) {
+            if (cell != 0) {
+                put(resized, cell);
+            }
+        }
+        cellCount += length - parts[part].length;
+        parts[part] = resized;
     }
 
     private int hashOf(int slot) {

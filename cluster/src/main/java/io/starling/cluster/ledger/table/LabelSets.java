@@ -1,100 +1,127 @@
 package io.starling.cluster.ledger.table;
 
-import com.google.protobuf.ByteString;
-import io.starling.api.v1.Member;
-import io.starling.cluster.ledger.rows.Labels;
-import io.starling.cluster.ledger.rows.Malformed;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /** Numbers the distinct sets of labels in a table, and forgets each one when its last object lets go of it. */
-final class LabelSets {
-    /** The number of the set without tags and marks. */
+final class LabelSets implements IdIndex.Names {
+    /** The number of {@link LabelSet#EMPTY}, which is always held and weighs nothing. */
     static final int EMPTY = 0;
 
-    private static final LabelSet NONE = new LabelSet(ByteString.EMPTY, new byte[0]);
-
-    private final List<LabelSet> sets = new ArrayList<>(List.of(NONE));
-    private final Map<ByteString, Integer> numbers = new HashMap<>();
+    private final IdIndex index;
     private final BitSet unused = new BitSet();
+    private byte[][] sets = {LabelSet.EMPTY.bytes};
     private int[] holders = new int[1];
+    private int numbers = 1;
+    private int firstUnused;
+    private long heldBytes;
+    private long indexedBytes;
+    private long weight;
 
-    private static final class LabelSet {
-        final ByteString labels;
-        final byte[] tags;
-
-        LabelSet(ByteString labels, byte[] tags) {
-            this.labels = labels;
-            this.tags = tags;
-        }
+    LabelSets(long hashSeed) {
+        index = new IdIndex(this, hashSeed);
+        index.add(EMPTY);
     }
 
-    ByteString labels(int number) {
-        return sets.get(number).labels;
+    LabelSet get(int number) {
+        return new LabelSet(sets[number]);
     }
 
-    boolean hasTags(int number, byte[] encodedTags, int offset, int length) {
-        byte[] tags = sets.get(number).tags;
-        return Arrays.equals(tags, 0, tags.length, encodedTags, offset, offset + length);
+    /** Reads both ends of a set's tags, if they have this length. */
+    int touch(int number, int tagsLength) {
+        byte[] set = sets[number];
+        return set[0] + set[Math.min(tagsLength, set.length - 1)];
     }
 
-    /** The part of the encoding that follows the tags. */
-    ByteString marks(int number) {
-        LabelSet set = sets.get(number);
-        return set.labels.substring(set.tags.length);
+    boolean hasOneHolder(int number) {
+        return number != EMPTY && holders[number] == 1;
+    }
+
+    /** How much the weight would change if one holder of that number had this set instead. */
+    long weightOfChange(int from, LabelSet to) {
+        int known = find(to);
+        return (known == IdIndex.ABSENT ? to.weight() : 0L)
+                - (known != from && hasOneHolder(from) ? get(from).weight() : 0);
     }
 
     /** Returns the set's number, which stays valid until it is released. */
-    int hold(ByteString labels) {
-        if (labels.isEmpty()) {
-            return EMPTY;
-        }
-        Integer known = numbers.get(labels);
-        int number = known != null ? known : add(labels);
+    int hold(LabelSet set) {
+        int known = find(set);
+        int number = known != IdIndex.ABSENT ? known : add(set);
         holders[number]++;
         return number;
     }
 
     void release(int number) {
         if (number != EMPTY && --holders[number] == 0) {
-            numbers.remove(labels(number));
-            sets.set(number, NONE);
+            count(get(number), -1);
+            index.remove(number);
+            sets[number] = LabelSet.EMPTY.bytes;
             unused.set(number);
+            firstUnused = Math.min(firstUnused, number);
         }
     }
 
     int distinct() {
-        return numbers.size();
+        return numbers - 1 - unused.cardinality();
     }
 
-    /** By number. */
-    List<ByteString> all() {
-        return sets.stream().map(set -> set.labels).toList();
+    long heldBytes() {
+        return heldBytes;
     }
 
-    private int add(ByteString labels) {
-        Member member = Labels.decode(labels);
-        // The set holds its own bytes, so that it pins no larger buffer.
-        var set = new LabelSet(
-                Labels.encode(member.getTagsList(), member.getMarksList()),
-                Labels.encodeTags(member.getTagsList()).toByteArray());
-        Malformed.unless(set.labels.equals(labels), "a set of labels is not in order");
-        int number = unused.nextSetBit(0);
+    long indexedBytes() {
+        return indexedBytes;
+    }
+
+    long weight() {
+        return weight;
+    }
+
+    /** The bytes of each {@link LabelSet}, by number. */
+    byte[][] all() {
+        return Arrays.copyOf(sets, numbers);
+    }
+
+    @Override
+    public byte[] idBytes(int number) {
+        return sets[number];
+    }
+
+    @Override
+    public int idOffset(int number) {
+        return 0;
+    }
+
+    @Override
+    public int idLength(int number) {
+        return sets[number].length;
+    }
+
+    private int find(LabelSet set) {
+        return index.find(set.bytes, 0, set.bytes.length);
+    }
+
+    private int add(LabelSet set) {
+        int number = unused.nextSetBit(firstUnused);
         if (number < 0) {
-            number = sets.size();
-            sets.add(set);
-            if (number == holders.length) {
-                holders = Arrays.copyOf(holders, number * 2);
-            }
-        } else {
-            unused.clear(number);
-            sets.set(number, set);
+            number = numbers++;
         }
-        numbers.put(set.labels, number);
+        if (number == sets.length) {
+            sets = Arrays.copyOf(sets, 2 * number);
+            holders = Arrays.copyOf(holders, 2 * number);
+        }
+        unused.clear(number);
+        firstUnused = number + 1;
+        sets[number] = set.bytes;
+        index.add(number);
+        count(set, 1);
         return number;
+    }
+
+    private void count(LabelSet set, long sign) {
+        heldBytes += sign * set.heldBytes();
+        indexedBytes += sign * set.indexedBytes();
+        weight += sign * set.weight();
     }
 }

@@ -1,9 +1,11 @@
 package io.starling.cluster.ledger.table;
 
-import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.wire.TableSize;
+import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import java.util.BitSet;
 import java.util.Optional;
@@ -15,11 +17,13 @@ public final class Table implements ShardWatcher.Contents {
     /** How long after its removal or expiry an object's sequence number and tags are kept, at least. */
     public static final long TOMBSTONE_MICROS = TimeUnit.DAYS.toMicros(30);
 
-    private static final int CLAIMS_FREED_AT_ONCE = 256;
+    /** One write to forget looks at this many slots, which takes well under a millisecond. */
+    private static final int PART_SLOTS = 8 * Pages.PAGE_SLOTS;
 
+    final int shard;
     final Pages pages = new Pages();
     final IdIndex index;
-    final LabelSets labelSets = new LabelSets();
+    final LabelSets labelSets;
     final Claims claims;
     final BitSet freeSlots = new BitSet();
     int slots;
@@ -28,12 +32,13 @@ public final class Table implements ShardWatcher.Contents {
     long applied;
     long snapshot;
 
-    private final int shard;
+    private final MarkExpiry markExpiry = new MarkExpiry();
 
     /** The seed has no effect that can be seen from outside. */
     public Table(int shard, long hashSeed) {
         this.shard = shard;
         this.index = new IdIndex(pages, hashSeed);
+        this.labelSets = new LabelSets(hashSeed);
         this.claims = new Claims(hashSeed);
     }
 
@@ -42,7 +47,7 @@ public final class Table implements ShardWatcher.Contents {
         return applied;
     }
 
-    /** The snapshot that applied the last entry, or 0. */
+    /** The last snapshot that applied an entry or expired a mark, or 0. */
     public long snapshot() {
         return snapshot;
     }
@@ -51,22 +56,40 @@ public final class Table implements ShardWatcher.Contents {
         return ids;
     }
 
-    /** Roughly the size of an image. */
+    /** Roughly what an image holds. */
     public long bytes() {
-        return (long) slots * Pages.RECORD_BYTES + claims.bytes();
+        return usedPageBytes() + labelSets.heldBytes() + claims.bytes();
+    }
+
+    public TableSize size() {
+        long spare = pages.bytes() - usedPageBytes();
+        return TableSize.newBuilder()
+                .setHeld(bytes() + spare + index.bytes() + claims.indexBytes() + markExpiry.bytes())
+                .setSpare(spare)
+                .setIndexed((long) ids * IndexBytes.OBJECT + labelSets.indexedBytes())
+                .setWeight(weight())
+                .build();
     }
 
     /** The object, if it is present at this snapshot, which is no earlier than {@link #snapshot}. */
     public Optional<StoredObject> present(byte[] id, long atSnapshot) {
         int slot = index.find(id, 0, id.length);
-        return slot != IdIndex.ABSENT && pages.isPresent(slot, atSnapshot)
-                ? Optional.of(pages.stored(slot, labels(slot)))
+        return slot != IdIndex.ABSENT && pages.record(slot).isPresent(atSnapshot)
+                ? Optional.of(new LabelDraft(labels(slot))
+                        .at(atSnapshot)
+                        .addTo(pages.record(slot).stored()))
                 : Optional.empty();
     }
 
-    /** Frees some of the claims that have expired by this committed snapshot. */
-    public void freeClaims(long committedSnapshot) {
-        claims.free(committedSnapshot, CLAIMS_FREED_AT_ONCE);
+    /**
+     * Expires the marks and keys that are due by a committed snapshot, up to which no further entry applies. The table
+     * comes out the same whichever earlier snapshots it was told of. The watcher must hear of this one next.
+     */
+    public void reach(long committed, @Nullable ShardWatcher watcher) {
+        claims.free(committed);
+        if (markExpiry.expire(this, committed, watcher)) {
+            snapshot = committed;
+        }
     }
 
     /** Copies the table, at about the speed of memory. */
@@ -86,18 +109,19 @@ public final class Table implements ShardWatcher.Contents {
 
     @Override
     public int lonE7(int slot, long atSnapshot) {
-        return pages.isPresent(slot, atSnapshot) ? pages.getInt(slot, Pages.LON) : ABSENT;
+        ObjectRecord record = pages.record(slot);
+        return record.isPresent(atSnapshot) ? record.lonE7() : ABSENT;
     }
 
     @Override
     public int latE7(int slot) {
-        return pages.getInt(slot, Pages.LAT);
+        return pages.record(slot).latE7();
     }
 
     @Override
     public void readReport(int slot, ObjectState into) {
         into.key = key(slot);
-        pages.readReport(slot, into);
+        pages.record(slot).readReport(into);
     }
 
     @Override
@@ -105,61 +129,101 @@ public final class Table implements ShardWatcher.Contents {
         into.idBytes = pages.idBytes(slot);
         into.idOffset = pages.idOffset(slot);
         into.idLength = pages.idLength(slot);
-        into.labels = labels(slot);
+        into.labels = labels(slot).shown();
     }
 
     int key(int slot) {
         return slot * Shards.COUNT + shard;
     }
 
-    /** Gives a new id the lowest free slot. */
-    int add(byte[] id, int offset, int length) {
+    /** What a row's room limits. See {@link Growth}. */
+    long weight() {
+        return (long) ids * Growth.ID_WEIGHT + labelSets.weight() + claims.weight();
+    }
+
+    /** Gives the row's id the lowest free slot, if none was found for it. */
+    int slotFor(int found, Row row, byte[] bytes) {
+        if (found != IdIndex.ABSENT) {
+            return found;
+        }
         int slot = freeSlots.nextSetBit(0);
         if (slot < 0) {
             slot = slots++;
         } else {
             freeSlots.clear(slot);
         }
-        pages.occupy(slot, id, offset, length);
+        pages.occupy(slot, bytes, row.idOffset, row.idLength);
         index.add(slot);
         ids++;
         return slot;
     }
 
-    ByteString labels(int slot) {
-        return labelSets.labels(pages.getInt(slot, Pages.LABELS));
+    /** This and {@link #labels} also take {@link IdIndex#ABSENT}. */
+    boolean isPresent(int found) {
+        return found != IdIndex.ABSENT && pages.record(found).isPresent(snapshot);
     }
 
-    /** Returns whether that changed them. */
-    boolean setLabels(int slot, ByteString labels) {
-        int before = pages.getInt(slot, Pages.LABELS);
-        int after = labelSets.hold(labels);
-        labelSets.release(before);
-        pages.setInt(slot, Pages.LABELS, after);
-        return after != before;
+    LabelSet labels(int found) {
+        return labelSets.get(
+                found == IdIndex.ABSENT ? LabelSets.EMPTY : pages.record(found).labels());
     }
 
-    /** Looks at the next slots in turn, and frees those whose object has long been gone and has no marks. */
-    void sweep(int count) {
-        for (int i = Math.min(count, slots); i > 0; i--) {
-            sweepSlot = sweepSlot + 1 < slots ? sweepSlot + 1 : 0;
-            int labels = pages.getInt(sweepSlot, Pages.LABELS);
-            if (isLongGone(sweepSlot) && labelSets.marks(labels).isEmpty()) {
-                labelSets.release(labels);
-                index.remove(sweepSlot);
-                pages.free(sweepSlot);
-                freeSlots.set(sweepSlot);
-                ids--;
-            }
+    /** Returns whether that changed the tags or the marks. */
+    boolean setLabels(int slot, LabelSet after) {
+        ObjectRecord record = pages.record(slot);
+        int number = record.labels();
+        LabelSet before = labelSets.get(number);
+        record.setLabels(labelSets.hold(after));
+        labelSets.release(number);
+        markExpiry.onChange(slot, before, after);
+        return !after.showsTheSameAs(before);
+    }
+
+    /** Sets the labels of an object that stays where it is, and tells the watcher if that shows at this time. */
+    void relabel(int slot, LabelSet after, long micros, @Nullable ShardWatcher watcher) {
+        ObjectRecord record = pages.record(slot);
+        if (setLabels(slot, after) && watcher != null && record.isPresent(micros)) {
+            watcher.placed(key(slot), true, true, record.lonE7(), record.latE7());
         }
     }
 
-    private boolean isLongGone(int slot) {
-        return switch (pages.state(slot)) {
-            case Pages.UNREPORTED -> true;
-            case Pages.REMOVED -> pages.getLong(slot, Pages.REPORTED) < snapshot - TOMBSTONE_MICROS;
-            case Pages.PLACED -> pages.getLong(slot, Pages.EXPIRES) < snapshot - TOMBSTONE_MICROS;
-            default -> false;
-        };
+    /** Looks at the next slots in turn, and frees those whose object has long been gone. */
+    void sweep(int count) {
+        for (int i = Math.min(count, slots); i > 0; i--) {
+            sweepSlot = sweepSlot + 1 < slots ? sweepSlot + 1 : 0;
+            freeIfGone(sweepSlot, snapshot - TOMBSTONE_MICROS);
+        }
+    }
+
+    /** Frees the slots of one part whose object has been gone since before that time. Returns whether it exists. */
+    boolean forget(long part, long goneBefore) {
+        for (long slot = part * PART_SLOTS; slot < Math.min(slots, (part + 1) * PART_SLOTS); slot++) {
+            freeIfGone((int) slot, goneBefore);
+        }
+        return part * PART_SLOTS < slots;
+    }
+
+    private long usedPageBytes() {
+        return pages.bytes() * ids / Math.max(1, pages.heldSlots());
+    }
+
+    /** An id with marks stays, since they are another service's data. */
+    private void freeIfGone(int slot, long goneBefore) {
+        ObjectRecord record = pages.record(slot);
+        if (record.goneSince() >= goneBefore
+                || labels(slot).hasMarks()
+                || labels(slot).keptFrom() >= goneBefore) {
+            return;
+        }
+        labelSets.release(record.labels());
+        index.remove(slot);
+        pages.free(slot);
+        freeSlots.set(slot);
+        ids--;
+        int first = slot - slot % Pages.PAGE_SLOTS;
+        int end = Math.min(slots, first + Pages.PAGE_SLOTS);
+        if (freeSlots.nextClearBit(first) >= end) {
+            pages.release(slot / Pages.PAGE_SLOTS);
+        }
     }
 }

@@ -1,14 +1,11 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageHead;
 import io.starling.cluster.wire.ImageLabels;
-import io.starling.cluster.wire.ImagePage;
 import io.starling.cluster.wire.ImagePart;
-import io.starling.model.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +17,7 @@ public final class TableImage {
 
     private final ImageHead head;
     private final Pages pages;
-    private final List<ByteString> labels;
+    private final byte[][] labels;
     private final List<ByteString> claims;
 
     TableImage(Table table, @Nullable TableImage spent) {
@@ -39,11 +36,14 @@ public final class TableImage {
         return head.getSlots();
     }
 
-    /** All that is held of the slot's id, unless the slot is free. */
-    public Optional<StoredObject> stored(int slot) {
-        return pages.state(slot) == Pages.FREE
+    /** All that is held of the slot's id at this snapshot, up to which no entry applied, unless the slot is free. */
+    public Optional<StoredObject> stored(int slot, long snapshot) {
+        ObjectRecord record = pages.record(slot);
+        return record.state() == ObjectRecord.FREE
                 ? Optional.empty()
-                : Optional.of(pages.stored(slot, labels.get(pages.getInt(slot, Pages.LABELS))));
+                : Optional.of(new LabelDraft(new LabelSet(labels[record.labels()]))
+                        .at(snapshot)
+                        .addTo(record.stored()));
     }
 
     public int keyRuns() {
@@ -57,18 +57,15 @@ public final class TableImage {
 
     public List<ImagePart> parts() {
         List<ImagePart> parts = new ArrayList<>();
-        for (int from = 0; from < labels.size(); from += LABELS_PER_PART) {
-            List<ByteString> run = labels.subList(from, Math.min(labels.size(), from + LABELS_PER_PART));
-            parts.add(ImagePart.newBuilder()
-                    .setLabels(ImageLabels.newBuilder().addAllSets(run))
-                    .build());
+        for (int from = 0; from < labels.length; from += LABELS_PER_PART) {
+            var run = ImageLabels.newBuilder();
+            for (int number = from; number < Math.min(labels.length, from + LABELS_PER_PART); number++) {
+                run.addSets(new LabelSet(labels[number]).encoded());
+            }
+            parts.add(ImagePart.newBuilder().setLabels(run).build());
         }
         for (int page = 0; page < pages.pageCount(); page++) {
-            parts.add(ImagePart.newBuilder()
-                    .setPage(ImagePage.newBuilder()
-                            .setRecords(UnsafeByteOperations.unsafeWrap(pages.records(page)))
-                            .setLongIds(UnsafeByteOperations.unsafeWrap(pages.longIds(page))))
-                    .build());
+            parts.add(ImagePart.newBuilder().setPage(pages.image(page)).build());
         }
         claims.forEach(run ->
                 parts.add(ImagePart.newBuilder().setClaims(Claims.decode(run)).build()));
@@ -90,11 +87,11 @@ public final class TableImage {
         ImageHead head = parts.get(0).getHead();
         Malformed.unless(head.getParts() == parts.size() - 1, "the image is not whole");
         Table table = new Table(shard, hashSeed);
-        List<ByteString> labels = new ArrayList<>();
+        List<LabelSet> labels = new ArrayList<>();
         for (ImagePart part : parts) {
-            labels.addAll(part.getLabels().getSetsList());
+            part.getLabels().getSetsList().forEach(set -> labels.add(LabelSet.of(set)));
             if (part.hasPage()) {
-                loadPage(table.pages, part.getPage());
+                table.pages.load(part.getPage());
             }
             part.getClaims().getClaimsList().forEach(table.claims::load);
         }
@@ -113,33 +110,22 @@ public final class TableImage {
         return table;
     }
 
-    private static void loadPage(Pages pages, ImagePage page) {
-        int longIdsBytes = page.getLongIds().size();
-        Malformed.unless(
-                page.getRecords().size() == Pages.PAGE_BYTES
-                        && (longIdsBytes == 0 || longIdsBytes == Pages.LONG_IDS_BYTES),
-                "a page has a wrong size");
-        pages.addPage(page.getRecords().toByteArray(), page.getLongIds().toByteArray());
-    }
-
-    private static void loadSlot(Table table, int slot, List<ByteString> labels) {
-        Pages pages = table.pages;
-        int labelsNumber = pages.getInt(slot, Pages.LABELS);
-        if (pages.state(slot) == Pages.FREE && labelsNumber == LabelSets.EMPTY) {
+    private static void loadSlot(Table table, int slot, List<LabelSet> labels) {
+        ObjectRecord record = table.pages.record(slot);
+        int number = record.labels();
+        if (record.state() == ObjectRecord.FREE && number == LabelSets.EMPTY) {
             table.freeSlots.set(slot);
             return;
         }
-        int idLength = pages.idLength(slot);
         Malformed.unless(
-                pages.state(slot) > Pages.FREE
-                        && pages.state(slot) <= Pages.PLACED
-                        && idLength >= 1
-                        && idLength <= Limits.ID_BYTES
-                        && pages.idBytes(slot).length > 0
-                        && labelsNumber >= 0
-                        && labelsNumber < labels.size(),
+                record.state() > ObjectRecord.FREE
+                        && record.state() <= ObjectRecord.PLACED
+                        && table.pages.isSound(slot)
+                        && number >= 0
+                        && number < labels.size(),
                 "a record is out of range");
-        pages.setInt(slot, Pages.LABELS, table.labelSets.hold(labels.get(labelsNumber)));
+        record.setLabels(LabelSets.EMPTY);
+        table.setLabels(slot, labels.get(number));
         table.index.add(slot);
         table.ids++;
     }

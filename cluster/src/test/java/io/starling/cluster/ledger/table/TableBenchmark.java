@@ -1,94 +1,182 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
-import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Times packing, applying and copying on one node's share of the full load: 38 tables of 62,500 ids. Run by hand. */
+/**
+ * Times packing and applying at the full load: 64 tables of 62,500 ids, and a cut of 20 ms from five writers. The
+ * caches are emptied before each cut, as a node's other threads would. Run by hand, with the names of some fleets.
+ */
 final class TableBenchmark {
-    private static final int TABLES = 38;
+    private static final int TABLES = 64;
     private static final int IDS = 62_500;
-    private static final int ENTRY_ROWS = 25;
-    private static final int STEP_ENTRIES = 16;
-    private static final int ENTRIES = 40_000;
+    private static final int WRITERS = 5;
+    private static final int ENTRY_ROWS = 125;
+    private static final int CUT_ROWS = TABLES * WRITERS * ENTRY_ROWS;
+    private static final int CUTS = 200;
 
-    private TableBenchmark() {}
+    private static final Map<String, Fleet> FLEETS = new TreeMap<>(Map.of(
+            "rush", new Fleet(36, 1, false, true),
+            "no-speed", new Fleet(36, 1, false, false),
+            "long-ids", new Fleet(64, 1, false, true),
+            "few-sets", new Fleet(64, 1, true, true),
+            "many-sets", new Fleet(64, 5_000, true, true),
+            "own-sets", new Fleet(64, IDS, true, true)));
+
+    /** Ids have 20 bytes or more. Each of the families has 1 to 8 tags, and one report in 100 changes one of them. */
+    private record Fleet(int longestId, int families, boolean alwaysTags, boolean speeds) {}
+
+    private final Fleet fleet;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final boolean[][] free = new boolean[TABLES][IDS];
+    private final RowWriter writer = new RowWriter(ENTRY_ROWS);
+    private final WriteFields fields = new WriteFields();
+    private final Applier applier = new Applier(new Changes());
+    private final List<Table> tables =
+            IntStream.range(0, TABLES).mapToObj(i -> new Table(i, i)).toList();
+    private final long[] otherWork = new long[12 << 20];
+    private long snapshot = 1_800_000_000_000_000L;
+    private long seq;
+    private long packNanos;
+
+    private TableBenchmark(Fleet fleet) {
+        this.fleet = fleet;
+    }
 
     public static void main(String[] args) {
-        var random = new SplittableRandom(1);
-        var applier = new Applier(null);
-        List<Table> tables =
-                IntStream.range(0, TABLES).mapToObj(i -> new Table(i, i)).toList();
-        for (Table table : tables) {
-            applier.apply(
-                    table,
-                    List.of(pack(IntStream.range(0, IDS)
-                            .mapToObj(id -> update(id, 0))
-                            .toList())),
-                    1,
-                    exceptions -> {});
-        }
-        int seq = 0;
-        for (int round = 0; round < 6; round++) {
-            List<ByteString> entries = new ArrayList<>();
-            long packNanos = 0;
-            for (int i = 0; i < ENTRIES; i++) {
-                int next = ++seq;
-                List<Write> writes = random.ints(ENTRY_ROWS, 0, IDS)
-                        .mapToObj(id -> update(id, next))
-                        .toList();
-                long before = System.nanoTime();
-                entries.add(pack(writes));
-                packNanos += System.nanoTime() - before;
-            }
-            long start = cpuNanos();
-            for (int i = 0; i < ENTRIES; i += STEP_ENTRIES) {
-                applier.apply(
-                        tables.get(i / STEP_ENTRIES % TABLES),
-                        entries.subList(i, i + STEP_ENTRIES),
-                        seq,
-                        exceptions -> {});
-            }
-            long applied = cpuNanos();
-            int slots = tables.stream().mapToInt(table -> table.image().slots()).sum();
-            System.out.printf(
-                    "pack %d ns and %d bytes a row, apply %d ns a row, image %d us a table of %d ids%n",
-                    packNanos / (ENTRIES * ENTRY_ROWS),
-                    entries.get(0).size() / ENTRY_ROWS,
-                    (applied - start) / (ENTRIES * ENTRY_ROWS),
-                    (cpuNanos() - applied) / TABLES / 1000,
-                    slots / TABLES);
+        for (String name : args.length > 0 ? List.of(args) : FLEETS.keySet()) {
+            System.out.println(name + ": " + new TableBenchmark(FLEETS.get(name)).run());
         }
     }
 
-    private static long cpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    private String run() {
+        long heapBefore = heapBytes();
+        for (int first = 0; first < IDS; first += ENTRY_ROWS) {
+            for (int shard = 0; shard < TABLES; shard++) {
+                List<ByteString> entry = List.of(pack(shard, IntStream.range(first, first + ENTRY_ROWS)));
+                applier.apply(tables.get(shard), entry, snapshot, exceptions -> {});
+            }
+        }
+        long heap = heapBytes() - heapBefore;
+        long[] pack = new long[CUTS];
+        long[] apply = new long[CUTS];
+        for (int cut = 0; cut < CUTS; cut++) {
+            packNanos = 0;
+            apply[cut] = timeCut();
+            pack[cut] = packNanos;
+        }
+        long start = System.nanoTime();
+        tables.forEach(Table::image);
+        long imageMicros = (System.nanoTime() - start) / TABLES / 1000;
+        Arrays.sort(pack);
+        Arrays.sort(apply);
+        return "pack %d, apply %d ns a row (quartiles %d and %d); %d bytes an id; image %d us a table"
+                .formatted(
+                        pack[CUTS / 2] / CUT_ROWS,
+                        apply[CUTS / 2] / CUT_ROWS,
+                        apply[CUTS / 4] / CUT_ROWS,
+                        apply[CUTS * 3 / 4] / CUT_ROWS,
+                        heap / TABLES / IDS,
+                        imageMicros);
     }
 
-    private static Write update(int id, int seq) {
-        var write = Write.newBuilder()
-                .setId("vehicle-0000-00" + "0".repeat(id % 17) + id)
-                .setSeq(seq);
-        write.setLon(13.4).setLat(52.5).setSpeed(10).setHeading(90).setTtlSeconds(30);
-        if (seq % 100 == 0) {
-            write.setTags(Tags.newBuilder().addValues((id + seq) % 3 == 0 ? "free" : "busy"));
+    private long timeCut() {
+        snapshot += 20_000;
+        List<List<ByteString>> steps = new ArrayList<>();
+        for (int shard = 0; shard < TABLES; shard++) {
+            int own = shard;
+            steps.add(Stream.generate(() -> pack(own, random.ints(ENTRY_ROWS, 0, IDS)))
+                    .limit(WRITERS)
+                    .toList());
+        }
+        for (int i = 0; i < otherWork.length; i += 8) {
+            otherWork[i]++;
+        }
+        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        for (int shard = 0; shard < TABLES; shard++) {
+            applier.apply(tables.get(shard), steps.get(shard), snapshot, exceptions -> {});
+        }
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+    }
+
+    private ByteString pack(int shard, IntStream ids) {
+        byte[][] writes = ids.mapToObj(id -> update(shard, id).toByteArray()).toArray(byte[][]::new);
+        long start = System.nanoTime();
+        writer.clear();
+        for (byte[] write : writes) {
+            WriteRules.check(fields.read(write, 0, write.length));
+            writer.add(fields);
+        }
+        packNanos += System.nanoTime() - start;
+        return ByteString.copyFrom(writer.bytes(), 0, writer.size());
+    }
+
+    private Write update(int shard, int id) {
+        String name = "vehicle-of-a-" + (1_000_000 + id) + "x".repeat(id % (fleet.longestId - 19));
+        var write = Write.newBuilder().setId(name).setSeq(++seq).setTtlSeconds(30);
+        write.setLon(13.4 + random.nextDouble(1e-4)).setLat(52.5 + random.nextDouble(1e-4));
+        if (fleet.speeds) {
+            write.setSpeed(random.nextInt(30)).setHeading(random.nextInt(360));
+        }
+        boolean changes = random.nextInt(100) == 0;
+        free[shard][id] ^= changes;
+        if (changes || fleet.alwaysTags || seq <= TABLES * IDS) {
+            var tags = write.getTagsBuilder().addValues(free[shard][id] ? "free" : "busy");
+            int family = id % fleet.families;
+            for (int tag = fleet.families == 1 ? 0 : 1 + family % 7; tag > 0; tag--) {
+                tags.addValues(tag == 1 ? "fleet:" + family : "kind-" + tag + ":" + family % (3 * tag));
+            }
         }
         return write.build();
     }
 
-    private static ByteString pack(List<Write> writes) {
-        var writer = new RowWriter(writes.size());
-        for (Write write : writes) {
-            WriteRules.check(write);
-            writer.add(write);
+    private static long heapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+
+    /** Notes each change in a ring, as the feeds do. */
+    private static final class Changes implements ShardWatcher {
+        private final int[] ring = new int[3 << 22];
+        private int at;
+
+        @Override
+        public void placed(int key, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
+            ring[at] = key << 2 | (labelsChanged ? 2 : 0) | (wasPresent ? 1 : 0);
+            ring[at + 1] = oldLonE7;
+            ring[at + 2] = oldLatE7;
+            at = at + 3 == ring.length ? 0 : at + 3;
         }
-        return ByteString.copyFrom(writer.bytes(), 0, writer.size());
+
+        @Override
+        public void removed(int key, int oldLonE7, int oldLatE7) {}
+
+        @Override
+        public void opened(int shard, Contents contents, long snapshot) {}
+
+        @Override
+        public void closed(int shard) {}
+
+        @Override
+        public void reached(int shard, long snapshot) {}
+
+        @Override
+        public void passed(int shard, long micros) {}
+
+        @Override
+        public void flush() {}
     }
 }

@@ -85,8 +85,8 @@ final class WriteCall extends RepliedCall<Writes> {
 
     @Override
     void start(Writes request) {
-        if (!roles.contains(Role.ADMIN) && request.mentions(Write.Op.RESTORE)) {
-            fail(Status.PERMISSION_DENIED, "RESTORE: " + Authority.denial(roles, Role.ADMIN));
+        if (!roles.contains(Role.ADMIN) && (request.mentions(Write.Op.RESTORE) || request.mentions(Write.Op.FORGET))) {
+            fail(Status.PERMISSION_DENIED, "RESTORE and FORGET: " + Authority.denial(roles, Role.ADMIN));
         } else {
             writes.write(request, arrival(), expectReply(request.count() + REQUEST_WEIGHT));
         }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the operations of {@code /v1/write}, {@code /v1/watch} and trace files. */
 public final class Lines {
     private static final String[] UPDATE_NAMES = {
-        "id", "epoch", "seq", "lon", "lat", "speed", "heading", "tags", "ttlSeconds"
+        "id", "epoch", "seq", "lon", "lat", "speed", "heading", "tags", "ttlSeconds", "fixTime"
     };
     private static final String[] OTHER_NAMES = {
         "op", "at", "add", "drop", "if", "key", "query", "version", "moves", "changes", "token"
@@ -30,7 +30,7 @@ public final class Lines {
     private enum Op {
         UPDATE(ALL.setOf(UPDATE_NAMES), ALL.setOf("id", "seq", "lon", "lat")),
         REMOVE(ALL.setOf("id", "epoch", "seq"), ALL.setOf("id", "seq")),
-        MARK(ALL.setOf("id", "add", "drop", "if", "key"), ALL.setOf("id", "key")),
+        MARK(ALL.setOf("id", "add", "drop", "if", "key", "ttlSeconds"), ALL.setOf("id", "key")),
         WATCH(ALL.setOf("query", "version", "moves", "changes") | ALL.setOf(QueryReader.NAMES), ALL.bit("query")),
         UNWATCH(ALL.bit("query"), ALL.bit("query")),
         PING(ALL.bit("token"), ALL.bit("token"));
@@ -132,6 +132,7 @@ public final class Lines {
             case "speed" -> write.setSpeed(in.number());
             case "heading" -> write.setHeading(in.number());
             case "ttlSeconds" -> write.setTtlSeconds(in.number());
+            case "fixTime" -> write.setFixTime((long) Math.floor(in.number()));
             case "tags" -> write.setTags(Tags.newBuilder().addAllValues(in.texts(Limits.TAGS)));
             case "add" -> write.getMarkBuilder().addAllAdd(in.texts(Limits.TAGS));
             case "drop" -> write.getMarkBuilder().addAllDrop(in.texts(Limits.TAGS));

@@ -171,7 +171,15 @@ public final class ResultWriter {
         }
         texts("tags", object.getTagsList());
         texts("marks", object.getMarksList());
-        json.writeNumberField("ageMs", MemberJson.ageMs(object.getReported(), reply.getSnapshot()));
+        if (object.getMarkExpiresCount() > 0) {
+            json.writeObjectFieldStart("markExpires");
+            for (var mark : object.getMarkExpiresMap().entrySet()) {
+                json.writeNumberField(mark.getKey(), mark.getValue());
+            }
+            json.writeEndObject();
+        }
+        long taken = object.hasFixTime() ? object.getFixTime() * 1000 : object.getReported();
+        json.writeNumberField("ageMs", MemberJson.ageMs(taken, reply.getSnapshot()));
         if (object.getExpires() != 0) {
             json.writeNumberField("expires", object.getExpires());
         }

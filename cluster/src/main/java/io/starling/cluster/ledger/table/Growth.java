@@ -1,0 +1,60 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.Row;
+
+/**
+ * Decides whether a table has room for what a row would add. Only the log decides, so every copy agrees.
+ *
+ * <p>A thing's weight is about the most bytes that it takes in a table and a region together. A replay must refuse the
+ * same rows again, so these numbers are part of the disk format, and do not follow the structures.
+ */
+final class Growth {
+    static final int ID_WEIGHT = 330;
+
+    /** About one tag more in a set. */
+    private static final int SLIGHT_BYTES = 256;
+
+    /** What keeps the present fleet working may pass the ceiling by this part of it. */
+    private static final int OVERDRAFT_PARTS = 8;
+
+    private Growth() {}
+
+    static int weightOfKey(int nameBytes) {
+        return 40 + nameBytes;
+    }
+
+    /** As if no other set had any of its labels. */
+    static int weightOfSet(int encodedBytes, int labels) {
+        return 220 + 3 * encodedBytes + 210 * labels;
+    }
+
+    static boolean allowsId(Row row) {
+        return Room.allowsNewIds(row.room);
+    }
+
+    /** For a row that leaves its id with these labels, and adds a key of this weight. */
+    static boolean allows(Table table, int found, Row row, LabelSet labels, int keyWeight) {
+        if (found == IdIndex.ABSENT) {
+            long added = ID_WEIGHT + table.labelSets.weightOfChange(LabelSets.EMPTY, labels) + keyWeight;
+            return allowsId(row) && fits(table, row, added, false);
+        }
+        int before = table.pages.record(found).labels();
+        long added = table.labelSets.weightOfChange(before, labels) + keyWeight;
+        return fits(table, row, added, keyWeight == 0 && added <= SLIGHT_BYTES && table.labelSets.hasOneHolder(before));
+    }
+
+    static boolean allowsKey(Table table, Row row, int keyWeight) {
+        return fits(table, row, keyWeight, false);
+    }
+
+    /** For a mark that only takes marks away. Otherwise a full cluster would keep its drivers claimed. */
+    static boolean allowsRelease(Table table, Row row, int keyWeight) {
+        return fits(table, row, keyWeight, true);
+    }
+
+    private static boolean fits(Table table, Row row, long added, boolean mayOverdraw) {
+        long ceiling = Room.ceilingBytes(row.room);
+        return added <= 0 || table.weight() + added - (mayOverdraw ? ceiling / OVERDRAFT_PARTS : 0) <= ceiling;
+    }
+}

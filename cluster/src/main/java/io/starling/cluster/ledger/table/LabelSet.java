@@ -1,0 +1,143 @@
+package io.starling.cluster.ledger.table;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import io.starling.api.Cursor;
+import io.starling.api.Fields;
+import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.wire.LabelRecord;
+import io.starling.model.IndexBytes;
+import io.starling.model.ObjectState;
+import io.starling.model.Utf8;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A view of an encoded {@link LabelRecord} behind a short head, in an array that never changes. */
+final class LabelSet {
+    // The head: where the tags end, where the marks end, and how many of both there are.
+    private static final int TAGS_END = 0;
+    private static final int MARKS_END = 2;
+    private static final int COUNT = 4;
+    private static final int HEAD = 6;
+
+    /** An array's own head, and the set's places in {@link LabelSets}. */
+    private static final int OVERHEAD_BYTES = 48;
+
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
+    static final LabelSet EMPTY = of(ByteString.EMPTY);
+
+    final byte[] bytes;
+
+    LabelSet(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    /** @throws Malformed if the bytes are no record */
+    static LabelSet of(ByteString encoded) {
+        byte[] bytes = new byte[HEAD + encoded.size()];
+        encoded.copyTo(bytes, HEAD);
+        return withHead(bytes);
+    }
+
+    /** @throws Malformed if the bytes are not just tags */
+    LabelSet withTags(byte[] tags, int offset, int length) {
+        int rest = bytes.length - head(TAGS_END);
+        byte[] joined = new byte[HEAD + length + rest];
+        System.arraycopy(tags, offset, joined, HEAD, length);
+        System.arraycopy(bytes, head(TAGS_END), joined, HEAD + length, rest);
+        LabelSet set = withHead(joined);
+        Malformed.unless(set.head(TAGS_END) == HEAD + length, "a report has more than tags");
+        return set;
+    }
+
+    boolean hasTags(byte[] tags, int offset, int length) {
+        return head(TAGS_END) == HEAD + length && Ids.equal(bytes, HEAD, tags, offset, length);
+    }
+
+    boolean hasMarks() {
+        return head(MARKS_END) > head(TAGS_END);
+    }
+
+    ByteString encoded() {
+        return UnsafeByteOperations.unsafeWrap(bytes, HEAD, bytes.length - HEAD);
+    }
+
+    /** The tags and marks, as regions get them. */
+    ByteString shown() {
+        return UnsafeByteOperations.unsafeWrap(bytes, HEAD, head(MARKS_END) - HEAD);
+    }
+
+    boolean showsTheSameAs(LabelSet other) {
+        return Arrays.equals(bytes, HEAD, head(MARKS_END), other.bytes, HEAD, other.head(MARKS_END));
+    }
+
+    /** When the first of its marks expires, or {@link ObjectState#NEVER}. */
+    long due() {
+        return least(LabelRecord.MARK_EXPIRES_FIELD_NUMBER, ObjectState.NEVER);
+    }
+
+    long keptFrom() {
+        return least(LabelRecord.KEPT_FROM_FIELD_NUMBER, Long.MIN_VALUE);
+    }
+
+    int heldBytes() {
+        return OVERHEAD_BYTES + bytes.length;
+    }
+
+    /** What it takes in a region, if it has about one label that no other set has. */
+    int indexedBytes() {
+        int shown = head(MARKS_END) - HEAD;
+        return IndexBytes.ofSet(shown, head(COUNT)) + IndexBytes.ofLabels(shown, Math.min(1, head(COUNT)));
+    }
+
+    int weight() {
+        return Growth.weightOfSet(bytes.length - HEAD, head(COUNT));
+    }
+
+    private int head(int field) {
+        return (char) CHAR.get(bytes, field);
+    }
+
+    private long least(int number, long ifAbsent) {
+        long least = ifAbsent;
+        for (var field = new Fields(bytes, head(MARKS_END), bytes.length); field.next(); ) {
+            if (field.number() == number) {
+                least = least == ifAbsent ? field.value() : Math.min(least, field.value());
+            }
+        }
+        return least;
+    }
+
+    private static LabelSet withHead(byte[] bytes) {
+        Malformed.unless(bytes.length <= Character.MAX_VALUE, "a set of labels is too long");
+        int tagsEnd = HEAD;
+        int marksEnd = HEAD;
+        int count = 0;
+        try {
+            int previous = LabelRecord.TAGS_FIELD_NUMBER;
+            for (var field = new Fields(bytes, HEAD, bytes.length); field.next(); previous = field.number()) {
+                Malformed.unless(field.number() >= previous, "a set of labels is not in order");
+                if (field.number() <= LabelRecord.MARKS_FIELD_NUMBER) {
+                    Malformed.unless(
+                            field.type() == WireFormat.WIRETYPE_LENGTH_DELIMITED
+                                    && Utf8.isValid(bytes, field.start(), field.end()),
+                            "a label is no text");
+                    count++;
+                    marksEnd = field.end();
+                    tagsEnd = field.number() == LabelRecord.TAGS_FIELD_NUMBER ? marksEnd : tagsEnd;
+                }
+            }
+        } catch (Cursor.Broken e) {
+            throw new Malformed("a set of labels cannot be read", e);
+        }
+        CHAR.set(bytes, TAGS_END, (char) tagsEnd);
+        CHAR.set(bytes, MARKS_END, (char) marksEnd);
+        CHAR.set(bytes, COUNT, (char) count);
+        return new LabelSet(bytes);
+    }
+}

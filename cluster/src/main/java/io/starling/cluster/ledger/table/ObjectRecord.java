@@ -1,0 +1,200 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.model.ObjectState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+
+/** A view of one slot's bytes, valid until the table next gets an id. The layout is part of the disk format. */
+final class ObjectRecord {
+    // The states of a slot. An unreported object has only marks.
+    static final int FREE = 0;
+    static final int UNREPORTED = 1;
+    static final int REMOVED = 2;
+    static final int PLACED = 3;
+
+    // Offsets of the fields of eight bytes.
+    private static final int SEQ = 0;
+    private static final int EPOCH = 8;
+    private static final int APPLIED = 16;
+    private static final int EXPIRES = 24;
+
+    // Of four bytes.
+    private static final int LON = 32;
+    private static final int LAT = 36;
+    private static final int SPEED = 40;
+    private static final int HEADING = 44;
+    private static final int LABELS = 48;
+
+    // A byte each. The six bytes that follow hold the fix time plus one, or 0.
+    private static final int STATE = 52;
+    static final int ID_LENGTH = 53;
+
+    static final int ID = 60;
+
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    final byte[] page;
+    final int at;
+
+    ObjectRecord(byte[] page, int at) {
+        this.page = page;
+        this.at = at;
+    }
+
+    int state() {
+        return page[at + STATE];
+    }
+
+    int idLength() {
+        return page[at + ID_LENGTH];
+    }
+
+    boolean hasId(byte[] id, int offset, int length) {
+        return idLength() == length && Ids.equal(page, at + ID, id, offset, length);
+    }
+
+    long seq() {
+        return getLong(SEQ);
+    }
+
+    long epoch() {
+        return getLong(EPOCH);
+    }
+
+    /** The snapshot that applied the last report or removal. */
+    long applied() {
+        return getLong(APPLIED);
+    }
+
+    /** From when the last report's age counts. */
+    long taken() {
+        return fixTime() < 0 ? applied() : fixTime() * 1000;
+    }
+
+    int lonE7() {
+        return getInt(LON);
+    }
+
+    int latE7() {
+        return getInt(LAT);
+    }
+
+    /** As in {@link ObjectState#speedMicros}. */
+    int speedMicros() {
+        return getInt(SPEED);
+    }
+
+    /** The number of its set in {@link LabelSets}. */
+    int labels() {
+        return getInt(LABELS);
+    }
+
+    boolean isPresent(long snapshot) {
+        return state() == PLACED && getLong(EXPIRES) > snapshot;
+    }
+
+    /** Since when it has been absent. A report with an old fix time may have expired before it came. */
+    long goneSince() {
+        return switch (state()) {
+            case UNREPORTED -> Long.MIN_VALUE;
+            case REMOVED -> applied();
+            case PLACED -> Math.max(getLong(EXPIRES), fixTime() < 0 ? 0 : applied());
+            default -> ObjectState.NEVER;
+        };
+    }
+
+    /** Positive if that report is newer than the stored one, and 0 if it is the same. */
+    int compareTo(long otherEpoch, long otherSeq) {
+        if (state() == UNREPORTED) {
+            return 1;
+        }
+        return otherEpoch != epoch() ? Long.compare(otherEpoch, epoch()) : Long.compare(otherSeq, seq());
+    }
+
+    /** Gives a free slot to an unreported object without labels. */
+    void occupy(byte[] id, int offset, int length) {
+        page[at + STATE] = UNREPORTED;
+        page[at + ID_LENGTH] = (byte) length;
+        System.arraycopy(id, offset, page, at + ID, length);
+    }
+
+    void setLabels(int number) {
+        INT.set(page, at + LABELS, number);
+    }
+
+    void place(Row row, long applied, long expires) {
+        setOrder(row, applied, PLACED, row.fixTime * 1000 < applied ? row.fixTime + 1 : 0);
+        LONG.set(page, at + EXPIRES, expires);
+        INT.set(page, at + LON, row.lonE7);
+        INT.set(page, at + LAT, row.latE7);
+        INT.set(page, at + SPEED, row.speedMicros);
+        INT.set(page, at + HEADING, row.headingE7);
+    }
+
+    void unplace(Row row, long applied) {
+        setOrder(row, applied, REMOVED, 0);
+    }
+
+    void readReport(ObjectState into) {
+        into.seq = seq();
+        into.epoch = epoch();
+        into.reported = taken();
+        into.expires = getLong(EXPIRES);
+        into.lonE7 = lonE7();
+        into.latE7 = latE7();
+        into.speedMicros = speedMicros();
+        into.headingE7 = getInt(HEADING);
+    }
+
+    /** All but the labels. */
+    StoredObject.Builder stored() {
+        var stored = StoredObject.newBuilder().setId(new String(page, at + ID, idLength(), StandardCharsets.UTF_8));
+        if (state() >= REMOVED) {
+            stored.setSeq(seq()).setEpoch(epoch()).setReported(applied());
+        }
+        if (state() != PLACED) {
+            return stored;
+        }
+        if (speedMicros() >= 0) {
+            stored.setSpeedMicros(speedMicros());
+        } else {
+            stored.setDerivedSpeedMicros(~speedMicros());
+        }
+        if (getInt(HEADING) != ObjectState.NO_HEADING) {
+            stored.setHeadingE7(getInt(HEADING));
+        }
+        if (getLong(EXPIRES) != ObjectState.NEVER) {
+            stored.setExpires(getLong(EXPIRES));
+        }
+        if (fixTime() >= 0) {
+            stored.setFixTime(fixTime());
+        }
+        return stored.setPlaced(true).setLonE7(lonE7()).setLatE7(latE7());
+    }
+
+    /** Negative unless the report gave one that is earlier than its snapshot. */
+    private long fixTime() {
+        return (getLong(STATE) >>> 16) - 1;
+    }
+
+    private void setOrder(Row row, long applied, int state, long fixTimeField) {
+        LONG.set(page, at + SEQ, row.seq);
+        LONG.set(page, at + EPOCH, row.epoch);
+        LONG.set(page, at + APPLIED, applied);
+        LONG.set(page, at + STATE, fixTimeField << 16 | idLength() << 8 | state);
+    }
+
+    private long getLong(int field) {
+        return (long) LONG.get(page, at + field);
+    }
+
+    private int getInt(int field) {
+        return (int) INT.get(page, at + field);
+    }
+}

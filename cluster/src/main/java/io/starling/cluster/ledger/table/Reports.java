@@ -1,0 +1,125 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.wire.LabelRecord;
+import io.starling.model.Limits;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Sphere;
+import io.starling.model.geo.Trig;
+import org.jspecify.annotations.Nullable;
+
+/** What updates and removals mean. Each method takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
+final class Reports {
+    private static final LabelSet REMOVED = LabelSet.of(
+            LabelRecord.newBuilder().setDrops(LabelRecord.Drops.ALL).build().toByteString());
+    private static final double TURN_E7 = 3.6e9;
+
+    private final Outcomes outcomes;
+    private final @Nullable ShardWatcher watcher;
+
+    Reports(Outcomes outcomes, @Nullable ShardWatcher watcher) {
+        this.outcomes = outcomes;
+        this.watcher = watcher;
+    }
+
+    void update(Table table, int found, Row row, byte[] bytes) {
+        int slot = found;
+        boolean labelsChanged = false;
+        if (!isNewer(table, found, row)) {
+            return;
+        }
+        if (found == IdIndex.ABSENT
+                || (row.hasPayload && !table.labels(found).hasTags(bytes, row.payloadOffset, row.payloadLength))) {
+            slot = retag(table, found, row, bytes);
+            if (slot == IdIndex.ABSENT) {
+                outcomes.refuse();
+                return;
+            }
+            labelsChanged = row.hasPayload;
+        }
+        long taken = Math.min(row.fixTime * 1000, table.snapshot);
+        if (row.speedMicros == ObjectState.NO_SPEED && !row.old) {
+            row.speedMicros = ~derivedSpeed(table, slot, row, taken);
+        }
+        long expires = row.ttlMicros == 0 ? ObjectState.NEVER : taken + row.ttlMicros;
+        place(table, slot, row, table.snapshot, expires, labelsChanged);
+    }
+
+    void remove(Table table, int found, Row row, byte[] bytes) {
+        if (!isNewer(table, found, row)) {
+            return;
+        }
+        if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, REMOVED, 0)) {
+            outcomes.refuse();
+            return;
+        }
+        int slot = table.slotFor(found, row, bytes);
+        table.setLabels(slot, row.old ? LabelSet.EMPTY : REMOVED);
+        unplace(table, slot, row, table.snapshot);
+    }
+
+    void place(Table table, int slot, Row row, long applied, long expires, boolean labelsChanged) {
+        ObjectRecord record = table.pages.record(slot);
+        boolean wasPresent = record.isPresent(table.snapshot);
+        int oldLonE7 = record.lonE7();
+        int oldLatE7 = record.latE7();
+        record.place(row, applied, expires);
+        if (watcher == null) {
+            return;
+        }
+        if (expires > table.snapshot) {
+            watcher.placed(table.key(slot), labelsChanged, wasPresent, oldLonE7, oldLatE7);
+        } else if (wasPresent) {
+            watcher.removed(table.key(slot), oldLonE7, oldLatE7);
+        }
+    }
+
+    void unplace(Table table, int slot, Row row, long applied) {
+        ObjectRecord record = table.pages.record(slot);
+        boolean wasPlaced = record.state() == ObjectRecord.PLACED;
+        record.unplace(row, applied);
+        if (wasPlaced && watcher != null) {
+            watcher.removed(table.key(slot), record.lonE7(), record.latE7());
+        }
+    }
+
+    /** Whether the report is newer than the stored one. If not, this gives it its outcome. */
+    private boolean isNewer(Table table, int found, Row row) {
+        int order = found == IdIndex.ABSENT ? 1 : table.pages.record(found).compareTo(row.epoch, row.seq);
+        if (order <= 0) {
+            outcomes.passOver(order, table.pages.record(found), table.snapshot);
+        }
+        return order > 0;
+    }
+
+    /** Stores a new id or new tags, and returns the slot, or {@link IdIndex#ABSENT} if there is no room for them. */
+    private static int retag(Table table, int found, Row row, byte[] bytes) {
+        if (found == IdIndex.ABSENT && !Growth.allowsId(row)) {
+            return IdIndex.ABSENT;
+        }
+        LabelSet labels = table.labels(found).withTags(bytes, row.payloadOffset, row.payloadLength);
+        if (!Growth.allows(table, found, row, labels, 0)) {
+            return IdIndex.ABSENT;
+        }
+        int slot = table.slotFor(found, row, bytes);
+        table.setLabels(slot, labels);
+        return slot;
+    }
+
+    /** Micrometres a second from the stored place to the row's. Every JVM gives the same. */
+    private static int derivedSpeed(Table table, int slot, Row row, long taken) {
+        ObjectRecord last = table.pages.record(slot);
+        if (!last.isPresent(table.snapshot)) {
+            return 0;
+        }
+        if (taken <= last.taken()) {
+            return Math.max(last.speedMicros(), ~last.speedMicros());
+        }
+        double apartE7 = Math.abs((double) row.lonE7 - last.lonE7());
+        double east = Math.min(apartE7, TURN_E7 - apartE7) * Trig.cos(row.latE7);
+        double north = (double) row.latE7 - last.latE7();
+        double meters = Math.sqrt(east * east + north * north) * Sphere.METERS_PER_E7;
+        return (int) Math.min(meters * 1e12 / (double) (taken - last.taken()), Limits.STORED_SPEED * 1e6);
+    }
+}

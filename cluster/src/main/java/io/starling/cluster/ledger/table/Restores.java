@@ -1,0 +1,99 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.api.v1.MarkKey;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StoredObject;
+import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.model.ObjectState;
+import org.jspecify.annotations.Nullable;
+
+/** What it means to put back an exported object or key. */
+final class Restores {
+    private final Outcomes outcomes;
+    private final Reports reports;
+    private final @Nullable ShardWatcher watcher;
+
+    Restores(Outcomes outcomes, Reports reports, @Nullable ShardWatcher watcher) {
+        this.outcomes = outcomes;
+        this.reports = reports;
+        this.watcher = watcher;
+    }
+
+    /** Takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
+    void restore(Table table, int found, Row row, byte[] bytes) {
+        StoredObject stored = row.payload(bytes, StoredObject.parser());
+        if (stored.hasKey()) {
+            restoreKey(table, row, bytes, stored.getKey());
+            return;
+        }
+        // An object that has never reported is older than any report.
+        int order = found == IdIndex.ABSENT
+                ? 1
+                : table.pages.record(found).compareTo(stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq());
+        // A later removal takes the marks with it. In format 1 any later report did.
+        if (order <= 0 && (row.old || (order < 0 && table.pages.record(found).state() == ObjectRecord.REMOVED))) {
+            outcomes.passOver(order, table.pages.record(found), table.snapshot);
+            return;
+        }
+        var labels = new LabelDraft(row.old ? LabelSet.EMPTY : table.labels(found));
+        boolean allMarks = labels.addMarksOf(stored, table.snapshot);
+        if (order > 0) {
+            labels.setTags(stored.getTagsList());
+            if (!row.old && table.isPresent(found) && (!stored.getPlaced() || expires(stored) <= table.snapshot)) {
+                labels.keepFrom(table.snapshot);
+            }
+        }
+        LabelSet after = labels.build();
+        if (!Growth.allows(table, found, row, after, 0)) {
+            outcomes.refuse();
+            return;
+        }
+        int slot = table.slotFor(found, row, bytes);
+        if (order > 0) {
+            restoreReport(table, slot, row, stored, table.setLabels(slot, after));
+        } else {
+            table.relabel(slot, after, table.snapshot, watcher);
+        }
+        if (!allMarks) {
+            outcomes.give(Outcome.CONFLICT, table.snapshot);
+        } else if (order <= 0) {
+            outcomes.passOver(order, table.pages.record(slot), table.snapshot);
+        }
+    }
+
+    private void restoreReport(Table table, int slot, Row row, StoredObject stored, boolean labelsChanged) {
+        row.epoch = stored.getEpoch();
+        row.seq = stored.getSeq();
+        long applied = Math.min(stored.getReported(), table.snapshot);
+        if (stored.getPlaced()) {
+            row.lonE7 = stored.getLonE7();
+            row.latE7 = stored.getLatE7();
+            row.speedMicros = stored.hasSpeedMicros() ? stored.getSpeedMicros() : ~stored.getDerivedSpeedMicros();
+            row.headingE7 = stored.hasHeadingE7() ? stored.getHeadingE7() : ObjectState.NO_HEADING;
+            row.fixTime = stored.hasFixTime() ? Math.min(stored.getFixTime(), Row.NO_FIX_TIME) : Row.NO_FIX_TIME;
+            reports.place(table, slot, row, applied, expires(stored), labelsChanged);
+        } else if (stored.hasSeq()) {
+            reports.unplace(table, slot, row, applied);
+        }
+    }
+
+    private static long expires(StoredObject stored) {
+        return stored.getExpires() == 0 ? ObjectState.NEVER : stored.getExpires();
+    }
+
+    private void restoreKey(Table table, Row row, byte[] bytes, MarkKey key) {
+        Malformed.unless(key.getOutcome() != Outcome.UNRECOGNIZED, "a key's outcome is out of range");
+        byte[] name = Claims.name(bytes, row.idOffset, row.idLength, key.getKeyBytes());
+        Claims.Claim known = table.claims.find(name, table.snapshot);
+        long snapshot = Math.min(key.getSnapshot(), table.snapshot);
+        if (known != null) {
+            outcomes.give(Outcome.DUPLICATE, known.snapshot());
+        } else if (Growth.allowsKey(table, row, Growth.weightOfKey(name.length))) {
+            table.claims.add(name, new Claims.Claim(snapshot, key.getOutcome(), key.getOperation()));
+        } else {
+            outcomes.refuse();
+        }
+    }
+}

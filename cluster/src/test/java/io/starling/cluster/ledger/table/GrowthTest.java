@@ -1,0 +1,135 @@
+package io.starling.cluster.ledger.table;
+
+import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.CONFLICT;
+import static io.starling.api.v1.Outcome.REFUSED;
+import static io.starling.cluster.ledger.table.TestTable.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.wire.RowResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GrowthTest {
+    private static final String CAR = "id:'car' lon:1 lat:2 ";
+
+    private final TestTable table = new TestTable();
+
+    @Test
+    void aCeilingIsRoundedUpALittle() {
+        new SplittableRandom(1)
+                .doubles(10_000, 0, 41)
+                .mapToLong(power -> (long) Math.pow(2, power))
+                .forEach(bytes -> assertThat(Room.ceilingBytes(Room.of(bytes, bytes % 2 == 0)))
+                        .isBetween(bytes, bytes + 1024 + bytes / 256));
+        assertThat(Room.ceilingBytes(Room.of(-5, true))).isEqualTo(1024);
+        assertThat(Room.allowsNewIds(Room.of(Long.MAX_VALUE, true))).isTrue();
+    }
+
+    /** A replay must refuse what the first run refused. */
+    @Test
+    void weightsNeverChange() {
+        table.write(
+                CAR + "seq:1 tags{values:['free','van']}",
+                "id:'car' op:MARK mark{add:'claimed' drop:'x' key:'k'} ttl_seconds:9");
+        assertThat(table.table.weight()).isEqualTo(1321);
+    }
+
+    @Test
+    void withoutRoomForIdsTheFleetStillChangesItsTagsAndIsClaimed() {
+        table.write(CAR + "seq:1");
+        table.room = Room.of(1 << 20, false);
+        assertThat(table.write(
+                        "id:'new' seq:1 lon:1 lat:2",
+                        "id:'new' op:REMOVE seq:1",
+                        "id:'new' op:MARK mark{add:'x' key:'k'}",
+                        "id:'new' op:RESTORE stored{seq:1}"))
+                .containsOnly(REFUSED);
+        assertThat(table.write(CAR + "seq:2 tags{values:'free'}", "id:'car' op:MARK mark{add:'claimed' key:'k'}"))
+                .containsOnly(APPLIED);
+        assertThat(table.table.ids()).isEqualTo(1);
+    }
+
+    @Test
+    void atTheCeilingOnlyWhatAddsIsRefused() {
+        String claim = "id:'car' op:MARK mark{add:'claimed' key:'k'}";
+        table.write(CAR + "seq:1 tags{values:'own'}", claim, "id:'0' seq:1 lon:1 lat:2 tags{values:'busy'}");
+        table.write(trips(1, 100));
+        table.room = Room.of(table.table.weight() - 1024, true);
+        assertThat(table.write(
+                        "id:'new' seq:1 lon:1 lat:2",
+                        "id:'1' seq:2 lon:1 lat:2 tags{values:'unheard of'}",
+                        "id:'1' op:MARK mark{key:'k' condition{all:'x'}}",
+                        "id:'1' op:RESTORE stored{key{key:'k' outcome:APPLIED}}"))
+                .containsOnly(REFUSED);
+        assertThat(table.write(
+                        "id:'1' seq:2 lon:1 lat:2 tags{values:'busy'}",
+                        CAR + "seq:2 tags{values:['own','occupied']}",
+                        claim,
+                        "id:'car' op:MARK mark{drop:'claimed' key:'done'}",
+                        "id:'2' op:REMOVE seq:2"))
+                .containsOnly(APPLIED);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2})
+    void copiesRefuseAlikeAndStayNearTheCeilingWhateverArrives(long seed) {
+        var random = new SplittableRandom(seed);
+        var inputs = new RandomWrites(random);
+        var twin = new TestTable();
+        table.room = Room.of(100_000, true);
+        twin.room = table.room;
+        List<RowResult> all = new ArrayList<>();
+        for (int step = 0; step < 300; step++) {
+            table.snapshot += random.nextLong(1, 10 * SECOND);
+            table.table.reach(table.snapshot, null);
+            table.snapshot += SECOND;
+            twin.snapshot = table.snapshot;
+            List<Write> writes = inputs.entry(step, table.snapshot);
+            List<RowResult> results = table.apply(writes);
+            assertThat(twin.apply(writes)).isEqualTo(results);
+            assertThat(table.table.weight()).isLessThan(115_000);
+            all.addAll(results);
+            table.reload();
+        }
+        assertThat(all).extracting(RowResult::getOutcome).contains(APPLIED, REFUSED);
+    }
+
+    @Test
+    void forgettingGivesBackTheMemoryOfWhatIsGoneAndHasNoMarks() {
+        table.write(CAR + "seq:1");
+        table.write(trips(0, 5000));
+        table.write("id:'7' op:MARK mark{add:'banned' key:'k'}");
+        long held = table.table.size().getHeld();
+        table.snapshot += 100 * SECOND;
+        assertThat(forget(120)).containsExactly(APPLIED, APPLIED, APPLIED, CONFLICT);
+        assertThat(table.table.ids()).isEqualTo(5001);
+        forget(60);
+        table.reload();
+        assertThat(table.objects()).extracting(StoredObject::getId).containsExactly("car", "7");
+        assertThat(table.table.size().getHeld()).isLessThan(held / 10);
+        assertThat(table.write(trips(8, 5000))).containsOnly(APPLIED);
+        assertThat(table.table.slots()).isEqualTo(5001);
+    }
+
+    private List<Outcome> forget(int seconds) {
+        return table.write(IntStream.range(0, 4)
+                .mapToObj(part -> "op:FORGET forget{part:%d gone_seconds:%d}".formatted(part, seconds))
+                .toArray(String[]::new));
+    }
+
+    private static String[] trips(int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj("id:'%d' seq:1 lon:1 lat:2 ttl_seconds:1"::formatted)
+                .toArray(String[]::new);
+    }
+}

@@ -1,0 +1,149 @@
+package io.starling.cluster.ledger.table;
+
+import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.CONFLICT;
+import static io.starling.api.v1.Outcome.DUPLICATE;
+import static io.starling.api.v1.Outcome.INVALID;
+import static io.starling.api.v1.Outcome.SUPERSEDED;
+import static io.starling.cluster.ledger.table.TestTable.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.cluster.wire.RowResult;
+import io.starling.model.Limits;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MarksTest {
+    private static final String REPORT = "id:'car' lon:1 lat:2 seq:";
+    private static final String MARK = "id:'car' op:MARK ";
+    private static final String CLAIM = MARK + "mark{add:'claimed' condition{none:'claimed'} key:'ride'}";
+    private static final String RESTORE = "id:'car' op:RESTORE stored{seq:5 placed:true marks:['banned','claimed']}";
+
+    private final TestTable table = new TestTable();
+
+    @Test
+    void aKeyNamesOneOperationInWhateverOrderItIsSpelled() {
+        table.write(REPORT + 1, MARK + "mark{add:['a','b'] key:'k'}");
+        assertThat(table.write(
+                        MARK + "mark{add:['b','a','b'] key:'k'}",
+                        MARK + "mark{drop:['a','b'] key:'k'}",
+                        MARK + "mark{add:['a','b'] key:'k' condition{}}",
+                        MARK + "mark{add:['a','b'] key:'k'} ttl_seconds:5"))
+                .containsExactly(APPLIED, INVALID, INVALID, INVALID);
+    }
+
+    @Test
+    void aKeyOfFormatOneNeverSaysThatWhatIsNotSoWasDone() {
+        table.write(
+                RESTORE, "id:'car' op:RESTORE stored{key{key:'ride' outcome:APPLIED snapshot:" + table.snapshot + "}}");
+        assertThat(table.write(CLAIM, MARK + "mark{drop:'claimed' key:'ride'}")).containsExactly(APPLIED, INVALID);
+    }
+
+    @Test
+    void anAbsentObjectCanBeMarkedAndReleasedButNotClaimed() {
+        assertThat(table.write(
+                        CLAIM,
+                        MARK + "mark{add:'claimed' key:'1'}",
+                        MARK + "mark{drop:'claimed' condition{all:'claimed'} key:'2'}"))
+                .containsExactly(CONFLICT, APPLIED, APPLIED);
+    }
+
+    @Test
+    void anObjectTakesNoMoreMarksThanTheLimit() {
+        assertThat(table.write(
+                        MARK + "mark{key:'1' add:" + names(0, Limits.TAGS) + "}",
+                        MARK + "mark{key:'2' add:'more'}",
+                        RESTORE))
+                .containsExactly(APPLIED, INVALID, CONFLICT);
+    }
+
+    @Test
+    void eachExpiryIsToldWithItsOwnTimeAndShowsInAnImage() {
+        table.write(
+                REPORT + 1, MARK + "mark{add:'a' key:'1'} ttl_seconds:1", MARK + "mark{add:'b' key:'2'} ttl_seconds:2");
+        long start = table.snapshot;
+        table.reload();
+        table.heard.clear();
+        table.table.reach(start + SECOND - 1, table);
+        assertThat(table.heard).isEmpty();
+        table.table.reach(start + 2 * SECOND, table);
+        assertThat(table.heard).containsExactly("labels 0", "passed " + (start + SECOND), "labels 0");
+        table.reload();
+        assertThat(table.table.snapshot()).isEqualTo(start + 2 * SECOND);
+    }
+
+    @Test
+    void aRestoreAddsMarksToANewerReportButBringsBackNoneThatWasDropped() {
+        table.write(REPORT + 9, MARK + "mark{add:'resting' key:'1'}");
+        table.heard.clear();
+        assertThat(table.write(RESTORE)).containsExactly(SUPERSEDED);
+        assertThat(marks()).containsExactly("banned", "claimed", "resting");
+        assertThat(table.heard).containsExactly("labels 0");
+        table.write(MARK + "mark{drop:'claimed' key:'2'}", CLAIM + " ttl_seconds:0.001");
+        table.reload();
+        table.write(RESTORE);
+        assertThat(marks()).containsExactly("banned", "resting");
+    }
+
+    @Test
+    void aReleaseThatCameBeforeTheRestoreOutlivesTheSweep() {
+        table.write(MARK + "mark{drop:'claimed' key:'1'}");
+        IntStream.range(0, 100).forEach(i -> table.write("id:'other' seq:1 lon:1 lat:2"));
+        assertThat(table.write(RESTORE)).containsExactly(APPLIED);
+        assertThat(marks()).containsExactly("banned");
+    }
+
+    @Test
+    void aRemovalKeepsOutAllOfAFilesMarksButAFilesRemovalTakesNone() {
+        table.write("id:'car' op:REMOVE seq:6", REPORT + 7, MARK + "mark{add:'own' key:'1'}", RESTORE);
+        assertThat(marks()).containsExactly("own");
+        table.write("id:'car' op:RESTORE stored{seq:8}");
+        assertThat(marks()).containsExactly("own");
+    }
+
+    @Test
+    void aRestoreSaysSoWhenTooManyMarksWereDroppedToTell() {
+        table.write(MARK + "mark{key:'1' drop:" + names(0, Limits.TAGS) + "}", MARK + "mark{key:'2' drop:'claimed'}");
+        assertThat(table.write(RESTORE)).containsExactly(CONFLICT);
+        assertThat(marks()).isEmpty();
+        assertThat(table.object("car").getPlaced()).isTrue();
+    }
+
+    @Test
+    void aRestoredKeyKeepsItsOperationAndOutcomeForTheRestOfItsTenMinutes() {
+        var source = new TestTable();
+        String ride = MARK + "mark{add:'claimed' key:'ride'}";
+        source.write(MARK + "mark{key:'old'}");
+        source.snapshot += 500 * SECOND;
+        source.write(ride);
+        List<StoredObject> keys = source.table.image().keys(0, source.snapshot + 200 * SECOND);
+        assertThat(keys).extracting(stored -> stored.getKey().getKey()).containsExactly("ride");
+
+        table.snapshot = source.snapshot + 300 * SECOND;
+        Write restore = TestTable.restoring(keys.get(0));
+        assertThat(table.apply(List.of(restore, restore, TestTable.parse(ride), TestTable.parse(CLAIM))))
+                .extracting(RowResult::getOutcome, RowResult::getSnapshot)
+                .containsExactly(
+                        tuple(APPLIED, table.snapshot),
+                        tuple(DUPLICATE, source.snapshot),
+                        tuple(APPLIED, source.snapshot),
+                        tuple(INVALID, 0L));
+        assertThat(marks()).isEmpty();
+        table.snapshot += 400 * SECOND;
+        table.write(ride);
+        assertThat(marks()).containsExactly("claimed");
+    }
+
+    private List<String> marks() {
+        return table.object("car").getMarksList();
+    }
+
+    private static String names(int from, int to) {
+        return IntStream.range(from, to).mapToObj(i -> "'m" + i + "'").collect(Collectors.joining(",", "[", "]"));
+    }
+}

@@ -1,0 +1,136 @@
+package io.starling.cluster.ledger.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.wire.RowResult;
+import io.starling.model.WriteRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A table with a clock, which takes writes as text and notes what its watcher hears. */
+final class TestTable implements ShardWatcher {
+    static final long SECOND = 1_000_000;
+
+    final List<String> heard = new ArrayList<>();
+    Table table = new Table(0, 1);
+    long snapshot = 1_800_000_000 * SECOND;
+    int room = Room.ANY;
+
+    private final Applier applier = new Applier(this);
+
+    static Write parse(String text) {
+        try {
+            return TextFormat.parse(text, Write.class);
+        } catch (TextFormat.ParseException e) {
+            throw new IllegalArgumentException(text, e);
+        }
+    }
+
+    static ByteString pack(List<Write> writes, int room) {
+        var writer = new RowWriter(1);
+        writer.allow(room);
+        for (Write write : writes) {
+            WriteRules.check(write);
+            writer.add(write);
+        }
+        return ByteString.copyFrom(writer.bytes(), 0, writer.size());
+    }
+
+    static Write restoring(StoredObject stored) {
+        return Write.newBuilder()
+                .setOp(Write.Op.RESTORE)
+                .setId(stored.getId())
+                .setStored(stored)
+                .build();
+    }
+
+    /** Applies the writes as one entry, at the present snapshot. */
+    List<RowResult> apply(List<Write> writes) {
+        var applied = RowResult.newBuilder()
+                .setOutcome(Outcome.APPLIED)
+                .setSnapshot(snapshot)
+                .build();
+        List<RowResult> results =
+                new ArrayList<>(writes.stream().map(write -> applied).toList());
+        int rows = applier.apply(
+                table,
+                List.of(pack(writes, room)),
+                snapshot,
+                exceptions -> exceptions.forEach(row ->
+                        results.set(row.getRow(), row.toBuilder().clearRow().build())));
+        assertThat(rows).isEqualTo(writes.size());
+        return results;
+    }
+
+    /** The same a millisecond later. */
+    List<Outcome> write(String... writes) {
+        snapshot += 1000;
+        return apply(Stream.of(writes).map(TestTable::parse).toList()).stream()
+                .map(RowResult::getOutcome)
+                .toList();
+    }
+
+    void reload() {
+        table = TableImage.load(0, snapshot, table.image().parts());
+    }
+
+    List<Optional<StoredObject>> slots() {
+        TableImage image = table.image();
+        return IntStream.range(0, image.slots())
+                .mapToObj(slot -> image.stored(slot, snapshot))
+                .toList();
+    }
+
+    /** But for the ids that hold nothing. */
+    List<StoredObject> objects() {
+        return slots().stream()
+                .flatMap(Optional::stream)
+                .filter(object -> object.hasSeq() || object.getMarksCount() > 0)
+                .toList();
+    }
+
+    StoredObject object(String id) {
+        return objects().stream()
+                .filter(object -> object.getId().equals(id))
+                .findAny()
+                .orElse(StoredObject.getDefaultInstance());
+    }
+
+    @Override
+    public void placed(int key, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
+        heard.add((labelsChanged ? "labels " : "place ") + key);
+    }
+
+    @Override
+    public void removed(int key, int oldLonE7, int oldLatE7) {
+        heard.add("removed " + key);
+    }
+
+    @Override
+    public void passed(int shard, long micros) {
+        heard.add("passed " + micros);
+    }
+
+    @Override
+    public void opened(int shard, Contents contents, long at) {}
+
+    @Override
+    public void closed(int shard) {}
+
+    @Override
+    public void reached(int shard, long at) {}
+
+    @Override
+    public void flush() {}
+}
