@@ -38,6 +38,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Over 1% of writes are refused or unknown. Add nodes if threads are busy.
+      - alert: StarlingMemoryFilling
+        expr: max(starling_memory_fullness_ratio) > 0.75
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Data takes {{ $value | humanizePercentage }} of a node's memory for it. See `starling status`."
+      - alert: StarlingMemoryFull
+        expr: max(starling_memory_fullness_ratio) >= 1
+        labels: {severity: critical}
+        annotations:
+          summary: Writes are refused for lack of memory. `starling status` says what to do.
       - alert: StarlingThreadSaturated
         expr: avg_over_time(starling_actor_busy_ratio[5m]) > 0.85
         for: 5m

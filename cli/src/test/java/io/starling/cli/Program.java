@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The packaged program, run in a scratch folder as a user runs it. */
 final class Program {
@@ -16,6 +18,9 @@ final class Program {
     final int port = FreePorts.find(PORTS);
 
     private static final int PORTS = 16;
+
+    /** For the commands that follow. */
+    final Map<String, String> environment = new HashMap<>();
 
     private final Path folder;
     private final List<Process> started = new ArrayList<>();
@@ -44,6 +49,7 @@ final class Program {
                 .redirectOutput(outputOf(started.size()).toFile());
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment().put("XDG_STATE_HOME", folder.resolve("state").toString());
+        builder.environment().putAll(environment);
         Process process = builder.start();
         started.add(process);
         return process;

@@ -250,6 +250,7 @@ public final class Agent implements Actor {
                     .getVitalsBuilder()
                     .setCpuMicros(usage.cpuMicros())
                     .setResidentBytes(usage.residentBytes())
+                    .setHeapBytes(platform.heapBytes())
                     .setMessagesSent(usage.messagesSent())
                     .setLateNanos(Math.max(0, lateNanos));
         }

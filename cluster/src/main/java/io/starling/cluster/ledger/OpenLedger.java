@@ -258,6 +258,7 @@ final class OpenLedger {
             boolean appending = copy.primary && copy.durable.getEpoch() == copy.epoch;
             report.addCopies(copy.durable.toBuilder()
                     .setAppended(appending ? copy.log.length() : 0)
+                    .setSize(copy.table.size())
                     .setIds(copy.table.ids()));
         }
         env.send(

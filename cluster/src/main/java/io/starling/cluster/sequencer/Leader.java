@@ -41,6 +41,7 @@ final class Leader {
     private final SnapshotClock clock;
     private final Planner planner;
     private final LateHosts lateHosts;
+    private final MemoryWatch memory;
     private final Views views;
     private final ClusterMeters meters;
 
@@ -73,6 +74,7 @@ final class Leader {
         clock = new SnapshotClock(state, roster, past.lastCut());
         planner = new Planner(state, roster, commits, consensus, settings, now);
         lateHosts = new LateHosts(state, roster, planner.pace);
+        memory = new MemoryWatch(state, roster);
         views = new Views(env, state, roster, consensus);
         views.onReconfigured();
         proposedNanos = now - Pace.UNWATCHED_NANOS;
@@ -119,7 +121,7 @@ final class Leader {
         }
         if (status == null || now - statusNanos > (1 + 4 * roster.patience().extraPeriods()) * STATUS_NANOS) {
             status = new StatusReport(state, roster, planner, consensus.voters(), settings.name(), now)
-                    .build(consensus.laggingVoters())
+                    .build(consensus.laggingVoters(), memory.fullness(now).problems())
                     .toByteString();
             statusNanos = now;
         }
@@ -150,6 +152,7 @@ final class Leader {
                     .setSnapshot(state.snapshot())
                     .setMajorityAgeNanos(own.majorityAgeNanos)
                     .setShedding(settlement.shedding())
+                    .setRoom(memory.fullness(env.nanos()).room())
                     .setIndexed(lateHosts.indexed(env.nanos()))
                     .setFeedMicros(planner.feedNanos(env.nanos()) / 1000)
                     .build();
@@ -172,7 +175,7 @@ final class Leader {
             views.announce(consensus.voters());
             // A restarted node knows only the seeds, so a sole seed has nobody to ask.
             views.announce(settings.seeds());
-            meters.update(state, roster, planner.pace);
+            meters.update(state, roster, planner.pace, memory.fullness(now).share());
         }
         if (!roster.hearsMajority(now) || !clock.canTell(consensus.voters())) {
             wakeIn(LISTEN_NANOS);

@@ -23,6 +23,11 @@ final class LedgerNodes {
     private static final double FEEDING_BUSY = 0.25;
 
     private static final double SHRINK_BELOW_BUSY = 0.08;
+
+    // Shares of a node's memory for data, which its regions need too.
+    private static final double GROW_ABOVE_FULL = 0.5;
+    private static final double SHRINK_BELOW_FULL = 0.35;
+
     private static final long RESIZE_NANOS = SECONDS.toNanos(10);
 
     /** An overloaded ledger may never finish its moves, so it grows without waiting for them. */
@@ -89,10 +94,16 @@ final class LedgerNodes {
         } else if (nowNanos - resizedNanos > (moving ? OVERLOADED_RESIZE_NANOS : RESIZE_NANOS)) {
             resizedNanos = nowNanos;
             double feeding = FEEDING_BUSY * Growth.crowding(state);
-            if (busy > GROW_ABOVE_BUSY + feeding && count <= chosen.size()) {
+            double full = chosen.stream()
+                    .map(roster::of)
+                    .mapToDouble(
+                            presence -> presence == null ? 0 : presence.memory().ledgerShare())
+                    .max()
+                    .orElse(0);
+            if ((busy > GROW_ABOVE_BUSY + feeding || full > GROW_ABOVE_FULL) && count <= chosen.size()) {
                 int next = Growth.next(count, state.membersAmong(List.copyOf(chosen)), voters, state);
                 change.setLedgerNodes(Math.min(Shards.COUNT / 2, next));
-            } else if (busy < SHRINK_BELOW_BUSY && count > LEAST) {
+            } else if (busy < SHRINK_BELOW_BUSY && full < SHRINK_BELOW_FULL && count > LEAST) {
                 change.setLedgerNodes(count - 1);
             }
         }

@@ -3,6 +3,7 @@ package io.starling.cluster.sequencer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.env.Shards;
+import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.HostReport;
@@ -13,6 +14,7 @@ import io.starling.cluster.wire.ShardRecord;
 import io.starling.cluster.wire.Vitals;
 import io.starling.cluster.wire.WritesReport;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,15 @@ final class Presence {
             long lagNanos = report.getSnapshot() == 0 ? 0 : cuts.lagNanos(report.getSnapshot(), madeNanos);
             hosts.put(host.getHost(), new Host(report, nowNanos, Math.max(0, lagNanos)));
         }
+    }
+
+    NodeMemory memory() {
+        return new NodeMemory(
+                record.getPeer().getNode(),
+                record.getHosts(),
+                vitals.getHeapBytes(),
+                ledger == null ? List.of() : ledger.getCopiesList(),
+                hosts.values().stream().map(Host::report).toList());
     }
 
     /** A copy that the node lacks reads as empty, in epoch 0. */

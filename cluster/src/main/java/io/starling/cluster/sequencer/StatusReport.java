@@ -48,7 +48,7 @@ final class StatusReport {
         this.nowNanos = nowNanos;
     }
 
-    ClusterStatus build(List<String> laggingVoters) {
+    ClusterStatus build(List<String> laggingVoters, List<String> memoryProblems) {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setClusterId(Long.toHexString(state.cluster()))
                 .setLeader(leader)
@@ -57,6 +57,7 @@ final class StatusReport {
         if (!state.outage().isEmpty()) {
             problems.add(state.outage());
         }
+        problems.addAll(memoryProblems);
         state.shards().forEach(shard -> status.addShards(describe(shard)));
         long thin = status.getShardsList().stream()
                 .filter(shard -> shard.getCopies() < Replicas.COPIES)

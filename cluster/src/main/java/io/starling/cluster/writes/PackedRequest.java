@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.env.Shards;
+import io.starling.cluster.ledger.rows.Room;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.RowResult;
@@ -147,6 +148,8 @@ final class PackedRequest {
                             .setEpoch(result.getEpoch())
                             .setSeq(result.getSeq())
                             .setError(result.getError()));
+                } else if (result.getOutcome() == Outcome.REFUSED) {
+                    outcomes.setFailure(Room.REFUSAL, Room.RETRY_AFTER_MS);
                 }
             }
             markAnswered();

@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
+import io.starling.cluster.ledger.rows.Room;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
@@ -23,8 +24,19 @@ final class Packer {
     static final class Pool {
         private final BlockingDeque<Packer> idle = new LinkedBlockingDeque<>(KEPT_PACKERS);
 
+        private volatile int room = Room.ANY;
+
+        /** A new leader knows of no room at first, and the last one then stays. */
+        void allow(int newRoom) {
+            if (newRoom != Room.ANY) {
+                room = newRoom;
+            }
+        }
+
         Packer take() {
-            return Objects.requireNonNullElseGet(idle.pollFirst(), Packer::new);
+            Packer packer = Objects.requireNonNullElseGet(idle.pollFirst(), Packer::new);
+            packer.rows.allow(room);
+            return packer;
         }
 
         void give(Packer packer) {

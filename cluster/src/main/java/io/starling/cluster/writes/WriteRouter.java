@@ -197,6 +197,7 @@ public final class WriteRouter implements Actor, WritePort {
 
     private void onCut(Cut cut) {
         lease.onCut(cut);
+        packers.allow(cut.getRoom());
         news.onCut(cut);
         long nowNanos = env.nanos();
         door.onCut(cut.getSnapshot(), cut.getIndexed(), nowNanos);

@@ -1,0 +1,54 @@
+package io.starling.cluster.memory;
+
+import io.starling.cluster.wire.CopyReport;
+import io.starling.cluster.wire.HostReport;
+import io.starling.cluster.wire.RegionReport;
+import java.util.List;
+
+/**
+ * What one member has last said of its memory.
+ *
+ * @param hosts how many region hosts it runs
+ * @param heapBytes 0 if it has not been heard from
+ */
+public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport> copies, List<HostReport> reports) {
+    /**
+     * The share of a heap that objects, labels and keys may take. The rest is for queries, buffers and the collector,
+     * and for the data of a node that fails.
+     */
+    private static final double DATA_SHARE = 0.4;
+
+    public static NodeMemory unheard(String name, int hosts) {
+        return new NodeMemory(name, hosts, 0, List.of(), List.of());
+    }
+
+    /** The share of its budget that its copies take alone. */
+    public double ledgerShare() {
+        return heapBytes == 0 ? 0 : ledgerBytes() / budgetBytes();
+    }
+
+    boolean takesData() {
+        return heapBytes > 0 && (hosts > 0 || !copies.isEmpty());
+    }
+
+    double budgetBytes() {
+        return DATA_SHARE * (double) heapBytes;
+    }
+
+    double ledgerBytes() {
+        return (double)
+                copies.stream().mapToLong(copy -> copy.getSize().getHeld()).sum();
+    }
+
+    double spareBytes() {
+        return (double)
+                copies.stream().mapToLong(copy -> copy.getSize().getSpare()).sum();
+    }
+
+    double regionBytes() {
+        return (double) reports.stream()
+                .flatMap(host -> host.getRegionsList().stream())
+                .mapToLong(RegionReport::getBytes)
+                .sum();
+    }
+}
