@@ -95,11 +95,6 @@
         <version>1.87</version>
       </dependency>
       <dependency>
-        <groupId>io.microraft</groupId>
-        <artifactId>microraft</artifactId>
-        <version>0.9</version>
-      </dependency>
-      <dependency>
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>

@@ -31,7 +31,6 @@ public final class Logs {
         sendTo(new ConsoleHandler());
         boolean debug = System.getenv("STARLING_DEBUG") != null;
         Held.STARLING.setLevel(debug ? Level.FINE : Level.INFO);
-        Held.RAFT.setLevel(debug ? Level.INFO : Level.SEVERE); // It writes pages about each election.
     }
 
     /** Writes {@code file.0}, and keeps the lines before those in {@code file.1}. */
@@ -63,7 +62,6 @@ public final class Logs {
     /** The JDK forgets a logger's level unless something refers to the logger. */
     private static final class Held {
         static final Logger STARLING = Logger.getLogger("io.starling");
-        static final Logger RAFT = Logger.getLogger("io.microraft");
     }
 
     private static final class OneLine extends Formatter {

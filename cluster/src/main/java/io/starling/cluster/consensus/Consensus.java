@@ -12,7 +12,7 @@ public interface Consensus {
     /** Appends an entry if this node leads. The entry may be lost: only {@link Machine#apply} tells that it was not. */
     void propose(ByteString entry);
 
-    /** The node that seems to lead, which is a hint and no proof. */
+    /** The node that seems to lead, which is a hint and no proof. A voter names a new leader at its first message. */
     @Nullable
     String leader();
 
@@ -30,9 +30,6 @@ public interface Consensus {
 
     /** On the leader, passes the lead to this voter. Nothing happens unless that voter is up to date. */
     void handOver(String toNode);
-
-    /** Makes heartbeats and elections take this many times their usual time. Safety does not rest on either. */
-    void stretchTimers(int times);
 
     /** The replicated state. */
     interface Machine {

@@ -10,7 +10,6 @@ import io.starling.cluster.wire.ConsensusMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.RaftIdentity;
 import io.starling.cluster.wire.RaftPacket;
-import io.starling.cluster.wire.RaftVote;
 import io.starling.cluster.wire.Roster;
 import io.starling.cluster.wire.Seat;
 import io.starling.cluster.wire.Standing;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li><b>Founding:</b> a seed that knows of no group. The first seed founds one when all the others say the same.
  *   <li><b>Standing by:</b> it has no seat, runs no timers and only answers. A leader may invite it.
- *   <li><b>Recovering:</b> it found a seat on its disk, and compares logs before it uses that seat. The comparison
- *       goes on beside Raft until its own log has reached the newest one.
+ *   <li><b>Recovering:</b> it found a seat on its disk, and compares logs before it uses that seat.
  *   <li><b>Seated:</b> it runs Raft, until a leader's committed roster no longer lists it.
  * </ul>
  */
@@ -51,11 +49,12 @@ public final class RaftConsensus implements Consensus {
     private final GrowthNote growth;
     private final long startedNanos;
     private final Founders founders;
+    private final Alarm alarm;
     private final Warnings warnings = new Warnings();
     private @Nullable Recovery recovery;
     private @Nullable RaftMember member;
     private @Nullable String announcedLeader;
-    private boolean ticking;
+    private long choresNanos;
 
     /** An id that this process made up and has not used, so that no forgotten vote can bear it. Else 0. */
     private long freshId;
@@ -74,6 +73,7 @@ public final class RaftConsensus implements Consensus {
         this.file = new RaftFile(env.disk());
         this.growth = new GrowthNote(env.notes(), warnings, seeds.stream().allMatch(self::equals));
         this.founders = new Founders(self, this.seeds, warnings);
+        this.alarm = new Alarm(env, this::tick);
         this.startedNanos = env.nanos();
         if (group() != 0 && seat().getId() != 0) {
             recover();
@@ -134,20 +134,11 @@ public final class RaftConsensus implements Consensus {
         }
     }
 
-    @Override
-    public void stretchTimers(int times) {
-        if (member != null) {
-            member.stretchTimers(times);
-        }
-    }
-
     private void onPacket(String from, RaftPacket packet) {
         if (member != null && packet.getGroup() == group() && packet.getToSeat() == seat().getId()) {
-            if (!member.isAlone() || member.seats(from, packet.getFromSeat())) {
-                member.onPacket(from, packet);
-            }
-            if (member.leads() && !member.seats(from, packet.getFromSeat())) {
-                send(from, standing()); // It was removed while it was away.
+            Seat sender = Rosters.seat(from, packet.getFromSeat());
+            if (!member.isAlone() || Rosters.seats(file.roster(), sender)) {
+                member.onPacket(sender, packet);
             }
         } else if (packet.getToSeat() != seat().getId() && packet.getKind() == RaftPacket.Kind.APPEND) {
             send(from, standing()); // The leader should not count on a seat that this node has lost.
@@ -171,9 +162,7 @@ public final class RaftConsensus implements Consensus {
         if (Forks.leadsFromOldDisk(heard, file.identity().getTold())) {
             send(from, standing());
             return;
-        } else if (member != null
-                && member.isAlone()
-                && Forks.isOutgrown(file.last().getRoster(), heard)) {
+        } else if (member != null && member.isAlone() && Forks.isOutgrown(file.roster(), heard)) {
             file.condemn(from);
         }
         takeNote(from, heard);
@@ -191,7 +180,7 @@ public final class RaftConsensus implements Consensus {
             recovery.onStanding(from, heard, answersProbe);
             tryToResume(recovery);
         }
-        if (member != null && (heard.getProbe() != 0 || !member.seats(from, heard.getSeat()))) {
+        if (member != null && (heard.getProbe() != 0 || !isSeated(from, heard))) {
             member.doubt(from);
         }
         if (member != null && heard.getOffer() != 0) {
@@ -209,7 +198,17 @@ public final class RaftConsensus implements Consensus {
         } else if (heard.getProbe() != 0) {
             fence(heard.getFence());
             send(from, standing().setEcho(heard.getProbe()));
+        } else if (heard.getSeat() != 0
+                && !heard.getLeads()
+                && !isSeated(from, heard)
+                && member != null
+                && member.leads()) {
+            send(from, standing()); // It was removed, and misses the leader.
         }
+    }
+
+    private boolean isSeated(String node, Standing standing) {
+        return Rosters.seats(file.roster(), Rosters.seat(node, standing.getSeat()));
     }
 
     /** Takes or leaves a seat, according to what a node that knows the group says. */
@@ -254,7 +253,7 @@ public final class RaftConsensus implements Consensus {
             send(seeds, standing());
         }
         if (fresh) {
-            start(Claim.getDefaultInstance(), founder);
+            start(Floor.NONE, founder);
         } else {
             recover();
         }
@@ -281,65 +280,75 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void recover() {
-        recovery = new Recovery(self, claim(), file.vote().getTerm());
+        recovery = new Recovery(self, claim(), file.term());
         keepTicking();
     }
 
     private void tryToResume(Recovery comparison) {
-        Claim newest = comparison.newest();
+        boolean alone = file.roster().getVotersList().equals(List.of(seat()));
         if (member != null) {
-            recovery = member.reachedFloor(newest) ? null : comparison;
-            return;
-        }
-        boolean alone = file.last().getRoster().getVotersList().equals(List.of(seat()));
-        if (alone && Rosters.behind(file.last(), newest)) {
-            // The library would lead at once, from a log that the group has outgrown.
-            standBy(standing().build());
-        } else if ((!alone || mayLeadAlone(comparison)) && comparison.conclude()) {
-            int term = Math.max(comparison.term(), file.vote().getTerm());
-            if (term > file.vote().getTerm() || !file.vote().hasVotedFor()) {
-                file.saveVote(
-                        RaftVote.newBuilder().setTerm(term).setVotedFor(seat()).build());
+            Floor floor = comparison.lowerFloor();
+            member.lower(floor);
+            if (!Rosters.behind(file.last(), floor.log()) && file.term() >= floor.spentTerm()) {
+                recovery = null;
             }
-            start(newest, false);
+        } else if (alone && Rosters.behind(file.last(), comparison.newest())) {
+            standBy(standing().build()); // The group has outgrown this log, and a sole voter would follow nobody.
+        } else if (!alone || mayLeadAlone(comparison)) {
+            comparison.conclude().ifPresent(floor -> {
+                enter(comparison.term());
+                start(floor, false);
+            });
         }
     }
 
     private boolean mayLeadAlone(Recovery comparison) {
-        return hasListened()
-                && comparison.heardFromAll(seeds)
-                && !growth.outdates(group(), file.last().getRoster());
+        return hasListened() && comparison.heardFromAll(seeds) && !growth.outdates(group(), file.roster());
     }
 
-    private void start(Claim floor, boolean campaign) {
+    private void start(Floor floor, boolean founder) {
         announcedLeader = null;
-        member = new RaftMember(env, file, machine, floor, this::announce);
-        member.start(campaign);
+        member = new RaftMember(env, file, machine, floor, alarm, this::announce);
+        member.start(founder);
         keepTicking();
     }
 
     private void fence(int term) {
         if (member != null) {
             member.fence(term);
-        } else if (recovery != null && term > file.vote().getTerm()) {
-            file.saveVote(RaftVote.newBuilder().setTerm(term).build());
+        } else if (recovery != null) {
+            enter(term);
+        }
+    }
+
+    private void enter(int term) {
+        if (term > file.term()) {
+            file.enter(term);
         }
     }
 
     private void keepTicking() {
-        if (!ticking) {
-            ticking = true;
-            env.execute(this::tick);
-        }
+        choresNanos = env.nanos();
+        alarm.ringBy(choresNanos);
     }
 
     private void tick() {
-        if (member == null && recovery == null && !founding()) {
-            ticking = false;
-            return;
-        }
         if (member != null) {
             member.tick();
+        }
+        long now = env.nanos();
+        if (now - choresNanos >= 0) {
+            choresNanos = now + TICK_NANOS;
+            doChores();
+        }
+        if (member != null || recovery != null || founding()) {
+            alarm.ringBy(now + TICK_NANOS); // A leader's heartbeats come sooner, and its chores wait for one.
+        }
+    }
+
+    private void doChores() {
+        if (member != null) {
+            member.steer();
             announce();
             noteGrowth(member);
         }
@@ -352,7 +361,6 @@ public final class RaftConsensus implements Consensus {
             send(seeds, standing().setProbe(env.incarnation()));
             tryToFound();
         }
-        env.schedule(TICK_NANOS, this::tick);
     }
 
     /** Tells of the group to the seeds and members that Raft's own messages do not reach, and to those it wants. */
@@ -370,9 +378,8 @@ public final class RaftConsensus implements Consensus {
         if (group() == 0) {
             return standing.addAllSeeds(seeds);
         }
-        standing.setFounders(file.identity().getFounders())
-                .setTerm(file.vote().getTerm())
-                .setClaim(claim());
+        file.flush(); // A recovering voter relies on this term.
+        standing.setFounders(file.identity().getFounders()).setTerm(file.term()).setClaim(claim());
         if (member != null && member.leads()) {
             standing.setLeads(true);
             member.settled().ifPresent(standing::setSettled);
@@ -428,7 +435,7 @@ public final class RaftConsensus implements Consensus {
         } else if (!growth.isCurrent()
                 && Forks.isAlone(self, file.identity().getFounders())
                 && seated.voters().size() > 1) {
-            growth.write(group(), file.last().getRoster());
+            growth.write(group(), file.roster());
         }
     }
 }

@@ -2,6 +2,7 @@ package io.starling.cluster.consensus;
 
 import static io.starling.model.Invariant.check;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.storage.Records;
@@ -12,6 +13,7 @@ import io.starling.cluster.wire.RaftRecord;
 import io.starling.cluster.wire.RaftSnapshot;
 import io.starling.cluster.wire.RaftVote;
 import io.starling.cluster.wire.Roster;
+import io.starling.cluster.wire.Seat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,7 @@ final class RaftFile {
     private RaftIdentity identity = RaftIdentity.getDefaultInstance();
     private RaftSnapshot snapshot = RaftSnapshot.getDefaultInstance();
     private RaftVote vote = RaftVote.getDefaultInstance();
+    private Roster roster = Roster.getDefaultInstance();
     private Disk.@Nullable File file;
     private long end;
 
@@ -65,7 +68,7 @@ final class RaftFile {
         checkNotForked();
         // A log that ends early is a rolled-back disk, which other voters outweigh. A sole voter has none to do so.
         check(
-                !(reader.torn() && last().getRoster().getVotersCount() == 1 && recordFollows(existing, end)),
+                !(reader.torn() && roster.getVotersCount() == 1 && recordFollows(existing, end)),
                 "The sequencer's log is corrupt at byte %d, and no other voter has a copy. %s",
                 end,
                 REMEDY);
@@ -89,22 +92,45 @@ final class RaftFile {
             snapshot = record.getSnapshot();
             vote = RaftVote.getDefaultInstance();
             entries.clear();
+            roster = rosterAt(lastIndex());
         }
         if (record.hasVote()) {
             vote = record.getVote();
         }
         if (record.getTruncateFrom() != 0) {
-            entries.removeIf(entry -> entry.getIndex() >= record.getTruncateFrom());
+            truncateFrom(record.getTruncateFrom());
         }
-        entries.addAll(record.getEntriesList());
+        record.getEntriesList().forEach(this::add);
+    }
+
+    private void truncateFrom(long index) {
+        entries.removeIf(entry -> entry.getIndex() >= index);
+        roster = rosterAt(lastIndex());
+    }
+
+    private void add(RaftEntry entry) {
+        check(
+                entry.getIndex() == lastIndex() + 1,
+                "The sequencer's log is corrupt: entry %d follows entry %d. %s",
+                entry.getIndex(),
+                lastIndex(),
+                REMEDY);
+        entries.add(entry);
+        if (entry.hasChange()) {
+            roster = entry.getChange().getRoster();
+        }
     }
 
     RaftIdentity identity() {
         return identity;
     }
 
-    RaftVote vote() {
-        return vote;
+    int term() {
+        return vote.getTerm();
+    }
+
+    boolean mayVoteFor(Seat seat) {
+        return !vote.hasVotedFor() || vote.getVotedFor().equals(seat);
     }
 
     /** Has index 0 if there is none. */
@@ -112,30 +138,44 @@ final class RaftFile {
         return snapshot;
     }
 
-    /** The entries after the snapshot. */
-    List<RaftEntry> entries() {
-        return entries;
+    /** One of the entries after the snapshot. */
+    RaftEntry entry(long index) {
+        return entries.get((int) (index - snapshot.getIndex() - 1));
     }
 
-    /** The roster before the first of {@link #entries}. */
-    Roster firstRoster() {
+    /** The term of the snapshot's last entry, or of a later one. */
+    int termAt(long index) {
+        return index == snapshot.getIndex() ? snapshot.getTerm() : entry(index).getTerm();
+    }
+
+    long lastIndex() {
+        return snapshot.getIndex() + entries.size();
+    }
+
+    int lastTerm() {
+        return termAt(lastIndex());
+    }
+
+    /** The newest roster in the log, committed or not. */
+    Roster roster() {
+        return roster;
+    }
+
+    Roster rosterAt(long index) {
+        for (long earlier = index; earlier > snapshot.getIndex(); earlier--) {
+            if (entry(earlier).hasChange()) {
+                return entry(earlier).getChange().getRoster();
+            }
+        }
         return snapshot.getIndex() > 0 ? snapshot.getRoster() : identity.getFounders();
     }
 
-    /** The last entry, which is on disk when this returns. */
     Claim last() {
-        flush();
-        var last = Claim.newBuilder()
-                .setTerm(snapshot.getTerm())
-                .setIndex(snapshot.getIndex())
-                .setRoster(firstRoster());
-        for (RaftEntry entry : entries) {
-            last.setTerm(entry.getTerm()).setIndex(entry.getIndex());
-            if (entry.hasChange()) {
-                last.setRoster(entry.getChange().getRoster());
-            }
-        }
-        return last.build();
+        return Claim.newBuilder()
+                .setTerm(lastTerm())
+                .setIndex(lastIndex())
+                .setRoster(roster)
+                .build();
     }
 
     /** Starts afresh with an empty log, durably. */
@@ -158,25 +198,35 @@ final class RaftFile {
                 identity.getForkWitness());
     }
 
-    /** Is durable on return. */
-    void saveVote(RaftVote next) {
-        vote = next;
-        unflushed.setVote(next);
-        flush();
+    /** Moves to a later term. Like a vote and an entry, that is durable only after the next {@link #flush}. */
+    void enter(int term) {
+        vote = RaftVote.newBuilder().setTerm(term).build();
+        unflushed.setVote(vote);
     }
 
+    void voteFor(Seat seat) {
+        vote = vote.toBuilder().setVotedFor(seat).build();
+        unflushed.setVote(vote);
+    }
+
+    /** Replaces any entries from its index on, which only the first entry after a flush may do. */
     void append(RaftEntry entry) {
-        entries.add(entry);
-        unflushed.addEntries(entry);
-        if (entry.hasChange()) {
-            // A leader sends before it syncs. A sole voter that forgot a promotion would think itself rolled back.
-            flush();
+        if (entry.getIndex() <= lastIndex()) {
+            truncateFrom(entry.getIndex());
+            unflushed.setTruncateFrom(entry.getIndex());
         }
+        add(entry);
+        unflushed.addEntries(entry);
     }
 
-    void truncateFrom(long index) {
-        flush();
-        apply(unflushed.setTruncateFrom(index).build());
+    /** Replaces the entries up to this one by the state that they led to. */
+    void compact(long index, ByteString image) {
+        saveSnapshot(RaftSnapshot.newBuilder()
+                .setTerm(termAt(index))
+                .setIndex(index)
+                .setRoster(rosterAt(index))
+                .setImage(image)
+                .build());
     }
 
     /** Is durable on return. Later entries stay only if they continue the snapshot's own history. */
@@ -194,7 +244,7 @@ final class RaftFile {
     }
 
     void flush() {
-        if (unflushed.hasVote() || unflushed.getTruncateFrom() != 0 || unflushed.getEntriesCount() > 0) {
+        if (unflushed.hasVote() || unflushed.getEntriesCount() > 0) {
             Disk.File open = Objects.requireNonNull(file);
             end = Records.append(open, end, ByteBuffer.wrap(unflushed.build().toByteArray()));
             open.sync();

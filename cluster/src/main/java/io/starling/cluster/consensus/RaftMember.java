@@ -3,227 +3,366 @@ package io.starling.cluster.consensus;
 import static io.starling.model.Invariant.check;
 
 import com.google.protobuf.ByteString;
-import io.microraft.RaftConfig;
-import io.microraft.RaftEndpoint;
-import io.microraft.RaftNode;
-import io.microraft.RaftNodeStatus;
-import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.RaftState;
-import io.microraft.model.message.RaftMessage;
-import io.microraft.statemachine.StateMachine;
-import io.microraft.transport.Transport;
-import io.starling.cluster.consensus.RaftCodec.Endpoint;
 import io.starling.cluster.consensus.Steering.Health;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.RaftEntry;
 import io.starling.cluster.wire.RaftPacket;
+import io.starling.cluster.wire.RaftPacket.Kind;
 import io.starling.cluster.wire.Roster;
+import io.starling.cluster.wire.RosterChange;
 import io.starling.cluster.wire.Seat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs MicroRaft for one seat. It reads the library's internal state, so a new version needs a fresh look. */
-final class RaftMember implements RaftThread.Owner {
-    /** In the library's time: a heartbeat each 40 ms, a leader given up after 280 ms, 60 ms or more for a ballot. */
-    private static final RaftConfig CONFIG = RaftConfig.newBuilder()
-            .setLeaderHeartbeatPeriodSecs(1)
-            .setLeaderHeartbeatTimeoutSecs(7)
-            .setLeaderElectionTimeoutMillis(1_500)
-            .setCommitCountToTakeSnapshot(512)
-            .setMaxPendingLogEntryCount(1_024)
-            .setAppendEntriesRequestBatchSize(64)
-            .setTransferSnapshotsFromFollowersEnabled(false)
-            .setRaftNodeReportPublishPeriodSecs(1_000_000)
-            .build();
+/**
+ * Runs Raft for one seat: keeps its term, stores what a leader sends, and applies what is committed. A roster holds
+ * from the moment that it is in the log, and both an election and a commit take more than half of its voters.
+ */
+final class RaftMember {
+    private static final int ENTRIES_PER_SNAPSHOT = 512;
 
-    private static final long ELECTION_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
-    private static final int MAX_JITTER_DOUBLINGS = 5;
+    private static final long FIRST_REST_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long LONGEST_REST_NANOS = TimeUnit.HOURS.toNanos(1);
 
+    private final Env env;
+    private final RaftFile file;
     private final Consensus.Machine machine;
+    private final Alarm alarm;
     private final Runnable announce;
     private final Seat self;
-    private final RaftThread thread;
     private final RaftLink link;
-    private final RaftNodeImpl node;
-    private final RaftState state;
-    private final Peers peers;
+    private final Election election;
 
-    /** Exists while the machine has been told that it leads. */
+    /** Exists while this seat leads. */
+    private @Nullable Replication replication;
+
+    /** Exists while the machine has been told so, which takes a commit in the leader's own term. */
     private @Nullable Steering steering;
 
-    private @Nullable Seat successor;
-    private int ledTerm;
-    private int lostElections;
-    private long steeredRosterIndex;
-    private boolean muted;
+    private long applied;
 
-    /** Runs {@code announce} when nodes outside the library's reach should hear of a change soon. */
-    RaftMember(Env env, RaftFile file, Consensus.Machine machine, Claim floor, Runnable announce) {
+    /** After it has yielded, it offers to take over only from this time on. Its work as the leader may be the cause. */
+    private long restedNanos;
+
+    private long restNanos = FIRST_REST_NANOS;
+
+    /**
+     * @param alarm whose task calls {@link #tick}
+     * @param announce is run when nodes that have no seat yet, or no longer, should hear of a change
+     */
+    RaftMember(Env env, RaftFile file, Consensus.Machine machine, Floor floor, Alarm alarm, Runnable announce) {
+        this.env = env;
+        this.file = file;
         this.machine = machine;
+        this.alarm = alarm;
         this.announce = announce;
-        this.self = Rosters.seat(env.self().node(), file.identity().getSeat());
-        this.thread = new RaftThread(env, this);
-        this.link = new RaftLink(env, file.identity(), floor);
-        var storage = new RaftStorage(file, thread);
-        var callbacks = new Callbacks();
-        this.node = (RaftNodeImpl) RaftNode.newBuilder()
-                .setGroupId(RaftCodec.GROUP)
-                .setRestoredState(storage.restore(self))
-                .setConfig(CONFIG)
-                .setExecutor(thread)
-                .setClock(thread)
-                .setRandom(new Random(env.random().nextLong()))
-                .setStore(storage)
-                .setTransport(callbacks)
-                .setStateMachine(callbacks)
-                .build();
-        this.state = node.state();
-        this.peers = new Peers(self, state, thread);
+        self = Rosters.seat(env.self().node(), file.identity().getSeat());
+        link = new RaftLink(env, file, self);
+        election = new Election(link, floor, this::lead);
+        restedNanos = env.nanos();
     }
 
-    void stretchTimers(int times) {
-        thread.stretch(times);
-    }
-
-    /** Members that start together would split the vote if all campaigned at once, so the others wait a round. */
-    void start(boolean campaign) {
-        muted = !campaign;
-        // Called from outside a step, the library would catch what the step throws.
-        thread.execute(() -> {
-            CompletableFuture<?> unused = node.start(); // A failure terminates the library, which afterStep notices.
-        });
-        muted = false;
-    }
-
-    /** Takes the newest log of a repeated comparison, and returns whether this node's own has reached its floor. */
-    boolean reachedFloor(Claim newest) {
-        link.lowerFloor(newest);
-        return !Rosters.behind(state.log().lastLogOrSnapshotTerm(), state.log().lastLogOrSnapshotIndex(), link.floor());
+    void start(boolean founder) {
+        if (file.snapshot().getIndex() > 0) {
+            restoreSnapshot();
+        }
+        if (founder || isAlone()) {
+            election.canvassSoon();
+        }
+        setAlarm();
     }
 
     void close() {
-        thread.close();
-        stopLeading();
+        stepDown();
     }
 
-    /** Whether this node is the only voter, so that it needs nothing from a node without a seat. */
-    boolean isAlone() {
-        return state.votingMemberCount() == 1 && state.isVotingMember(state.localEndpoint());
-    }
-
-    void onPacket(String from, RaftPacket packet) {
-        thread.execute(() -> link.receive(node, from, packet));
-    }
-
-    void propose(ByteString entry) {
-        thread.execute(() -> {
-            if (steering != null) {
-                stepDownIfFailed(node.replicate(entry));
+    void onPacket(Seat from, RaftPacket packet) {
+        if (packet.getTerm() < file.term()) {
+            if (packet.getKind() != Kind.OUTDATED) {
+                link.answer(from, RaftLink.packet(Kind.OUTDATED));
             }
-        });
-    }
-
-    void steerTo(List<String> wanted) {
-        if (steering != null && steering.want(wanted)) {
-            thread.submit(this::steer);
+            return;
         }
-    }
-
-    void handOver(String name) {
-        thread.submit(() -> {
-            if (steering != null && node.getStatus() == RaftNodeStatus.ACTIVE && !name.equals(self.getNode())) {
-                peers.roster().getVotersList().stream()
-                        .filter(voter -> voter.getNode().equals(name) && peers.health(voter) == Health.CURRENT)
-                        .findFirst()
-                        .ifPresent(this::beginHandOver);
-            }
-        });
-    }
-
-    private void beginHandOver(Seat voter) {
-        successor = voter;
-        stopLeading(); // The library takes no entries during a hand-over.
-    }
-
-    /** An offer that answers an older roster says nothing of the seat that its node may have taken since. */
-    void onOffer(Seat offer, long rosterIndex) {
-        if (steering != null && rosterIndex == peers.roster().getIndex()) {
-            steering.onOffer(offer);
-            tick();
+        enter(packet.getTerm());
+        switch (packet.getKind()) {
+            case APPEND -> onAppend(from, packet);
+            case APPENDED, REJECTED -> onAnswer(from, packet);
+            case CANVASS -> election.onCanvass(from, packet);
+            case SUPPORT -> election.onSupport(from, packet);
+            case VOTE_WANTED -> election.onVoteWanted(from, packet);
+            case VOTE -> election.onVote(from, packet);
+            case OUTDATED, UNRECOGNIZED -> {}
         }
-    }
-
-    /** The node has restarted or lost its seat, so what it once acknowledged may be gone. */
-    void doubt(String name) {
-        if (leads()) {
-            peers.forgetAcknowledgements(name);
-        }
-    }
-
-    List<String> laggingVoters() {
-        if (steering == null) {
-            return List.of();
-        }
-        Set<String> lagging = new TreeSet<>(steering.wanted());
-        lagging.addAll(voters());
-        peers.currentVoters().forEach(lagging::remove);
-        return List.copyOf(lagging);
+        setAlarm();
     }
 
     void tick() {
-        thread.execute(this::steer);
+        if (replication == null) {
+            election.tick();
+        } else {
+            replication.tick();
+            if (replication.isCutOff()) {
+                stepDown();
+            } else if (alarm.keepsRingingLate()) {
+                yieldToPromptVoter(replication);
+            }
+        }
+        setAlarm();
+    }
+
+    private void setAlarm() {
+        alarm.ringBy(replication != null ? replication.dueNanos() : election.dueNanos());
     }
 
     /** Leaves older terms behind, unless a leader is heard. */
     void fence(int term) {
-        thread.execute(() -> {
-            if (term > state.term() && state.role() != RaftRole.LEADER && node.isLeaderHeartbeatTimeoutElapsed()) {
-                node.toFollower(term);
+        if (!election.hearsLeader()) {
+            enter(term);
+        }
+    }
+
+    private void enter(int term) {
+        if (term > file.term()) {
+            file.enter(term);
+            boolean led = replication != null;
+            stepDown();
+            if (led) {
+                election.canvassSoon(); // The term may be only that of a failed candidate, whom nobody follows.
+            }
+        }
+    }
+
+    private void onAppend(Seat leader, RaftPacket packet) {
+        check(replication == null, "Term %d has a second leader, %s.", file.term(), leader.getNode());
+        if (packet.getSnapshot().getIndex() > applied) {
+            file.saveSnapshot(packet.getSnapshot());
+            restoreSnapshot();
+        }
+        long previous = packet.getLogIndex();
+        long stored = previous + packet.getEntriesCount();
+        boolean continues = holds(previous, packet.getLogTerm());
+        var answer = RaftLink.packet(continues ? Kind.APPENDED : Kind.REJECTED)
+                .setEcho(packet.getEcho())
+                .setPrompt(alarm.ringsOnTime() && env.nanos() - restedNanos >= 0);
+        if (continues) {
+            for (RaftEntry entry : packet.getEntriesList()) {
+                if (!holds(entry.getIndex(), entry.getTerm())) {
+                    file.append(entry);
+                }
+            }
+            answer.setLogIndex(stored);
+        } else {
+            answer.setLogIndex(previous > file.lastIndex() ? file.lastIndex() : applied);
+        }
+        link.answer(leader, answer);
+        election.onLeader(leader, packet.getContact()); // Only now, since the sync was no silence of the leader's.
+        if (continues) {
+            applyUpTo(Math.min(packet.getCommitIndex(), stored));
+            if (packet.getTakeOver()) {
+                election.campaign();
+            }
+        }
+    }
+
+    /** Whether the log has this entry of the leader's, and so all before it. */
+    private boolean holds(long index, int term) {
+        boolean holds = index < file.snapshot().getIndex() || (index <= file.lastIndex() && file.termAt(index) == term);
+        check(holds || index > applied, "The leader of term %d lacks the committed entry %d.", file.term(), index);
+        return holds;
+    }
+
+    private void restoreSnapshot() {
+        applied = file.snapshot().getIndex();
+        machine.restore(file.snapshot().getImage());
+    }
+
+    private void applyUpTo(long index) {
+        while (applied < index) {
+            RaftEntry entry = file.entry(++applied);
+            boolean ofThisTerm = entry.getTerm() == file.term();
+            if (entry.hasCommand()) {
+                machine.apply(entry.getCommand(), ofThisTerm);
+            } else if (ofThisTerm && entry.hasChange() && replication != null) {
+                env.execute(announce);
+                env.execute(this::steer);
+            } else if (ofThisTerm && replication != null) {
+                steering = new Steering(self, voters(), replication);
+                machine.onLeading(true);
+            }
+        }
+        if (applied - file.snapshot().getIndex() >= ENTRIES_PER_SNAPSHOT) {
+            file.compact(applied, machine.image());
+        }
+    }
+
+    private void lead() {
+        replication = new Replication(link, election, applied);
+        commitIfAlone();
+    }
+
+    private void stepDown() {
+        replication = null;
+        election.forgetLeader();
+        if (steering != null) {
+            steering = null;
+            machine.onLeading(false);
+        }
+    }
+
+    void propose(ByteString command) {
+        if (replication != null && steering != null) {
+            replication.append(RaftEntry.newBuilder().setCommand(command));
+            commitIfAlone();
+        }
+    }
+
+    private void onAnswer(Seat from, RaftPacket answer) {
+        if (replication != null) {
+            replication.onAnswer(from, answer);
+            commit();
+        }
+    }
+
+    /** No answer will come. The machine, which may be the caller, must not be called before a later step. */
+    private void commitIfAlone() {
+        if (isAlone()) {
+            env.execute(this::commit);
+        }
+    }
+
+    private void commit() {
+        if (replication != null) {
+            applyUpTo(replication.committed());
+        }
+    }
+
+    void steerTo(List<String> wanted) {
+        if (steering != null && steering.want(wanted)) {
+            env.execute(announce);
+            env.execute(this::steer);
+        }
+    }
+
+    /** An offer that answers an older roster says nothing of the seat that its node may have taken since. */
+    void onOffer(Seat offer, long rosterIndex) {
+        if (steering != null && rosterIndex == file.roster().getIndex()) {
+            steering.onOffer(offer);
+            steer();
+        }
+    }
+
+    /** Takes the next step towards the wanted voters. Rosters that differ by one voter have no two separate majorities. */
+    void steer() {
+        if (replication == null || steering == null || !isSettled()) {
+            return;
+        }
+        Optional<Seat> heir = steering.successor(file.roster());
+        Optional<Roster.Builder> next = steering.next(file.roster());
+        if (heir.isPresent()) {
+            handOver(replication, heir.get());
+        } else if (next.isPresent()) {
+            Roster.Builder roster = next.get().setIndex(file.lastIndex() + 1);
+            replication.append(
+                    RaftEntry.newBuilder().setChange(RosterChange.newBuilder().setRoster(roster)));
+            commitIfAlone();
+        }
+    }
+
+    void handOver(String node) {
+        env.execute(() -> {
+            for (Seat voter : file.roster().getVotersList()) {
+                if (replication != null && voter.getNode().equals(node) && mayInherit(replication, voter)) {
+                    handOver(replication, voter);
+                }
             }
         });
     }
 
+    /** A leader that is short of CPU is never silent for long enough to be replaced, but makes every commit late. */
+    private void yieldToPromptVoter(Replication leading) {
+        for (Seat voter : file.roster().getVotersList()) {
+            if (leading.isPrompt(voter) && mayInherit(leading, voter) && wants(voter.getNode())) {
+                restedNanos = env.nanos() + restNanos;
+                restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
+                handOver(leading, voter);
+                return;
+            }
+        }
+    }
+
+    private boolean mayInherit(Replication leading, Seat voter) {
+        return isSettled() && !voter.equals(self) && leading.health(voter) == Health.CURRENT;
+    }
+
+    private void handOver(Replication leading, Seat heir) {
+        leading.handOver(heir);
+        stepDown();
+    }
+
+    /** The node has restarted or lost its seat, so what it once acknowledged may be gone. */
+    void doubt(String node) {
+        if (replication != null) {
+            replication.doubt(node);
+        }
+    }
+
+    void lower(Floor floor) {
+        election.lower(floor);
+    }
+
     boolean leads() {
-        return state.role() == RaftRole.LEADER;
+        return replication != null;
     }
 
     @Nullable
     String leader() {
-        return state.leader() instanceof Endpoint leader ? leader.node() : null;
+        Seat leader = election.leader();
+        return leader == null ? null : leader.getNode();
     }
 
     List<String> voters() {
-        return state.votingMembers().stream()
-                .map(voter -> ((Endpoint) voter).node())
-                .toList();
+        return Rosters.voterNames(file.roster());
     }
 
-    boolean seats(String name, long id) {
-        return state.isKnownMember(new Endpoint(name, id));
+    /** Whether this seat is the only voter, so that it needs nothing from a node without a seat. */
+    boolean isAlone() {
+        return file.roster().getVotersCount() == 1 && file.roster().getVoters(0).equals(self);
     }
 
-    boolean wants(String name) {
-        return steering != null && steering.wanted().contains(name);
+    boolean wants(String node) {
+        return steering != null && steering.wanted().contains(node);
     }
 
-    /** The newest committed entry, if this node has committed in its own term and no change of roster is under way. */
+    /** Whether this seat leads, has committed in its own term, and has no change of roster under way. */
+    private boolean isSettled() {
+        return steering != null && file.roster().getIndex() <= applied;
+    }
+
+    /** The newest committed entry, from a leader that is settled. */
     Optional<Claim> settled() {
-        if (steering == null || node.getStatus() != RaftNodeStatus.ACTIVE) {
-            return Optional.empty();
+        return isSettled()
+                ? Optional.of(file.last().toBuilder().setIndex(applied).build())
+                : Optional.empty();
+    }
+
+    List<String> laggingVoters() {
+        if (replication == null || steering == null) {
+            return List.of();
         }
-        return Optional.of(Claim.newBuilder()
-                .setTerm(state.term())
-                .setIndex(state.commitIndex())
-                .setRoster(peers.roster())
-                .build());
+        Set<String> lagging = new TreeSet<>(steering.wanted());
+        lagging.addAll(voters());
+        List<Seat> committedVoters = file.rosterAt(applied).getVotersList();
+        for (Seat voter : file.roster().getVotersList()) {
+            if (committedVoters.contains(voter) && replication.health(voter) == Health.CURRENT) {
+                lagging.remove(voter.getNode());
+            }
+        }
+        return List.copyOf(lagging);
     }
 
     /** The seeds, members and wanted nodes that do not follow this node. */
@@ -232,8 +371,8 @@ final class RaftMember implements RaftThread.Owner {
         if (steering != null) {
             nodes.addAll(steering.wanted());
         }
-        for (Seat seat : Rosters.everyone(peers.roster())) {
-            if (seat.equals(self) || (leads() && peers.health(seat) == Health.CURRENT)) {
+        for (Seat seat : Rosters.everyone(file.roster())) {
+            if (replication != null && replication.health(seat) == Health.CURRENT) {
                 nodes.remove(seat.getNode());
             } else {
                 nodes.add(seat.getNode());
@@ -241,143 +380,5 @@ final class RaftMember implements RaftThread.Owner {
         }
         nodes.remove(self.getNode());
         return nodes;
-    }
-
-    private void steer() {
-        if (steering == null || node.getStatus() != RaftNodeStatus.ACTIVE) {
-            return;
-        }
-        Roster roster = peers.roster();
-        Optional<Steering.Step> step = steering.next(roster);
-        Optional<Seat> heir = steering.successor(roster);
-        if (heir.isPresent()) {
-            beginHandOver(heir.get());
-        } else if (step.isPresent()) {
-            stepDownIfFailed(node.changeMembership(
-                    RaftCodec.endpoint(step.get().seat()),
-                    RaftCodec.mode(step.get().mode()),
-                    roster.getIndex()));
-        }
-    }
-
-    /** Keeps what a leader commits a prefix of what it proposed: no entry follows one that was refused. */
-    private void stepDownIfFailed(CompletableFuture<?> outcome) {
-        int term = state.term();
-        CompletableFuture<?> unused = outcome.exceptionally(refusal -> {
-            if (ledTerm == term) {
-                ledTerm = 0;
-            }
-            thread.execute(() -> {
-                if (leads() && state.term() == term) {
-                    node.toFollower(term);
-                }
-            });
-            return null;
-        });
-    }
-
-    @Override
-    public void afterStep() {
-        check(
-                node.getStatus() != RaftNodeStatus.TERMINATED,
-                "The Raft library has stopped in term %d. Its log lines give the cause.",
-                state.term());
-        noticeLeadership();
-        if (state.leader() != null) {
-            lostElections = 0;
-        }
-        if (!leads()) {
-            successor = null;
-        } else if (successor != null && state.commitIndex() == state.log().lastLogOrSnapshotIndex()) {
-            stepDownIfFailed(node.transferLeadership(RaftCodec.endpoint(successor)));
-            successor = null;
-        } else if (steering != null
-                && steeredRosterIndex != state.committedGroupMembers().getLogIndex()) {
-            steeredRosterIndex = state.committedGroupMembers().getLogIndex();
-            announce.run();
-            tick();
-        }
-    }
-
-    private void noticeLeadership() {
-        if (!leads() || ledTerm != state.term()) {
-            stopLeading();
-        } else if (steering == null) {
-            steering = new Steering(self, voters(), peers::health);
-            machine.onLeading(true);
-        }
-    }
-
-    private void stopLeading() {
-        ledTerm = 0;
-        if (steering != null) {
-            steering = null;
-            machine.onLeading(false);
-        }
-    }
-
-    /** The library would raise its term at each timeout, and on its return depose a healthy leader. */
-    @Override
-    public Runnable electionTimeout() {
-        int term = state.term();
-        return () -> {
-            if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
-                lostElections++;
-                node.toFollower(term);
-                node.runPreVote();
-            }
-        };
-    }
-
-    @Override
-    public long electionJitterNanos() {
-        return ELECTION_JITTER_NANOS << Math.min(lostElections, MAX_JITTER_DOUBLINGS);
-    }
-
-    /** What the library calls. */
-    private final class Callbacks implements StateMachine, Transport {
-        @Override
-        public Object runOperation(long index, Object operation) {
-            thread.guard(() -> {
-                noticeLeadership();
-                boolean ofThisTerm = state.log().getLogEntry(index).getTerm() == state.term();
-                if (operation instanceof ByteString command) {
-                    machine.apply(command, ofThisTerm && state.leader() != null);
-                } else if (leads() && ofThisTerm) {
-                    ledTerm = state.term();
-                }
-            });
-            return operation;
-        }
-
-        @Override
-        public void takeSnapshot(long index, Consumer<Object> chunks) {
-            thread.guard(() -> chunks.accept(machine.image()));
-        }
-
-        @Override
-        public void installSnapshot(long index, List<Object> chunks) {
-            thread.guard(() -> {
-                noticeLeadership();
-                machine.restore((ByteString) chunks.get(0));
-            });
-        }
-
-        @Override
-        public Object getNewTermOperation() {
-            return RaftCodec.NEW_TERM;
-        }
-
-        @Override
-        public void send(RaftEndpoint target, RaftMessage message) {
-            if (!muted) {
-                thread.guard(() -> link.send(node, target, message));
-            }
-        }
-
-        @Override
-        public boolean isReachable(RaftEndpoint endpoint) {
-            return true;
-        }
     }
 }

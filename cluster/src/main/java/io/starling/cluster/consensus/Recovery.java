@@ -4,22 +4,24 @@ import io.starling.cluster.wire.Claim;
 import io.starling.cluster.wire.Standing;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * A restarted member's comparison of logs. Its disk may have been rolled back, so it may have forgotten votes and
  * acknowledgements. It stays out of Raft until it has heard from enough voters that every quorum includes two of
  * them, itself counted. One bad disk can then hide nothing, and a voter that answers with an empty disk is that one.
+ *
+ * <p>The comparison goes on beside Raft for as long as it may lower the member's {@link Floor}.
  */
 final class Recovery {
-    /** Well above any term that a candidate can have reached without the voters who answered hearing of it. */
-    private static final int FENCE_MARGIN = 100;
-
     private final String self;
     private final Map<String, Standing> answers = new TreeMap<>();
     private final Map<String, Claim> claims = new TreeMap<>();
     private int term;
     private int fence;
+    private Floor floor = Floor.NONE;
 
     Recovery(String self, Claim own, int term) {
         this.self = self;
@@ -39,7 +41,6 @@ final class Recovery {
         }
     }
 
-    /** The member must not help to elect a log that is older than this. */
     Claim newest() {
         // An empty log is no newer than none, but its roster still says who must answer.
         return claims.values().stream()
@@ -48,7 +49,7 @@ final class Recovery {
                 .orElse(Claim.getDefaultInstance());
     }
 
-    /** The member may have voted in any term up to this. */
+    /** The member may have followed a leader of any term up to this. */
     int term() {
         return term;
     }
@@ -62,30 +63,41 @@ final class Recovery {
         return answered(nodes, 0) == nodes.size();
     }
 
-    /** Returns whether the comparison is complete. It may raise a fence. */
-    boolean conclude() {
+    /** Returns the member's floor, if enough voters have answered. It may raise a fence. */
+    Optional<Floor> conclude() {
         List<String> voters = Rosters.voterNames(newest().getRoster());
-        int count = voters.size();
-        if (count == 0) {
-            return false;
-        }
+        // The newest roster may be uncommitted, so this also meets the majorities of those with one voter more or less.
+        int needed = Math.min(voters.size(), voters.size() / 2 + 2);
         int heard = answered(voters, 0);
-        int majority = count / 2 + 1;
-        boolean leaderAnswered = answers.values().stream().anyMatch(a -> a.getLeads() && a.getTerm() == term);
-        if (heard == count || (leaderAnswered && heard >= count - majority + 2)) {
-            return true;
+        if (voters.isEmpty() || heard < needed) {
+            return Optional.empty();
         }
-        // MicroRaft commits with half of an even number of voters.
-        int needed = count - (count + 1) / 2 + 2;
-        if (heard < needed) {
-            return false;
+        if (heard < voters.size() && !leaderAnswered(Standing::getLeads)) {
+            // An unheard leader may still count a forgotten acknowledgement towards a commit. Once the voters who
+            // answer have left its term, it can commit nothing that their answers do not show.
+            fence = fence == 0 ? term + 1 : fence;
+            if (answered(voters, fence) < needed) {
+                return Optional.empty();
+            }
         }
-        // An unheard leader may still count a forgotten acknowledgement towards a commit. Once the voters who answer
-        // have left its term, it can commit nothing that their answers do not show.
-        if (fence == 0) {
-            fence = term + FENCE_MARGIN;
-        }
-        return answered(voters, fence) >= needed;
+        // An unheard candidate may hold a forgotten vote. It canvassed first, so it is one term ahead at most.
+        floor = new Floor(newest(), term + 1);
+        return Optional.of(lowerFloor());
+    }
+
+    /** Returns the floor as later answers have left it. */
+    Floor lowerFloor() {
+        Claim newest = newest();
+        boolean noCandidate =
+                heardFromAll(Rosters.voterNames(newest.getRoster())) && leaderAnswered(Standing::hasSettled);
+        floor = new Floor(
+                Rosters.behind(newest, floor.log()) ? newest : floor.log(),
+                noCandidate ? Math.min(term, floor.spentTerm()) : floor.spentTerm());
+        return floor;
+    }
+
+    private boolean leaderAnswered(Predicate<Standing> leads) {
+        return answers.values().stream().anyMatch(answer -> leads.test(answer) && answer.getTerm() == term);
     }
 
     private int answered(List<String> voters, int leastTerm) {

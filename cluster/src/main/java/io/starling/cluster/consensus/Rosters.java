@@ -3,15 +3,15 @@ package io.starling.cluster.consensus;
 import io.starling.cluster.wire.Claim;
 import io.starling.cluster.wire.Roster;
 import io.starling.cluster.wire.Seat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Questions about rosters and claims. */
 final class Rosters {
     /**
-     * The low bits of a new seat's id are the leader's choice, and the others the node's. Messages repeat, and the
-     * library cannot add an id that it has once removed, so one offer must be able to yield several ids.
+     * The low bits of a new seat's id are the leader's choice, and the others the node's. Messages repeat, and late
+     * news of a removal must not cost a node the seat that it has since been given, so one offer yields several ids.
      */
     private static final long LEADERS_BITS = (1L << 24) - 1;
 
@@ -38,12 +38,21 @@ final class Rosters {
     }
 
     static List<Seat> everyone(Roster roster) {
-        return Stream.concat(roster.getVotersList().stream(), roster.getLearnersList().stream())
-                .toList();
+        List<Seat> seats = new ArrayList<>(roster.getVotersList());
+        seats.addAll(roster.getLearnersList());
+        return seats;
     }
 
     static List<String> voterNames(Roster roster) {
         return roster.getVotersList().stream().map(Seat::getNode).toList();
+    }
+
+    static boolean isMajority(List<Seat> seats, Roster roster) {
+        int count = 0;
+        for (Seat voter : roster.getVotersList()) {
+            count += seats.contains(voter) ? 1 : 0;
+        }
+        return 2 * count > roster.getVotersCount();
     }
 
     /** Whether a log that ends with this entry is older than the claim, by Raft's rule for elections. */

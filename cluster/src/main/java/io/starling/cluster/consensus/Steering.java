@@ -1,16 +1,18 @@
 package io.starling.cluster.consensus;
 
 import io.starling.cluster.wire.Roster;
-import io.starling.cluster.wire.RosterChange.Mode;
 import io.starling.cluster.wire.Seat;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses a leader's next step towards the wanted voters. It lasts for one term. */
+/**
+ * Chooses a leader's next step towards the wanted voters. It lasts for one term.
+ *
+ * <p>While there is no step to take it runs no lambda, since linking one holds up a new leader for milliseconds.
+ */
 final class Steering {
     private static final int MAX_LEARNERS = 2;
 
@@ -21,17 +23,15 @@ final class Steering {
         SILENT
     }
 
-    record Step(Mode mode, Seat seat) {}
-
     private final Seat self;
-    private final Function<Seat, Health> health;
+    private final Replication replication;
     private final Map<String, Seat> offers = new TreeMap<>();
     private List<String> wanted;
 
-    Steering(Seat self, List<String> wanted, Function<Seat, Health> health) {
+    Steering(Seat self, List<String> wanted, Replication replication) {
         this.wanted = wanted;
         this.self = self;
-        this.health = health;
+        this.replication = replication;
     }
 
     /** Returns whether that is news. */
@@ -57,43 +57,60 @@ final class Steering {
 
     /** The voter to which an unwanted leader can hand over. */
     Optional<Seat> successor(Roster roster) {
-        if (wanted.contains(self.getNode())) {
-            return Optional.empty();
+        for (Seat voter : roster.getVotersList()) {
+            if (!isWanted(self) && isWanted(voter) && replication.health(voter) == Health.CURRENT) {
+                return Optional.of(voter);
+            }
         }
-        return roster.getVotersList().stream()
-                .filter(voter -> isWanted(voter) && health.apply(voter) == Health.CURRENT)
-                .findFirst();
+        return Optional.empty();
     }
 
-    Optional<Step> next(Roster roster) {
+    /** The roster after the next step, which adds, promotes or removes one seat. */
+    Optional<Roster.Builder> next(Roster roster) {
         if (wanted.isEmpty()) {
             return Optional.empty();
         }
-        List<Seat> everyone = Rosters.everyone(roster);
-        offers.values().removeIf(offer -> Rosters.madeFrom(roster, offer).isPresent());
         Seat ready = null;
         for (Seat learner : roster.getLearnersList()) {
-            if (!isWanted(learner) || health.apply(learner) == Health.SILENT) {
-                return Optional.of(new Step(Mode.REMOVE, learner));
-            } else if (health.apply(learner) == Health.CURRENT) {
+            if (!isWanted(learner) || replication.health(learner) == Health.SILENT) {
+                return Optional.of(without(roster, learner));
+            } else if (replication.health(learner) == Health.CURRENT) {
                 ready = learner;
             }
         }
-        Optional<Seat> leaving = roster.getVotersList().stream()
-                .filter(voter -> shouldGo(voter, roster) && majorityRemains(roster, voter))
-                .max(Comparator.comparing(health));
-        if (leaving.isPresent()) {
-            return Optional.of(new Step(Mode.REMOVE, leaving.get()));
+        Seat leaving = null;
+        for (Seat voter : roster.getVotersList()) {
+            if (shouldGo(voter, roster) && majorityRemains(roster, voter) && isWorse(voter, leaving)) {
+                leaving = voter;
+            }
         }
-        if (ready != null) {
-            return Optional.of(new Step(Mode.PROMOTE, ready));
+        if (leaving != null) {
+            return Optional.of(without(roster, leaving));
+        } else if (ready != null) {
+            return Optional.of(without(roster, ready).addVoters(ready));
         }
-        return offers.values().stream()
-                .filter(offer -> roster.getLearnersCount() < MAX_LEARNERS)
-                .filter(offer ->
-                        everyone.stream().noneMatch(seat -> seat.getNode().equals(offer.getNode())))
-                .findFirst()
-                .map(offer -> new Step(Mode.ADD_LEARNER, offer));
+        for (Seat offer : offers.values()) {
+            if (roster.getLearnersCount() < MAX_LEARNERS
+                    && Rosters.everyone(roster).stream()
+                            .noneMatch(seat -> seat.getNode().equals(offer.getNode()))) {
+                offers.remove(offer.getNode());
+                return Optional.of(roster.toBuilder().addLearners(offer));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Roster.Builder without(Roster roster, Seat seat) {
+        var rest = Roster.newBuilder();
+        roster.getVotersList().stream().filter(voter -> !voter.equals(seat)).forEach(rest::addVoters);
+        roster.getLearnersList().stream()
+                .filter(learner -> !learner.equals(seat))
+                .forEach(rest::addLearners);
+        return rest;
+    }
+
+    private boolean isWorse(Seat seat, @Nullable Seat other) {
+        return other == null || replication.health(seat).compareTo(replication.health(other)) > 0;
     }
 
     /**
@@ -104,14 +121,14 @@ final class Steering {
         if (voter.equals(self)) {
             return false;
         } else if (isWanted(voter)) {
-            return health.apply(voter) != Health.CURRENT && offers.containsKey(voter.getNode());
+            return replication.health(voter) != Health.CURRENT && offers.containsKey(voter.getNode());
         }
         return roster.getVotersCount() > wanted.size();
     }
 
     private boolean majorityRemains(Roster roster, Seat leaving) {
         long current = roster.getVotersList().stream()
-                .filter(voter -> !voter.equals(leaving) && health.apply(voter) == Health.CURRENT)
+                .filter(voter -> !voter.equals(leaving) && replication.health(voter) == Health.CURRENT)
                 .count();
         return 2 * current > roster.getVotersCount() - 1;
     }

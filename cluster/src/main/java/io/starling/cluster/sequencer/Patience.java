@@ -49,14 +49,6 @@ record Patience(int members, long feedMicros) {
         return centralTimeoutNanos() / HEARTBEATS;
     }
 
-    /**
-     * How many times their usual time Raft's timers take. A new leader connects to every member at once, with code that
-     * is not compiled, and must not be deposed for the time that takes.
-     */
-    int raftStretch(boolean newLeader) {
-        return 1 + (newLeader || crowded() ? extraPeriods() : (extraPeriods() + 1) / 2);
-    }
-
     /** How many times their usual time the routine timers take. */
     int periods() {
         return 1 + extraPeriods();

@@ -13,7 +13,6 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.SequencerMessage;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +20,6 @@ import org.slf4j.LoggerFactory;
 /** The actor that takes part in the Raft group, keeps the replicated state, and leads when it is elected. */
 public final class Sequencer implements Actor {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
-
-    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Env env;
     private final NodeSettings settings;
@@ -32,8 +29,6 @@ public final class Sequencer implements Actor {
     private ClusterState state = new ClusterState();
     private Past past;
     private @Nullable Leader leader;
-    private @Nullable String lastLeader;
-    private long settledNanos;
 
     public Sequencer(Env env, NodeSettings settings) {
         this.env = env;
@@ -71,16 +66,10 @@ public final class Sequencer implements Actor {
 
     @Override
     public void onIdle() {
-        String leading = consensus.leader();
-        if (leading == null || !leading.equals(lastLeader)) {
-            lastLeader = leading;
-            settledNanos = env.nanos() + SETTLING_NANOS;
-        }
         var patience = new Patience(state.members().size(), settings.feedMicros());
-        consensus.stretchTimers(patience.raftStretch(leading != null && env.nanos() - settledNanos < 0));
         if (leader != null) {
             leader.advance();
-        } else if (leading != null && patience.isLarge() && !patience.crowded()) {
+        } else if (consensus.leader() != null && patience.isLarge() && !patience.crowded()) {
             understudy.rehearseIfDue(state, consensus, past);
         }
     }

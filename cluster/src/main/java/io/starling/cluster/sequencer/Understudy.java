@@ -153,8 +153,5 @@ final class Understudy {
 
         @Override
         public void handOver(String toNode) {}
-
-        @Override
-        public void stretchTimers(int times) {}
     }
 }

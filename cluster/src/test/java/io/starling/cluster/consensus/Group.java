@@ -1,22 +1,31 @@
 package io.starling.cluster.consensus;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.ForwardingEnv;
+import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.RaftPacket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
-/** Nodes whose leader proposes a number every 10 ms. Any two that apply different histories fail the run. */
+/** Nodes whose leader proposes a number at once and then every 10 ms. Two histories fail the run, and so do two leaders of one term. */
 final class Group {
+    static final List<String> ALL = List.of("a", "b", "c", "d", "e", "f");
+
     final World world;
 
     /** Nodes that start as a sole seed does without leave to found. */
@@ -27,6 +36,10 @@ final class Group {
     List<String> seeds;
     List<String> wanted;
     int elections;
+    long periodNanos = World.millis(10);
+    private final Map<String, String> leadersByTerm = new HashMap<>();
+    private long committedNanos;
+    private long longestGapNanos;
     private final long seed;
 
     Group(long seed, List<String> seeds) {
@@ -34,6 +47,33 @@ final class Group {
         this.world = new World(seed);
         this.seeds = seeds;
         this.wanted = seeds;
+    }
+
+    /** Starts the nodes, and runs until the first of them, which are the seeds, have founded the group. */
+    static Group running(long seed, int voters) {
+        var group = new Group(seed, ALL.subList(0, voters));
+        ALL.forEach(group::start);
+        assertThat(group.settlesWithin(700)).as("founded").isTrue();
+        return group;
+    }
+
+    static LongStream seeds() {
+        long first = Long.getLong("raft.first", 0);
+        return LongStream.range(first, first + Long.getLong("raft.seeds", 20));
+    }
+
+    /** Ends every partition and pause, and starts the nodes that are down. */
+    void mend() {
+        world.network().heal();
+        world.nodes().forEach(SimNode::resume);
+        ALL.stream().filter(name -> !world.node(name).up()).forEach(this::start);
+    }
+
+    /** The longest time without a commit, since the last call. */
+    long longestGapMillis() {
+        long longest = Math.max(longestGapNanos, world.nanos() - committedNanos);
+        longestGapNanos = 0;
+        return longest / World.millis(1);
     }
 
     void start(String name) {
@@ -72,18 +112,30 @@ final class Group {
 
     final class Replica implements Actor, Consensus.Machine {
         final Consensus consensus;
+        private final Env env;
         int applied;
         boolean leading;
         Runnable onApply = () -> {};
 
         Replica(Env env) {
-            consensus = new RaftConsensus(env, seedless.contains(env.self().node()) ? List.of() : seeds, true, this);
-            env.repeat(World.millis(10), () -> {
-                if (leading) {
-                    consensus.steerTo(wanted);
-                    consensus.propose(bytes(env.random().nextLong()));
-                }
+            this.env = env;
+            consensus = new RaftConsensus(
+                    watched(env), seedless.contains(env.self().node()) ? List.of() : seeds, true, this);
+            proposeLater();
+        }
+
+        private void proposeLater() {
+            env.schedule(periodNanos, () -> {
+                propose();
+                proposeLater();
             });
+        }
+
+        private void propose() {
+            if (leading) {
+                consensus.steerTo(wanted);
+                consensus.propose(bytes(env.random().nextLong()));
+            }
         }
 
         boolean votersAreWanted() {
@@ -102,6 +154,8 @@ final class Group {
             long number = entry.asReadOnlyByteBuffer().getLong();
             if (applied == history.size()) {
                 history.add(number);
+                longestGapNanos = Math.max(longestGapNanos, world.nanos() - committedNanos);
+                committedNanos = world.nanos();
             } else if (history.get(applied) != number) {
                 throw new IllegalStateException("Seed " + seed + ": entry " + applied + " was replaced");
             }
@@ -125,7 +179,25 @@ final class Group {
             }
             leading = now;
             elections += now ? 1 : 0;
+            propose();
         }
+    }
+
+    private Env watched(Env env) {
+        return new ForwardingEnv(env) {
+            @Override
+            public void send(Address to, Envelope message) {
+                RaftPacket packet = message.getConsensus().getRaft();
+                if (message.getConsensus().hasRaft() && packet.getKind() == RaftPacket.Kind.APPEND) {
+                    String process = self().node() + " " + incarnation();
+                    String first = leadersByTerm.putIfAbsent(packet.getGroup() + " " + packet.getTerm(), process);
+                    if (first != null && !first.equals(process)) {
+                        throw new IllegalStateException("Term " + packet.getTerm() + " has two leaders");
+                    }
+                }
+                super.send(to, message);
+            }
+        };
     }
 
     private static ByteString bytes(long number) {

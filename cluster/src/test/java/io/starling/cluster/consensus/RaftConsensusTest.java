@@ -1,5 +1,7 @@
 package io.starling.cluster.consensus;
 
+import static io.starling.cluster.consensus.Group.ALL;
+import static io.starling.cluster.consensus.Group.running;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,11 +27,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftConsensusTest {
-    private static final List<String> ALL = List.of("a", "b", "c", "d", "e", "f");
     private static final List<String> THREE = ALL.subList(0, 3);
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("raft.seeds", 20));
+        return Group.seeds();
     }
 
     @ParameterizedTest
@@ -47,39 +48,6 @@ class RaftConsensusTest {
         group.world.network().heal();
         group.wanted = THREE;
         assertThat(group.settlesWithin(3_000)).isTrue();
-    }
-
-    private static Group running(long seed, int voters) {
-        var group = new Group(seed, ALL.subList(0, voters));
-        ALL.forEach(group::start);
-        assertThat(group.settlesWithin(700)).as("founded").isTrue();
-        return group;
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void replacesASilentLeaderAndOutwaitsShortPauses(long seed) {
-        Group group = running(seed, seed % 2 == 0 ? 3 : 5);
-        for (String name : group.seeds) {
-            group.world.node(name).pause();
-            group.world.runFor(millis(150));
-            group.world.node(name).resume();
-            group.world.runFor(millis(50));
-        }
-        assertThat(group.elections).isEqualTo(1);
-        group.world.node(group.leader().orElseThrow()).crash();
-        assertThat(group.commitsWithin(600)).isTrue();
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void handsOverWithoutATimeout(long seed) {
-        Group group = running(seed, 3);
-        String leader = group.leader().orElseThrow();
-        String heir = leader.equals("c") ? "b" : "c";
-        group.replicas.get(leader).consensus.handOver(heir);
-        group.world.runFor(millis(10));
-        assertThat(group.leader()).contains(heir);
     }
 
     @Test
@@ -294,7 +262,7 @@ class RaftConsensusTest {
                 }
                 world.runFor(random.nextLong(millis(random.nextBoolean() ? 30 : 800)));
             }
-            mend(group);
+            group.mend();
             assertThat(group.settlesWithin(10_000))
                     .as("round %d settles: %s", round, group)
                     .isTrue();
@@ -331,7 +299,7 @@ class RaftConsensusTest {
         spoil.run();
 
         world.runFor(random.nextLong(millis(1_000)));
-        mend(group);
+        group.mend();
         assertThat(group.settlesWithin(10_000)).as("%s", group).isTrue();
     }
 
@@ -399,7 +367,7 @@ class RaftConsensusTest {
             world.runFor(random.nextLong(millis(1_200)));
             injure(group, world.node(ALL.get(random.nextInt(ALL.size()))), random);
             world.runFor(random.nextLong(millis(600)));
-            mend(group);
+            group.mend();
             assertThat(group.settlesWithin(10_000)).as("%s", group).isTrue();
         }
     }
@@ -414,13 +382,7 @@ class RaftConsensusTest {
             case 4 -> ALL.forEach(other -> world.network().cut(other, node.name()));
             case 5 -> group.leader().map(world::node).ifPresent(SimNode::pause);
             case 6 -> ALL.stream().filter(name -> !world.node(name).up()).forEach(group::start);
-            default -> mend(group);
+            default -> group.mend();
         }
-    }
-
-    private static void mend(Group group) {
-        group.world.network().heal();
-        group.world.nodes().forEach(SimNode::resume);
-        ALL.stream().filter(name -> !group.world.node(name).up()).forEach(group::start);
     }
 }

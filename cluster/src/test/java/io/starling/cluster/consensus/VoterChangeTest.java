@@ -18,8 +18,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every change of voters passes through an even number of them, of which half must never be enough. */
 class VoterChangeTest {
-    private static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f");
-
     enum Change {
         REPLACE_ONE_OF_THREE(3, 1, 1),
         REPLACE_ONE_OF_FIVE(5, 1, 1),
@@ -38,8 +36,7 @@ class VoterChangeTest {
     }
 
     static Stream<Arguments> cases() {
-        return Stream.of(Change.values())
-                .flatMap(change -> RaftConsensusTest.seeds().mapToObj(seed -> Arguments.of(change, seed)));
+        return Stream.of(Change.values()).flatMap(change -> Group.seeds().mapToObj(seed -> Arguments.of(change, seed)));
     }
 
     /**
@@ -49,9 +46,7 @@ class VoterChangeTest {
     @ParameterizedTest
     @MethodSource("cases")
     void twoPartitionsInARowLeaveOneLog(Change change, long seed) {
-        var group = new Group(seed, NODES.subList(0, change.voters));
-        NODES.forEach(group::start);
-        assertThat(group.settlesWithin(2_000)).isTrue();
+        Group group = Group.running(seed, change.voters);
         Network network = group.world.network();
         network.delay(millis(1), millis(3));
         group.world.runFor(millis(200) + group.world.random().nextLong(millis(10)));
@@ -60,7 +55,7 @@ class VoterChangeTest {
         wanted.remove(first);
         wanted.subList(0, change.leaving).clear();
         wanted.add(first);
-        wanted.addAll(NODES.subList(change.voters, change.voters + change.joining));
+        wanted.addAll(Group.ALL.subList(change.voters, change.voters + change.joining));
         group.wanted = wanted;
 
         Roster even = awaitRoster(group, roster -> roster.getVotersCount() % 2 == 0);

@@ -1,0 +1,245 @@
+package io.starling.cluster.consensus;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.RaftPacket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What trouble costs, in simulated time: three or five voters, links of 1 to 3 ms, and an entry every 20 ms. */
+class FailoverTest {
+    enum Loss {
+        KILLED,
+        PAUSED,
+        CUT_OFF,
+        DEAF,
+        MUTE
+    }
+
+    static LongStream seeds() {
+        return Group.seeds();
+    }
+
+    static Stream<Arguments> losses() {
+        return Stream.of(Loss.values()).flatMap(loss -> seeds().mapToObj(seed -> Arguments.of(loss, seed)));
+    }
+
+    static Group steady(long seed) {
+        Group group = Group.running(seed, seed % 2 == 0 ? 3 : 5);
+        group.periodNanos = millis(20);
+        group.world.network().delay(millis(1), millis(3));
+        group.world.runFor(millis(1_200) + group.world.random().nextLong(millis(100)));
+        group.longestGapMillis();
+        return group;
+    }
+
+    static void lose(Group group, String node, Loss loss) {
+        World world = group.world;
+        switch (loss) {
+            case KILLED -> world.node(node).crash();
+            case PAUSED -> world.node(node).pause();
+            case CUT_OFF -> world.network().isolate(List.of(node));
+            case DEAF -> Group.ALL.forEach(other -> world.network().cut(other, node));
+            case MUTE -> Group.ALL.forEach(other -> world.network().cut(node, other));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("losses")
+    void eachLostLeaderCostsUnder200MillisecondsAndItsReturnNothing(Loss loss, long seed) {
+        Group group = steady(seed);
+        for (int round = 1; round <= 3; round++) {
+            lose(group, group.leader().orElseThrow(), loss);
+            group.world.runFor(millis(1_000));
+            assertThat(group.longestGapMillis()).isLessThan(200);
+
+            group.mend();
+            group.world.runFor(millis(1_000) + group.world.random().nextLong(millis(40)));
+            assertThat(group.longestGapMillis()).isLessThan(30);
+            assertThat(group.elections).isEqualTo(1 + round);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void fiveVotersLoseTheLeaderAndItsFirstSuccessorAlmostAsCheaply(long seed) {
+        Group group = steady(2 * seed + 1);
+        group.world.node("a").crash();
+        group.world.node("b").crash();
+        group.world.runFor(millis(1_000));
+        assertThat(group.longestGapMillis()).isLessThan(215);
+    }
+
+    @ParameterizedTest
+    @MethodSource("losses")
+    void aLostFollowerCostsNothing(Loss loss, long seed) {
+        Group group = steady(seed);
+        lose(group, "b", loss);
+        group.world.runFor(millis(1_000));
+        group.mend();
+        group.world.runFor(millis(1_000));
+        assertThat(group.longestGapMillis()).isLessThan(30);
+        assertThat(group.elections).isOne();
+        assertThat(group.replicas.get("a").consensus.laggingVoters()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aBrokenLinkToOneVoterChangesNothing(long seed) {
+        Group group = steady(seed);
+        group.periodNanos = millis(seed % 4 < 2 ? 20 : 10_000); // With no entries, that voter's log stays the newest.
+        group.world.runFor(millis(100));
+        if (seed % 3 != 0) {
+            group.world.network().cut("a", "b");
+        }
+        if (seed % 3 != 1) {
+            group.world.network().cut("b", "a");
+        }
+        group.world.runFor(millis(5_000));
+        assertThat(group.elections).isOne();
+        assertThat(group.leader()).contains("a");
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aPauseOf50MillisecondsBringsNoElection(long seed) {
+        Group group = steady(seed);
+        for (String name : group.seeds) {
+            group.world.node(name).pause();
+            group.world.runFor(millis(50));
+            group.world.node(name).resume();
+            group.world.runFor(millis(50));
+        }
+        assertThat(group.elections).isOne();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aPauseOfTheWholeNetworkCostsLittleMoreThanItsLength(long seed) {
+        Group group = steady(seed);
+        Group.ALL.forEach(from -> Group.ALL.forEach(to -> group.world.network().hold(from, to)));
+        group.world.runFor(millis(300));
+        group.mend();
+        group.world.runFor(millis(1_000));
+        assertThat(group.longestGapMillis()).isLessThan(400);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aHandOverTakesFiveMessagesAndEveryVoterThenNamesTheHeir(long seed) {
+        Group group = steady(seed);
+        group.replicas.get("a").consensus.handOver("c");
+        group.world.runFor(millis(5 * 3 + 1));
+        assertThat(group.leader()).contains("c");
+        assertThat(group.seeds)
+                .allMatch(name -> "c".equals(group.replicas.get(name).consensus.leader()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aHandOverToAVoterThatHasJustDiedCostsOneTimeout(long seed) {
+        Group group = steady(seed);
+        group.world.node("c").crash();
+        group.replicas.get("a").consensus.handOver("c");
+        group.world.runFor(millis(1_000));
+        assertThat(group.longestGapMillis()).isLessThan(215);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aLeaderWithATenthOfItsCpuHandsOver(long seed) {
+        Group group = steady(seed);
+        // Each pause is too short for an election.
+        starve(group, "a", () -> millis(6), () -> millis(54));
+        group.world.runFor(millis(1_000));
+        assertThat(group.longestGapMillis()).isLessThan(200);
+
+        group.world.runFor(millis(3_000));
+        assertThat(group.longestGapMillis()).isLessThan(30);
+        assertThat(group.elections).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void votersThatAreAllStarvedSettleOnALeader(long seed) {
+        Group group = steady(seed);
+        var random = group.world.random();
+        long longestPause = millis(seed % 3 == 0 ? 100 : seed % 3 == 1 ? 300 : 1_000);
+        group.seeds.forEach(name -> starve(group, name, () -> millis(10), () -> random.nextLong(longestPause)));
+        group.world.runFor(20 * longestPause);
+        int elections = group.elections;
+        int entries = group.history.size();
+
+        group.world.runFor(100 * longestPause);
+
+        assertThat(group.elections - elections).isLessThanOrEqualTo(5);
+        assertThat(group.history.size() - entries).isGreaterThan(50);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void linksSlowerThanTheTimeoutSettleOnALeaderAndLeaveNoTrace(long seed) {
+        Group group = steady(seed);
+        group.world.network().delay(millis(150), millis(300));
+        group.world.node("a").crash();
+        group.world.runFor(millis(10_000));
+        group.start("a");
+        int elections = group.elections;
+        group.world.runFor(millis(10_000));
+        assertThat(group.elections).isEqualTo(elections);
+        assertThat(group.commitsWithin(1_000)).isTrue();
+
+        group.world.network().delay(millis(1), millis(3));
+        group.world.runFor(millis(20_000));
+        group.longestGapMillis();
+        group.world.node(group.leader().orElseThrow()).crash();
+        group.world.runFor(millis(1_000));
+        assertThat(group.longestGapMillis()).isLessThan(200);
+    }
+
+    @Test
+    void theLeadDoesNotGoRoundWhenLeadingItselfMakesANodeLate() {
+        Group group = steady(0);
+        for (int i = 0; i < 150; i++) {
+            group.leader().ifPresent(leader -> group.world.node(leader).stall(Address.SEQUENCER, millis(55)));
+            group.world.runFor(millis(60));
+        }
+        assertThat(group.elections).isEqualTo(3);
+    }
+
+    @Test
+    void anEntryTakesOneMessageToEachFollowerAndOneBack() {
+        Group group = steady(1);
+        List<RaftPacket.Kind> sent = new ArrayList<>();
+        group.world.network().tap((from, to, message) -> {
+            sent.add(message.getConsensus().getRaft().getKind());
+            return message;
+        });
+        int before = group.history.size();
+
+        group.world.runUntil(() -> group.history.size() == before + 500, millis(11_000));
+
+        sent.removeIf(RaftPacket.Kind.CANVASS::equals); // Once a second, to keep the connections open.
+        assertThat(sent).hasSizeBetween(499 * 2 * 4, 501 * 2 * 4);
+    }
+
+    static void starve(Group group, String name, LongSupplier runNanos, LongSupplier pauseNanos) {
+        SimNode node = group.world.node(name);
+        node.pause();
+        group.world.after(pauseNanos.getAsLong(), () -> {
+            node.resume();
+            group.world.after(runNanos.getAsLong(), () -> starve(group, name, runNanos, pauseNanos));
+        });
+    }
+}
