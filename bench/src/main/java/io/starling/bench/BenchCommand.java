@@ -7,6 +7,7 @@ import io.starling.bench.measure.Figures;
 import io.starling.bench.oracle.BackgroundCheck;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Oracle;
+import io.starling.bench.plan.Askers;
 import io.starling.bench.plan.Plan;
 import io.starling.bench.plan.Scenario;
 import io.starling.bench.record.Measurements;
@@ -36,8 +37,13 @@ public final class BenchCommand implements Callable<Integer> {
     /** A second's line waits this long for its operations to end. */
     private static final int TRACE_LAG_SECONDS = 1;
 
-    /** About what the heap holds after a minute, mostly in the results that the objects are members of. */
-    private static final long HEAP_BYTES_PER_OBJECT = 1300;
+    /** About what the heap holds after a minute of the full load, mostly in results. */
+    private static final long FULL_HEAP_BYTES = 5_200_000_000L;
+
+    /** An area over a share of the map has its members in one array, which is copied as it grows. */
+    private static final double HEAP_FACTOR_WITH_DISTRICTS = 1.9;
+
+    private static final double MOST_TOUCHED_SHARE = 0.8;
 
     private static final int TOUCH_BLOCK_BYTES = 63 << 20;
 
@@ -147,13 +153,16 @@ public final class BenchCommand implements Callable<Integer> {
         if (city.plan().scenario() == Scenario.MIXED) {
             city.traits().describe().forEach(line -> System.err.println("  " + line));
         }
-        touchHeap(HEAP_BYTES_PER_OBJECT * city.fleet().size() / part.count());
+        boolean districts = city.traits().standing.stream().anyMatch(kind -> kind.place() == Askers.Place.MAP);
+        double size = city.plan().scale() * city.plan().density() / part.count();
+        touchHeap(FULL_HEAP_BYTES * size * (districts ? HEAP_FACTOR_WITH_DISTRICTS : 1));
         return new Load(city, part, options, evidence);
     }
 
     /** Memory that is first touched in a collector's pause doubles that pause, and the pause is in the measured waits. */
-    private static void touchHeap(long bytes) {
-        long blocks = Math.min(bytes, Runtime.getRuntime().maxMemory() / 2) / TOUCH_BLOCK_BYTES;
+    private static void touchHeap(double bytes) {
+        long blocks =
+                (long) Math.min(bytes, MOST_TOUCHED_SHARE * Runtime.getRuntime().maxMemory()) / TOUCH_BLOCK_BYTES;
         if (blocks > 0) {
             LongStream.range(0, blocks)
                     .parallel()

@@ -28,8 +28,12 @@ final class Budget {
     /** Of the limits. The rest is room for the error of the estimates. */
     private static final double AIM = 0.85;
 
-    /** A report changes a nearest result that holds its object about so often, since another often takes its place. */
-    private static final double CHANGES_PER_REPORT = 2.5;
+    // How often a member's report changes a nearest result. Where matches are common, another often takes its place.
+    private static final double CHANGES_AMONG_FEW = 1.3;
+    private static final double CHANGES_AMONG_MANY = 2.8;
+
+    /** It leaves and the next enters, and so it goes the other way round with the one that begins to match. */
+    private static final double CHANGES_ON_LOSING_A_TAG = 4.5;
 
     /** What the results of one query hold, and how many of those members change in a second. */
     private record Cost(double members, double changes) {
@@ -122,9 +126,8 @@ final class Budget {
         Cost cost = NOTHING;
         if (kind.shape() instanceof Askers.Nearest nearest) {
             double members = (nearest.leastK() + nearest.mostK()) / 2.0;
-            double reports =
-                    Arrays.stream(sample).mapToDouble(step -> 1 / step.seconds).sum() / sample.length;
-            cost = new Cost(members, members * reports * CHANGES_PER_REPORT);
+            Query query = questions.ask(kind, 0, time).query();
+            cost = new Cost(members, members * changesPerMember(fleet.labels().sieve(query.getFilter()), sample));
         } else {
             int queries = kind.place() == Askers.Place.MAP ? SAMPLED_DISTRICTS : SAMPLED_QUERIES;
             for (int query = 0; query < queries; query++) {
@@ -134,6 +137,18 @@ final class Budget {
         }
         // At each step the whole result is sent again.
         return new Cost(cost.members, cost.changes + cost.members / kind.stepSeconds());
+    }
+
+    private static double changesPerMember(Sieve sieve, Step[] sample) {
+        List<Step> matching = Arrays.stream(sample)
+                .filter(step -> sieve.passes(step.from, false))
+                .toList();
+        double crowding = Math.min(1, Math.sqrt(3.0 * matching.size() / sample.length));
+        double usual = CHANGES_AMONG_FEW + crowding * (CHANGES_AMONG_MANY - CHANGES_AMONG_FEW);
+        return matching.stream()
+                .mapToDouble(step -> (sieve.passes(step.to, false) ? usual : CHANGES_ON_LOSING_A_TAG) / step.seconds)
+                .average()
+                .orElse(usual / sample[0].seconds);
     }
 
     private Cost count(Questions.Question question, Step[] sample) {

@@ -100,7 +100,7 @@ public final class Seats {
     private double joltTime(int seat, Jolt.Kind kind, double usual) {
         Jolt jolt = traits.jolt;
         boolean hit = jolt != null && jolt.kind() == kind && (kind == Jolt.Kind.REDRAW || lot(seat, 2) < JOLTED_SHARE);
-        return jolt != null && hit ? jolt.time() + lot(seat, 3) : usual;
+        return jolt != null && hit ? jolt.time() + Math.min(1, plan.seconds() / 2.0) * lot(seat, 3) : usual;
     }
 
     private double lot(int seat, int which) {

@@ -111,12 +111,17 @@ public final class Figures {
         }
     }
 
-    private void putJudgement(ObjectNode json) {
+    /** The measured time, less the stretches in which the waits are not due. */
+    private Waits judged() {
         Stretch overload = city.traits().overload();
         Stretch start = new Stretch(0, from == 0 ? START_GRACE_SECONDS : 0);
         Stretch burst =
                 overload == null ? start : new Stretch(overload.from(), overload.until() + OVERLOAD_GRACE_SECONDS);
-        List<String> missed = new Waits(timeline, from, to, start, burst).missed();
+        return new Waits(timeline, from, to, start, burst);
+    }
+
+    private void putJudgement(ObjectNode json) {
+        List<String> missed = judged().missed();
         json.put("meetsWaits", missed.isEmpty());
         missed.forEach(json.putArray("missedWaits")::add);
         Waits waits = new Waits(timeline, from, to);
@@ -139,7 +144,7 @@ public final class Figures {
         Map<Fairness, Long> measured = new EnumMap<>(Fairness.class);
         measured.put(Fairness.OBJECTS, (long) city.fleet().size());
         measured.put(Fairness.UPDATES_PER_SECOND, all.begun(Wait.ACK) / seconds);
-        measured.put(Fairness.UPDATES_IN_100_MS, new Waits(timeline, from, to).mostWritesInATenth());
+        measured.put(Fairness.UPDATES_IN_100_MS, judged().mostWritesInATenth());
         measured.put(Fairness.QUERIES, mostInASecond(Count.QUERY_MICROS));
         measured.put(Fairness.MEMBERS, mostInASecond(Count.MEMBER_MICROS));
         measured.put(Fairness.CHANGES_PER_SECOND, all.get(Count.CHANGES) / seconds);

@@ -150,15 +150,16 @@ public final class Scenarios {
         traits.piles = new Traits.Piles(depots, 1.0 / 3, true);
         Askers halfTheCity =
                 Askers.areas(1, Area.polygon(0.5, 200, 0.01)).at(Place.MAP).stepping(plan.within(20));
+        Askers small = part(blocks, 3.49).asking(Area.polygon(45, 6, 0.1875));
         ask(
                 riders.counting(plan.scaled(85_000)),
                 riders.counting(plan.scaled(5000)).at(Place.PILE),
-                Askers.areas(3 * blocks.count(), Area.polygon(45, 6, 0.1875)),
-                part(blocks, 0.49).wishing(Wish.FREE),
+                part(small, 0.3),
+                part(small, 0.7).wishing(Wish.FREE),
                 blocks.counting(depots / 3 + 1).at(Place.PILE),
                 blocks.counting(depots / 3 + 1).at(Place.PILE).wishing(Wish.FREE),
                 halfTheCity,
-                halfTheCity.counting(3).wishing(Wish.FREE));
+                halfTheCity.counting(2).wishing(Wish.FREE));
     }
 
     /** Returns how many of a crowd of the full size take part. Only very small cities get fewer. */
