@@ -2,7 +2,6 @@ package io.starling.client;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Spaces the attempts to reach each gateway. */
 final class Backoff {
@@ -11,19 +10,24 @@ final class Backoff {
 
     private record Wait(int failures, long untilNanos) {}
 
+    private final Loop loop;
     private final Map<String, Wait> waits = new HashMap<>();
 
+    Backoff(Loop loop) {
+        this.loop = loop;
+    }
+
     /** A wait that doubles with each failure, with jitter so that clients do not return together. */
-    static long delayNanos(int failures, long atLeastNanos) {
+    static long delayNanos(Loop loop, int failures, long atLeastNanos) {
         long delay = Math.max(atLeastNanos, Math.min(LONGEST_NANOS, FIRST_NANOS << Math.min(failures - 1, 8)));
-        return delay + ThreadLocalRandom.current().nextLong(delay / 2 + 1);
+        return delay + loop.random().nextLong(delay / 2 + 1);
     }
 
     void failed(String gateway, long now, long atLeastNanos) {
         waits.values().removeIf(wait -> now - wait.untilNanos > 2 * Link.PATIENCE_NANOS);
         Wait before = waits.get(gateway);
         int failures = before == null ? 1 : before.failures + 1;
-        waits.put(gateway, new Wait(failures, now + delayNanos(failures, atLeastNanos)));
+        waits.put(gateway, new Wait(failures, now + delayNanos(loop, failures, atLeastNanos)));
     }
 
     boolean allows(String gateway, long now) {

@@ -11,13 +11,13 @@ import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.client.Directory.Gateway;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ final class Calls {
     private final Loop loop;
     private final Directory directory;
     private final ClientOptions options;
-    private final Set<Call<?, ?>> open = new HashSet<>();
+    private final Set<Call<?, ?>> open = new LinkedHashSet<>();
     private double repeats = MOST_SAVED_REPEATS;
     private boolean closed;
 
@@ -70,7 +70,7 @@ final class Calls {
     /** Any thread may call. The parts of the first whole answer are assembled on the options' executor. */
     <Q, A, R> CompletableFuture<R> call(MethodDescriptor<Q, A> method, Q request, Function<List<A>, R> assemble) {
         Sender<A> sender = (gateway, timeoutNanos, listener) -> {
-            var callOptions = CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
+            var callOptions = CallOptions.DEFAULT.withDeadline(loop.deadlineAfter(timeoutNanos));
             var call = gateway.call(method, callOptions, request, listener);
             call.request(Integer.MAX_VALUE);
             return () -> call.cancel("No longer needed", null);
@@ -144,7 +144,7 @@ final class Calls {
         private final Sender<A> sender;
         private final Function<List<A>, R> assemble;
         private final long deadlineNanos = loop.now() + options.timeout.toNanos();
-        private final Map<Gateway, Runnable> attempts = new HashMap<>();
+        private final Map<Gateway, Runnable> attempts = new LinkedHashMap<>();
         private final Set<Gateway> tried = new HashSet<>();
         private long heardNanos;
         private int failures;
@@ -228,7 +228,7 @@ final class Calls {
             lastFailure = failure;
             directory.suspect(gateway);
             if (attempts.isEmpty()) {
-                long delay = tried.size() < directory.addresses().size() ? 0 : Backoff.delayNanos(++failures, 0);
+                long delay = tried.size() < directory.addresses().size() ? 0 : Backoff.delayNanos(loop, ++failures, 0);
                 if (delay >= deadlineNanos - loop.now() || !spendRepeat()) {
                     fail(failure);
                 } else {

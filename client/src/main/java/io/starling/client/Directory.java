@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +44,7 @@ final class Directory {
         private final boolean given;
 
         /** Makes clients that use only a few gateways differ in which. */
-        private final int rank = ThreadLocalRandom.current().nextInt();
+        private final int rank = loop.random().nextInt();
 
         private @Nullable ManagedChannel channel;
         private @Nullable AskLink askLink;
@@ -103,7 +101,7 @@ final class Directory {
     private final Loop loop;
     private final boolean pinned;
     private final Map<String, Gateway> known = new HashMap<>();
-    private final Backoff backoff = new Backoff();
+    private final Backoff backoff;
     private List<Gateway> inUse = List.of();
     private volatile List<String> addresses = List.of();
     private String clusterId = "";
@@ -114,6 +112,7 @@ final class Directory {
 
     Directory(Loop loop, ClientOptions options) {
         this.loop = loop;
+        this.backoff = new Backoff(loop);
         this.pinned = options.pinned;
         options.servers.forEach(address -> known.put(address, new Gateway(address, true)));
         choose();
@@ -200,7 +199,7 @@ final class Directory {
                 onReply(gateway, status, reply);
             }
         };
-        var options = CallOptions.DEFAULT.withDeadlineAfter(PROBE_NANOS, TimeUnit.NANOSECONDS);
+        var options = CallOptions.DEFAULT.withDeadline(loop.deadlineAfter(PROBE_NANOS));
         gateway.call(StarlingGrpc.getStatusMethod(), options, StatusRequest.getDefaultInstance(), listener)
                 .request(2);
     }

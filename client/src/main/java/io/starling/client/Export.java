@@ -65,7 +65,7 @@ public final class Export implements AutoCloseable {
             }
             End ended = event == null ? new End("the cluster", Status.DEADLINE_EXCEEDED) : (End) event;
             if (!begun && Calls.isWorthRetrying(ended.status) && loop.now() < retryUntilNanos) {
-                TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(++failures, 0));
+                TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(loop, ++failures, 0));
                 calls.export(this, tried);
             } else {
                 end = ended;

@@ -1,13 +1,17 @@
 package io.starling.client;
 
+import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.starling.api.WriteHeaders;
 import java.lang.System.Logger.Level;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks one at a time, and is their only source of time and connections. Whatever it owns is touched by no other
+ * Runs tasks one at a time, and is their only source of time, chance and connections. Whatever it owns is touched by no other
  * thread. Tests replace it with one that has neither a thread nor sockets.
  */
 abstract class Loop {
@@ -43,6 +47,15 @@ abstract class Loop {
 
     /** Makes a channel whose callbacks run on this loop. It connects at its first call. */
     abstract ManagedChannel channelTo(String gateway);
+
+    /** Any thread may ask, for its own use. */
+    RandomGenerator random() {
+        return ThreadLocalRandom.current();
+    }
+
+    Deadline deadlineAfter(long nanos) {
+        return Deadline.after(nanos, TimeUnit.NANOSECONDS);
+    }
 
     /** Runs the last task, and then takes no more. */
     abstract void shutDown(Runnable last);

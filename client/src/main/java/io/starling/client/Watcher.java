@@ -48,11 +48,12 @@ final class Watcher {
     private final Results results;
     private final List<WatchStream> streams = new ArrayList<>();
     private final Placement placement = new Placement(streams);
-    private final Backoff backoff = new Backoff();
+    private final Backoff backoff;
     private boolean ticking;
 
     Watcher(Loop loop, Directory directory, ClientOptions options, IntSupplier streamIds) {
         this.loop = loop;
+        this.backoff = new Backoff(loop);
         this.directory = directory;
         this.progressListener = options.progressListener;
         this.streamIds = streamIds;

@@ -46,12 +46,13 @@ final class WriteLinks {
     private final Directory directory;
     private final Listener listener;
     private final List<WriteLink> links = new ArrayList<>();
-    private final Backoff backoff = new Backoff();
+    private final Backoff backoff;
     private int turn;
     private String trouble = "No gateway took it in time";
 
     WriteLinks(Loop loop, Directory directory, Listener listener) {
         this.loop = loop;
+        this.backoff = new Backoff(loop);
         this.directory = directory;
         this.listener = listener;
     }

@@ -276,7 +276,7 @@ final class Writer implements WriteLinks.Listener {
     private Batch retryOf(Batch batch, String reason, long atLeastNanos) {
         Batch retry = newBatch(batch.failures + 1);
         retry.reason = reason;
-        retry.notBeforeNanos = loop.now() + Backoff.delayNanos(retry.failures, atLeastNanos);
+        retry.notBeforeNanos = loop.now() + Backoff.delayNanos(loop, retry.failures, atLeastNanos);
         return retry;
     }
 
