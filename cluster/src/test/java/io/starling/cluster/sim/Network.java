@@ -3,8 +3,10 @@ package io.starling.cluster.sim;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,20 +21,134 @@ public final class Network {
 
     private record Pair(String from, String to) {}
 
-    private record Packet(Address from, Address to, Envelope message) {}
+    private record Message(Connection connection, long bytes, Runnable arrive) {}
 
-    /** One direction between two nodes. */
-    private static final class Link {
-        final ArrayDeque<Packet> held = new ArrayDeque<>();
+    /** One direction between two nodes, or between a node and a client. */
+    private final class Link {
+        final ArrayDeque<Message> held = new ArrayDeque<>();
         /** By sending and receiving slot. */
-        final Map<Integer, long[]> lastArrivalNanos = new LinkedHashMap<>();
+        final Map<Integer, Connection> connections = new LinkedHashMap<>();
 
+        final @Nullable Machine sender;
+        final @Nullable Machine receiver;
         boolean cut;
         boolean holding;
+        long largestBytes = Long.MAX_VALUE;
         long losingUntilNanos;
+
+        Link(Pair pair) {
+            sender = world.machineOf(pair.from);
+            receiver = world.machineOf(pair.to);
+        }
+    }
+
+    /** One direction of a TCP connection. */
+    public final class Connection {
+        private final Link link;
+
+        /** What waits behind a lost packet, which comes first. */
+        private final List<Message> behindLoss = new ArrayList<>(0);
+
+        private long lastArrivalNanos;
+        private long brokenUntilNanos;
+        private boolean stuck;
+        private int underWay;
+        private long unreceivedBytes;
+
+        private Connection(Link link) {
+            this.link = link;
+        }
+
+        /** Loses nothing. What the link does not carry waits until it is healed. */
+        public void send(long bytes, Runnable arrive) {
+            var message = new Message(this, bytes, arrive);
+            unreceivedBytes += bytes;
+            stuck |= link.cut || link.holding || bytes > link.largestBytes;
+            if (stuck) {
+                link.held.add(message);
+            } else {
+                carry(message);
+            }
+        }
+
+        public long unreceivedBytes() {
+            return unreceivedBytes;
+        }
+
+        /** As a node's transport does, which gives up a connection that is stuck, and all that it holds. */
+        private void sendOrLose(long bytes, Runnable arrive) {
+            long nowNanos = world.nanos();
+            if (link.cut || nowNanos < link.losingUntilNanos || nowNanos < brokenUntilNanos) {
+                return;
+            }
+            if (bytes > link.largestBytes) {
+                brokenUntilNanos = nowNanos + GIVE_UP_NANOS;
+            } else if (happens(lossChance)) {
+                if (world.random().nextBoolean()) {
+                    link.losingUntilNanos = nowNanos + world.random().nextLong(World.millis(20));
+                }
+            } else if (!link.holding || link.held.size() < MAX_HELD) {
+                send(bytes, arrive);
+            }
+        }
+
+        /** TCP sends a lost packet again when a later one shows the gap, or else after its least timeout. */
+        private void carry(Message message) {
+            if (happens(packetLossChance)) {
+                behindLoss.add(message);
+                world.after(RESEND_NANOS, () -> {
+                    if (behindLoss.contains(message)) {
+                        resend();
+                    }
+                });
+            } else if (behindLoss.isEmpty()) {
+                transmit(message, 0);
+            } else {
+                behindLoss.add(message);
+                resend();
+            }
+        }
+
+        private void resend() {
+            behindLoss.forEach(message -> transmit(message, minDelayNanos + maxDelayNanos));
+            behindLoss.clear();
+        }
+
+        private void transmit(Message message, long extraNanos) {
+            // Once the window is full, small messages share packets.
+            long packets = message.bytes / PACKET_BYTES + (underWay++ < WINDOW_PACKETS ? 1 : 0);
+            Runnable arrive = () -> {
+                underWay--;
+                unreceivedBytes -= message.bytes;
+                message.arrive.run();
+            };
+            Runnable receive = () -> pass(link.receiver, packets, message.bytes, arrive);
+            pass(link.sender, packets, message.bytes, () -> travel(extraNanos, receive));
+        }
+
+        private void pass(@Nullable Machine machine, long packets, long bytes, Runnable then) {
+            if (world.costs == null || machine == null || link.sender == link.receiver) {
+                then.run();
+            } else {
+                machine.transfer(world.costs, packets, bytes, then);
+            }
+        }
+
+        private void travel(long extraNanos, Runnable then) {
+            long delayNanos = extraNanos + world.random().nextLong(minDelayNanos, maxDelayNanos + 1);
+            if (happens(stallChance)) {
+                delayNanos += world.random().nextLong(maxStallNanos + 1);
+            }
+            lastArrivalNanos = Math.max(lastArrivalNanos, world.nanos() + delayNanos);
+            world.after(lastArrivalNanos - world.nanos(), then);
+        }
     }
 
     private static final int MAX_HELD = 2_000;
+    private static final int PACKET_BYTES = 60_000;
+    private static final int WINDOW_PACKETS = 10;
+    private static final long RESEND_NANOS = World.millis(200);
+    private static final long GIVE_UP_NANOS = World.millis(1_500);
 
     private final World world;
     private final Map<Pair, Link> links = new LinkedHashMap<>();
@@ -40,6 +156,7 @@ public final class Network {
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 300_000;
     private double lossChance;
+    private double packetLossChance;
     private double stallChance;
     private long maxStallNanos;
 
@@ -61,6 +178,11 @@ public final class Network {
         lossChance = chance;
     }
 
+    /** With this chance a message's last packet is lost, which stalls its connection for up to 200 ms. */
+    public void packetLoss(double chance) {
+        packetLossChance = chance;
+    }
+
     /** With this chance a message, and so each one behind it, is up to this much later. */
     public void stalls(double chance, long maxNanos) {
         stallChance = chance;
@@ -77,6 +199,11 @@ public final class Network {
         link(from, to).holding = true;
     }
 
+    /** Until {@link #heal}, a larger message gets stuck. Between nodes, its connection starts anew 1.5 s later. */
+    public void dropLarge(String from, String to, long largestBytes) {
+        link(from, to).largestBytes = largestBytes;
+    }
+
     /** Cuts both ways between these nodes and all others that exist now. */
     public void isolate(Collection<String> side) {
         for (SimNode other : world.nodes()) {
@@ -89,57 +216,51 @@ public final class Network {
         }
     }
 
-    /** Ends every cut and hold. Delay, loss and stalls stay. */
+    /** Mends every link. Delay, loss and stalls stay. */
     public void heal() {
         for (Link link : links.values()) {
             link.cut = false;
             link.holding = false;
+            link.largestBytes = Long.MAX_VALUE;
             while (!link.held.isEmpty()) {
-                carry(link, link.held.remove());
+                Message message = link.held.remove();
+                message.connection.stuck = false;
+                message.connection.carry(message);
             }
         }
     }
 
-    void send(Address from, Address to, Envelope sent) {
+    /** A connection to or from a client, which has a name like a node but no machine. */
+    public Connection connect(String from, String to) {
+        return new Connection(link(from, to));
+    }
+
+    void send(SimEnv sender, Address to, Envelope sent) {
+        Address from = sender.self();
         Envelope message = tap.pass(from, to, sent);
         if (message == null) {
             return;
         }
+        Costs.Price price = world.costs == null
+                ? new Costs.Price(Costs.Work.NONE, Costs.Work.NONE, message.getSerializedSize())
+                : world.costs.of(from, to, message);
+        sender.spend(price.sender());
+        Runnable arrive = () -> world.node(to.node()).deliver(from, to.slot(), message, price.receiver());
         if (from.node().equals(to.node())) {
-            world.node(to.node()).deliver(from, to.slot(), message);
-            return;
-        }
-        Link link = link(from.node(), to.node());
-        if (link.cut || world.nanos() < link.losingUntilNanos) {
-            return;
-        }
-        if (lossChance > 0 && world.random().nextDouble() < lossChance) {
-            if (world.random().nextBoolean()) {
-                link.losingUntilNanos = world.nanos() + world.random().nextLong(World.millis(20));
-            }
-            return;
-        }
-        var packet = new Packet(from, to, message);
-        if (!link.holding) {
-            carry(link, packet);
-        } else if (link.held.size() < MAX_HELD) {
-            link.held.add(packet);
+            world.afterWork(arrive);
+        } else {
+            Link link = link(from.node(), to.node());
+            Connection connection =
+                    link.connections.computeIfAbsent(from.slot() << 8 | to.slot(), unused -> new Connection(link));
+            world.afterWork(() -> connection.sendOrLose(price.bytes(), arrive));
         }
     }
 
-    private void carry(Link link, Packet packet) {
-        long delayNanos = world.random().nextLong(minDelayNanos, maxDelayNanos + 1);
-        if (stallChance > 0 && world.random().nextDouble() < stallChance) {
-            delayNanos += world.random().nextLong(maxStallNanos + 1);
-        }
-        long[] last = link.lastArrivalNanos.computeIfAbsent(
-                packet.from.slot() << 8 | packet.to.slot(), unused -> new long[1]);
-        last[0] = Math.max(last[0], world.nanos() + delayNanos);
-        SimNode receiver = world.node(packet.to.node());
-        world.after(last[0] - world.nanos(), () -> receiver.deliver(packet.from, packet.to.slot(), packet.message));
+    private boolean happens(double chance) {
+        return chance > 0 && world.random().nextDouble() < chance;
     }
 
     private Link link(String from, String to) {
-        return links.computeIfAbsent(new Pair(from, to), unused -> new Link());
+        return links.computeIfAbsent(new Pair(from, to), Link::new);
     }
 }

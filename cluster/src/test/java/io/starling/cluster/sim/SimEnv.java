@@ -14,24 +14,14 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One actor's mailbox. It is emptied in bursts, each a little late, so that a node's actors interleave in many ways. */
-final class SimEnv implements Env {
-    private static final long MAX_WAKE_NANOS = 60_000;
-
-    private final SimNode node;
-    private final SimNode.Incarnation process;
-    private final World world;
+/** One actor's thread, and its way to the simulated clock, network and disk. */
+final class SimEnv extends SimThread implements Env {
     private final Address self;
     private final SplittableRandom random;
-    private final ArrayDeque<Runnable> mailbox = new ArrayDeque<>();
     private @Nullable Actor actor;
-    private boolean waking;
-    private long stalledUntilNanos;
 
     SimEnv(SimNode node, SimNode.Incarnation process, Address self) {
-        this.node = node;
-        this.process = process;
-        this.world = node.world;
+        super(node, process, process.code(Math.min(self.slot(), Address.FIRST_HOST)));
         this.self = self;
         this.random = world.random().split();
     }
@@ -40,41 +30,16 @@ final class SimEnv implements Env {
         actor = constructed;
     }
 
-    void stall(long nanos) {
-        stalledUntilNanos = world.nanos() + nanos;
-    }
-
-    void receive(Address from, Envelope message) {
-        execute(() -> Objects.requireNonNull(actor).onMessage(from, message));
+    void receive(Address from, Envelope message, Costs.Work work) {
+        execute(() -> {
+            spend(work);
+            Objects.requireNonNull(actor).onMessage(from, message);
+        });
     }
 
     @Override
-    public void execute(Runnable task) {
-        if (process.alive) {
-            mailbox.add(task);
-            wake();
-        }
-    }
-
-    private void wake() {
-        if (!waking) {
-            waking = true;
-            long delayNanos = 1 + world.random().nextLong(MAX_WAKE_NANOS);
-            process.after(Math.max(delayNanos, stalledUntilNanos - world.nanos()), this::burst);
-        }
-    }
-
-    private void burst() {
-        for (int left = mailbox.size(); left > 0 && process.alive; left--) {
-            mailbox.remove().run();
-        }
-        if (process.alive) {
-            Objects.requireNonNull(actor).onIdle();
-        }
-        waking = false;
-        if (!mailbox.isEmpty()) {
-            wake();
-        }
+    void onIdle() {
+        Objects.requireNonNull(actor).onIdle();
     }
 
     @Override
@@ -88,7 +53,7 @@ final class SimEnv implements Env {
             if (!to.node().equals(self.node())) {
                 process.messagesSent++;
             }
-            world.network().send(self, to, message);
+            world.network().send(this, to, message);
         }
     }
 
@@ -147,7 +112,12 @@ final class SimEnv implements Env {
 
     @Override
     public float busy() {
-        return (float) node.busy.applyAsDouble(self.slot());
+        return world.costs == null ? (float) node.busy.applyAsDouble(self.slot()) : busy.get();
+    }
+
+    @Override
+    public float cpu() {
+        return world.costs == null ? busy() : cpu.get();
     }
 
     @Override

@@ -14,12 +14,17 @@ import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One machine: its disks and its wall clock, which last, and the process that runs on it, if any. */
+/** One node: its disks and its wall clock, which last, and the process that runs on it, if any. */
 public final class SimNode implements Platform {
     /** What true clocks read when the world begins. */
     public static final long EPOCH_MICROS = 1_800_000_000_000_000L;
 
     public static final double USUAL_BUSY = 0.05;
+
+    /** The code of one kind of thread in one process, which is quicker the more it has run. */
+    static final class Code {
+        long ranNanos;
+    }
 
     /** One run of the node's program. */
     final class Incarnation {
@@ -30,13 +35,19 @@ public final class SimNode implements Platform {
         boolean alive = true;
         boolean paused;
         long messagesSent;
+        long cpuNanos;
+        private final Map<Integer, Code> codes = new TreeMap<>();
+
+        Code code(int kind) {
+            return codes.computeIfAbsent(kind, unused -> new Code());
+        }
 
         /** Runs the task after the delay, or later if the process is paused, or never if it has ended. */
         void after(long delayNanos, Runnable task) {
             world.after(delayNanos, () -> run(task));
         }
 
-        private void run(Runnable task) {
+        void run(Runnable task) {
             if (!alive) {
                 return;
             }
@@ -60,7 +71,10 @@ public final class SimNode implements Platform {
     public final SimNotes notes = new SimNotes();
 
     private Map<Integer, SimDisk> disks = new TreeMap<>();
+    private final List<Runnable> resets = new ArrayList<>();
+    private Machine machine;
     private @Nullable Incarnation process;
+    private boolean powerless;
     private boolean diskFull;
     long clockErrorMicros;
     long minLaneNanos = 100_000;
@@ -70,10 +84,20 @@ public final class SimNode implements Platform {
     SimNode(World world, String name) {
         this.world = world;
         this.name = name;
+        machine = new Machine(world, 1, 1);
     }
 
     public String name() {
         return name;
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    /** Call before the first boot. Without it a node has a machine of its own. */
+    public void putOn(Machine shared) {
+        machine = shared;
     }
 
     /** Starts a new process with no actors yet. */
@@ -81,6 +105,8 @@ public final class SimNode implements Platform {
         if (up()) {
             throw new IllegalStateException("Node " + name + " is up already");
         }
+        powerless = false;
+        resetConnections();
         process = new Incarnation();
         return this;
     }
@@ -107,6 +133,24 @@ public final class SimNode implements Platform {
         running().after(0, task);
     }
 
+    /** A thread of the running process that is no actor's, like those of the public port. */
+    public SimThread newThread() {
+        return new SimThread(this, running(), running().code(-1));
+    }
+
+    /** Runs the task when the process has gone and the machine can say so: after a power cut, only at the next boot. */
+    public void onReset(Runnable task) {
+        resets.add(task);
+        if (!up() && !powerless) {
+            resetConnections();
+        }
+    }
+
+    /** Makes the process's code as quick as if it had done all its work so many times. */
+    public void age(int times) {
+        running().codes.values().forEach(code -> code.ranNanos *= times);
+    }
+
     /** The environment of an actor that runs now. */
     public Env env(int slot) {
         return Objects.requireNonNull(running().actors.get(slot), "No actor has that slot");
@@ -119,7 +163,7 @@ public final class SimNode implements Platform {
 
     @Override
     public Usage usage() {
-        return new Usage(0, 0, running().messagesSent);
+        return new Usage(running().cpuNanos / 1_000, 0, running().messagesSent);
     }
 
     /** Ends the process. What it wrote stays, but is still lost at a later power cut unless someone syncs it. */
@@ -127,11 +171,15 @@ public final class SimNode implements Platform {
         if (process != null) {
             process.alive = false;
             process = null;
+            if (!powerless) {
+                resetConnections();
+            }
         }
     }
 
     /** Ends the process, and loses or tears what it had not synced. */
     public void powerLoss() {
+        powerless = true;
         crash();
         disks.values().forEach(disk -> disk.losePower(world.random()));
     }
@@ -167,7 +215,7 @@ public final class SimNode implements Platform {
         maxLaneNanos = maxNanos;
     }
 
-    /** Sets what {@link Env#busy} says, by slot. */
+    /** Sets what {@link Env#busy} says, by slot, in a world without costs. */
     public void busy(IntToDoubleFunction bySlot) {
         busy = bySlot;
     }
@@ -207,11 +255,16 @@ public final class SimNode implements Platform {
         }
     }
 
-    void deliver(Address from, int slot, Envelope message) {
+    void deliver(Address from, int slot, Envelope message, Costs.Work work) {
         SimEnv receiver = process == null ? null : process.actors.get(slot);
         if (receiver != null) {
-            receiver.receive(from, message);
+            receiver.receive(from, message, work);
         }
+    }
+
+    private void resetConnections() {
+        resets.forEach(Runnable::run);
+        resets.clear();
     }
 
     private Incarnation running() {

@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Machines and a network on one event queue. The same seed and the same calls give the same run.
@@ -44,6 +45,14 @@ public final class World {
     private long scheduled;
     private long fingerprint;
 
+    /** Null while steps take no time. */
+    @Nullable
+    Costs costs;
+
+    /** The thread whose task runs now, in a world with costs. */
+    @Nullable
+    SimThread running;
+
     public World(long seed) {
         this.seed = seed;
         this.random = new SplittableRandom(seed);
@@ -66,7 +75,21 @@ public final class World {
         return network;
     }
 
-    /** Returns the machine with this name, which is made, switched off and with an empty disk, if it is new. */
+    /** Makes steps take time. Call it before any node boots. */
+    public void charge(Costs costs) {
+        this.costs = costs;
+    }
+
+    /** Runs the effect of a thread's task once that thread has done its work so far, which without costs is now. */
+    public void afterWork(Runnable effect) {
+        if (running == null) {
+            effect.run();
+        } else {
+            running.afterWork(effect);
+        }
+    }
+
+    /** Returns the node with this name, which is made, switched off and with an empty disk, if it is new. */
     public SimNode node(String name) {
         return nodes.computeIfAbsent(name, unused -> new SimNode(this, name));
     }
@@ -118,6 +141,13 @@ public final class World {
     /** Adds something that the test saw to the fingerprint. */
     public void mix(long value) {
         fingerprint = (fingerprint ^ value) * 0x9E3779B97F4A7C15L + 1;
+    }
+
+    /** Null for a name that is no node's. */
+    @Nullable
+    Machine machineOf(String name) {
+        SimNode node = nodes.get(name);
+        return node == null ? null : node.machine();
     }
 
     void stopped(String node, Throwable cause) {

@@ -3,11 +3,16 @@ package io.starling.cluster.simulation;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
+import io.starling.client.ClientOptions;
+import io.starling.client.StarlingClient;
+import io.starling.client.WorldLoop;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.sim.Machine;
 import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.SimThread;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Violation.Promise;
 import java.util.ArrayList;
@@ -17,12 +22,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The real nodes of one run, as an operator and a client can reach them. */
 final class Cluster {
     static final int MOST_WHEN_SMALL = 8;
+
+    /** The name on the network of the machine that the Java clients run on. */
+    static final String CLIENTS = "clients";
+
+    private static final Set<NodeSettings.Role> ALL_ROLES = EnumSet.allOf(NodeSettings.Role.class);
+    private static final String PORT = ":7000";
+    private static final int PORT_THREADS = 2;
 
     private static final long REFUSE_WITHIN_NANOS = World.millis(1_000);
 
@@ -31,6 +47,8 @@ final class Cluster {
         final SimNode machine;
         final Ports ports;
         private final Node node;
+        private final List<SimThread> portThreads = new ArrayList<>();
+        private int connections;
 
         private Gateway(SimNode machine, Node node) {
             this.machine = machine;
@@ -49,6 +67,14 @@ final class Cluster {
             }
         }
 
+        /** The thread for a new connection. */
+        SimThread portThread() {
+            if (portThreads.size() < PORT_THREADS) {
+                portThreads.add(machine.newThread());
+            }
+            return portThreads.get(connections++ % PORT_THREADS);
+        }
+
         /** Fails if the gateway should refuse what it is asked at this time. */
         void served(String what, long atNanos) {
             Long sinceNanos = cutOffNanos.get(machine.name());
@@ -62,6 +88,7 @@ final class Cluster {
     }
 
     final World world;
+    final Prices prices;
 
     /** Whether machines are in zones, and nodes after the third may share one. */
     final boolean sharesMachines;
@@ -78,13 +105,19 @@ final class Cluster {
     private final Map<String, NodeSettings> settings = new LinkedHashMap<>();
     private final Map<String, Node> running = new LinkedHashMap<>();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
+
+    /** Later nodes may not vote, so that a larger cluster too can have three voters and one to spare. */
+    private int mostVoters = Integer.MAX_VALUE;
+
     private ClusterStatus status = ClusterStatus.getDefaultInstance();
 
     Cluster(World world, int size) {
         this.world = world;
         this.random = world.random().split();
+        prices = new Prices(world, 1);
         large = size > MOST_WHEN_SMALL;
         sharesMachines = random.nextInt(4) == 0;
+        mostVoters = sharesMachines || random.nextBoolean() ? mostVoters : 4;
         feedMicros = random.nextInt(8) == 0 ? random.nextInt(1, 3) * 100_000 : 0;
         for (int i = 0; i < Math.min(size, 3); i++) {
             seeds.add("n" + i);
@@ -98,12 +131,34 @@ final class Cluster {
     Cluster(World world, int machines, int nodesEach) {
         this.world = world;
         this.random = world.random().split();
+        prices = new Prices(world, 1);
         large = true;
         sharesMachines = nodesEach > 1;
         feedMicros = 0;
         seeds.addAll(List.of("n0", "n1", "n2"));
         for (int node = 0; node < machines * nodesEach; node++) {
-            join(node < machines, node % machines, "z" + node % machines % 3, 1);
+            join(node < machines, node % machines, "z" + node % machines % 3, 1, ALL_ROLES);
+        }
+    }
+
+    /** The same on machines whose work takes time, and whose speeds differ by up to a factor of two. */
+    Cluster(World world, Layout layout, int standsFor) {
+        this.world = world;
+        this.random = world.random().split();
+        prices = new Prices(world, standsFor);
+        world.charge(prices);
+        large = layout.nodes() > MOST_WHEN_SMALL;
+        sharesMachines = layout.nodes() > layout.machines();
+        feedMicros = layout.feedMicros();
+        seeds.addAll(List.of("n0", "n1", "n2"));
+        List<Machine> machines = IntStream.range(0, layout.machines())
+                .mapToObj(machine -> new Machine(
+                        world, layout.coresOf(machine), layout.speedOf(machine) * random.nextDouble(0.7, 1.4)))
+                .toList();
+        for (int node = 0; node < layout.nodes(); node++) {
+            int machine = layout.machineOf(node);
+            world.node("n" + node).putOn(machines.get(machine));
+            join(layout.hasApi(node), machine, "z" + machine % 3, layout.coresOf(machine) / 2, layout.rolesOf(node));
         }
     }
 
@@ -111,22 +166,17 @@ final class Cluster {
         boolean gateway = settings.isEmpty() || random.nextInt(5) < (large ? 4 : 2);
         int machine = sharesMachines && settings.size() >= 3 ? random.nextInt(5) : settings.size();
         String zone = sharesMachines ? "z" + machine % 3 : "";
-        return join(gateway, machine, zone, large ? random.nextInt(2, 5) : random.nextInt(1, 3));
+        var roles =
+                settings.size() < mostVoters ? ALL_ROLES : EnumSet.complementOf(EnumSet.of(NodeSettings.Role.VOTER));
+        return join(gateway, machine, zone, large ? random.nextInt(2, 5) : random.nextInt(1, 3), roles);
     }
 
-    private String join(boolean gateway, int machine, String zone, int hosts) {
+    private String join(boolean gateway, int machine, String zone, int hosts, Set<NodeSettings.Role> roles) {
         String name = "n" + settings.size();
         settings.put(
                 name,
                 new NodeSettings(
-                        name,
-                        seeds,
-                        gateway ? name + "-api" : "",
-                        "m" + machine,
-                        zone,
-                        hosts,
-                        EnumSet.allOf(NodeSettings.Role.class),
-                        feedMicros));
+                        name, seeds, gateway ? name + PORT : "", "m" + machine, zone, hosts, roles, feedMicros));
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
         start(name);
         return name;
@@ -183,6 +233,32 @@ final class Cluster {
 
     List<Gateway> gateways() {
         return gateways.values().stream().filter(Gateway::alive).toList();
+    }
+
+    @Nullable
+    Gateway gatewayAt(String name) {
+        Gateway gateway = gateways.get(name);
+        return gateway != null && gateway.alive() ? gateway : null;
+    }
+
+    /** Starts a Java client. The options are made from the addresses of the first few gateways. */
+    StarlingClient connect(Function<List<String>, ClientOptions> options) {
+        List<String> given = settings.values().stream()
+                .filter(NodeSettings::gateway)
+                .limit(3)
+                .map(NodeSettings::api)
+                .toList();
+        return WorldLoop.connect(
+                options.apply(given), world, address -> new SimChannel(this, address.replace(PORT, "")));
+    }
+
+    /** Cuts these nodes off from the others and from the Java clients. */
+    void cutOff(List<String> side) {
+        world.network().isolate(side);
+        for (String inside : side) {
+            world.network().cut(inside, CLIENTS);
+            world.network().cut(CLIENTS, inside);
+        }
     }
 
     /** The gateways that must serve. */

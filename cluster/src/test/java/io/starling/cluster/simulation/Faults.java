@@ -108,7 +108,7 @@ final class Faults {
     void strike(String victim) {
         SimNode node = world.node(victim);
         String other = anyNode();
-        switch (random.nextInt(25)) {
+        switch (random.nextInt(30)) {
             case 0, 1 -> harm("crash " + victim, node::crash);
             case 2 -> cutPower(victim);
             case 3 -> harm("power cut everywhere", this::cutAllPower);
@@ -136,6 +136,13 @@ final class Faults {
                         () -> cluster.drain(
                                 DrainRequest.newBuilder().setNode(victim).setBrief(true)));
             case 21 -> harm("stop " + victim + " cleanly", () -> stopCleanly(node));
+            case 22 -> dropLarge(victim, other);
+            case 23 -> harm("packet loss", () -> world.network().packetLoss(random.nextDouble(0.03)));
+            case 24 -> harm("throttle " + victim, () -> node.machine().throttle(0.1));
+            case 25 ->
+                harm("cut " + victim + " to the clients", () -> world.network().cut(victim, Cluster.CLIENTS));
+            case 26 ->
+                harm("cut the clients to " + victim, () -> world.network().cut(Cluster.CLIENTS, victim));
             default -> spoilDisk(node);
         }
     }
@@ -143,6 +150,13 @@ final class Faults {
     void strikeSparingDisks(String victim) {
         diskMayGoBad = false;
         strike(victim);
+    }
+
+    private void dropLarge(String from, String to) {
+        int bytes = random.nextInt(40, 400);
+        harm(
+                "drop over " + bytes + " bytes from " + from + " to " + to,
+                () -> world.network().dropLarge(from, to, bytes));
     }
 
     private void cutPower(String victim) {
@@ -153,9 +167,8 @@ final class Faults {
         SimNode node = world.node(victim);
         switch (random.nextInt(3)) {
             case 0 -> harm("lose " + victim + " to a power cut", node::powerLoss);
-            case 1 -> harm("lose " + victim + " to a pause", node::pause);
-            default ->
-                harm("lose " + victim + " to a partition", () -> world.network().isolate(List.of(victim)));
+            case 1 -> harm("lose " + victim + " to a pause", () -> pause(node));
+            default -> harm("lose " + victim + " to a partition", () -> cluster.cutOff(List.of(victim)));
         }
     }
 
@@ -170,14 +183,31 @@ final class Faults {
     /** Joins a node or drains one. */
     void reshape(String victim) {
         int size = cluster.names().size();
-        if (size > 3 + drained.size() && !drained.contains(victim) && random.nextBoolean()) {
-            drained.add(victim);
-            harm(
-                    "drain " + victim,
-                    () -> cluster.drain(DrainRequest.newBuilder().setNode(victim)));
+        if (mayDrain(victim) && random.nextBoolean()) {
+            drain(victim);
         } else if (cluster.large || size < Cluster.MOST_WHEN_SMALL) {
             log.accept("join " + cluster.join());
         }
+    }
+
+    /** Drains a node, or else grows the cluster enough that votes and copies move. */
+    void replace(String victim) {
+        if (mayDrain(victim)) {
+            drain(victim);
+        } else {
+            while (cluster.names().size() < Math.min(Cluster.MOST_WHEN_SMALL, 5 + drained.size())) {
+                log.accept("join " + cluster.join());
+            }
+        }
+    }
+
+    private boolean mayDrain(String victim) {
+        return cluster.names().size() > 3 + drained.size() && !drained.contains(victim);
+    }
+
+    private void drain(String victim) {
+        drained.add(victim);
+        harm("drain " + victim, () -> cluster.drain(DrainRequest.newBuilder().setNode(victim)));
     }
 
     private void spoilDisk(SimNode node) {
@@ -276,9 +306,11 @@ final class Faults {
         cluster.cutOffNanos.clear();
         world.network().heal();
         world.network().loss(0);
+        world.network().packetLoss(0);
         world.network().stalls(0, 0);
         for (SimNode node : world.nodes()) {
             node.resume();
+            node.machine().throttle(1);
             node.diskFull(false);
             node.busy(slot -> SimNode.USUAL_BUSY);
             node.laneDelay(millis(1) / 10, millis(2));

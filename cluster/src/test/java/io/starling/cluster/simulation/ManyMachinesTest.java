@@ -34,7 +34,7 @@ class ManyMachinesTest {
     private final Cluster cluster = new Cluster(world, MACHINES, NODES_EACH);
     private final Inputs inputs = new Inputs(world.random().split());
     private final History history = new History(world, inputs.ids);
-    private final Writers writers = new Writers(cluster, inputs, history);
+    private final Writers writers = new Writers(cluster, inputs, history, null);
     private boolean writing = true;
 
     @Test

@@ -2,17 +2,15 @@ package io.starling.cluster.simulation;
 
 import static io.starling.cluster.sim.World.millis;
 
-import io.starling.cluster.env.Address;
+import io.starling.client.ClientOptions;
+import io.starling.client.StarlingClient;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Violation.Promise;
-import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.Region;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -44,9 +42,8 @@ final class Simulation {
     private final Faults faults;
     private final List<Rider> riders = new ArrayList<>();
     private final List<String> log = new ArrayList<>();
-    private final Set<Long> regionStates = new HashSet<>();
-    private final Set<Long> regions = new HashSet<>();
-    private @Nullable String changingOwner;
+    private final Moments moments;
+    private final @Nullable LibraryRider libraryRider;
     private boolean loaded = true;
 
     Simulation(long seed) {
@@ -59,12 +56,23 @@ final class Simulation {
         world = new World(seed);
         random = world.random().split();
         Network.Tap loads = random.nextInt(4) == 0 ? new RestlessLoads(world) : (from, to, message) -> message;
-        world.network().tap((from, to, message) -> tap.pass(from, to, loads.pass(from, to, noteRegions(to, message))));
+        if (random.nextBoolean()) {
+            world.network().delay(millis(1) / 4, millis(random.nextInt(1, 5))); // As between zones.
+        }
+        moments = new Moments(world);
+        world.network()
+                .tap((from, to, message) -> tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message))));
         cluster = new Cluster(
                 world, random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size())));
         inputs = new Inputs(world.random().split());
         history = new History(world, inputs.ids);
-        writers = new Writers(cluster, inputs, history);
+        StarlingClient library = random.nextBoolean()
+                ? null
+                : cluster.connect(servers -> ClientOptions.servers(servers)
+                        .retryFor(Duration.ofMillis(random.nextInt(4) * 700L))
+                        .timeout(Duration.ofSeconds(2)));
+        libraryRider = library == null ? null : new LibraryRider(library, world, inputs, history);
+        writers = new Writers(cluster, inputs, history, library);
         readers = new Readers(world, inputs, history);
         faults = new Faults(cluster, this::note);
         for (int count = random.nextInt(1, 4); count > 0; count--) {
@@ -99,7 +107,12 @@ final class Simulation {
             int writes = writers.finish();
             int answers = history.judge();
             return new Summary(
-                    world.fingerprint(), world.nanos() / 1_000_000, writes, answers, regions.size(), log.size() - 1);
+                    world.fingerprint(),
+                    world.nanos() / 1_000_000,
+                    writes,
+                    answers,
+                    moments.count(Moment.Kind.REGIONS),
+                    log.size() - 1);
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("Seed " + seed + ": " + failure + "\n  after " + String.join("; ", log), failure);
         }
@@ -120,6 +133,14 @@ final class Simulation {
             every(250, () -> {
                 if (loaded) {
                     rider.act();
+                }
+            });
+        }
+        if (libraryRider != null) {
+            every(100, libraryRider::look);
+            every(250, () -> {
+                if (loaded) {
+                    libraryRider.act();
                 }
             });
         }
@@ -151,10 +172,12 @@ final class Simulation {
     /** Starts from a whole cluster, and ends with one. */
     private void bout() {
         faults.onWhole();
-        int style = random.nextInt(48);
+        int style = random.nextInt(72);
         if (style == 0) {
             note("calm");
             world.runFor(millis(6_000)); // Regions merge only after seconds without change.
+        } else if (style >= 48) {
+            new Ambush(cluster, moments, faults, this::note).run();
         } else if (style > 1 && style < 10 && cluster.names().size() >= 3) {
             faults.cutOffMinority(victim());
             world.runFor(millis(random.nextInt(1_100, 1_800)));
@@ -206,27 +229,18 @@ final class Simulation {
         awaitWhole();
     }
 
-    /** The leader, the owner of a region that has just changed its phase, or any node. */
+    /** The leader, the owner of a region that has just changed, or any node. */
     private String victim() {
-        changingOwner = null;
-        world.runUntil(() -> changingOwner != null, random.nextLong(millis(400)));
-        String owner = changingOwner;
+        List<String> owners = new ArrayList<>();
+        moments.listen(moment -> owners.addAll(moment.kind() == Moment.Kind.REGIONS ? moment.nodes() : List.of()));
+        world.runUntil(() -> !owners.isEmpty(), random.nextLong(millis(400)));
+        moments.listen(moment -> {});
         world.runFor(random.nextLong(millis(random.nextBoolean() ? 1 : 20)));
         String leader = cluster.status().getLeader();
         int kind = random.nextInt(4);
-        return kind == 0 && !leader.isEmpty() ? leader : kind < 3 && owner != null ? owner : faults.anyNode();
-    }
-
-    private Envelope noteRegions(Address to, Envelope message) {
-        if (to.slot() >= Address.FIRST_HOST && message.hasView()) {
-            for (Region region : message.getView().getRegionsList()) {
-                regions.add(region.getId());
-                if (regionStates.add(region.getId() * 4 + region.getPhaseValue())) {
-                    changingOwner = region.getOwner().getNode();
-                }
-            }
-        }
-        return message;
+        return kind == 0 && !leader.isEmpty()
+                ? leader
+                : kind < 3 && !owners.isEmpty() ? owners.get(0) : faults.anyNode();
     }
 
     /** Until the cluster has missed a process that it knew, its status may rest on what that one said. */
@@ -267,6 +281,12 @@ final class Simulation {
                 () -> riders.forEach(Rider::keepUp),
                 () -> riders.stream().allMatch(rider -> rider.freshSince(quietNanos)),
                 riders::toString);
+        // A gateway that drains takes no new stream, and there may be no other.
+        if (libraryRider != null
+                && cluster.gateways().stream()
+                        .anyMatch(gateway -> gateway.ports.queries().unready().isEmpty())) {
+            await(() -> {}, libraryRider::isFresh, libraryRider::toString);
+        }
         for (Gateway gateway : cluster.servingGateways()) {
             awaitRead(onAnswer -> readers.query(gateway, Inputs.everything(), onAnswer));
         }

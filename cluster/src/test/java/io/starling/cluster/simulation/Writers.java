@@ -4,6 +4,8 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.client.StarlingClient;
+import io.starling.client.WriteResults;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Violation.Promise;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Phones that report and services that mark. Each write is retried until it has an outcome, so the outcomes tell when
@@ -38,6 +41,9 @@ final class Writers {
         int attempts;
         int unrefusedAttempts;
 
+        /** The library has sent it more than once in one call. */
+        boolean hiddenAttempts;
+
         /** The newest snapshot that any client had seen when the write was made. */
         long bornAfter;
 
@@ -51,6 +57,9 @@ final class Writers {
         long epoch;
         long seq;
         int openMarks;
+
+        /** Those that only the library has sent, in the order of the calls, which must be that of their snapshots. */
+        final List<Errand> inOrder = new ArrayList<>();
 
         /** Tags, expiry and removals outlast a report or end it, so the oracle must learn when they applied. */
         boolean mayReport() {
@@ -78,9 +87,13 @@ final class Writers {
     private final List<Errand> errands = new ArrayList<>();
     private final List<Errand> queue = new ArrayList<>();
     private final List<Gateway> awaited = new ArrayList<>();
+    private final @Nullable StarlingClient library;
+    private int libraryCalls;
     private int open;
 
-    Writers(Cluster cluster, Inputs inputs, History history) {
+    /** With a library, half of the attempts go through that, and it may make several of its own for each. */
+    Writers(Cluster cluster, Inputs inputs, History history, @Nullable StarlingClient library) {
+        this.library = library;
         this.world = cluster.world;
         this.cluster = cluster;
         this.inputs = inputs;
@@ -161,19 +174,25 @@ final class Writers {
         if (queue.isEmpty()) {
             return;
         }
+        if (library != null && random.nextBoolean()) {
+            new Attempt(List.copyOf(queue)).sendThrough(library);
+            queue.clear();
+            return;
+        }
         cluster.anyGateway().ifPresent(gateway -> {
-            new Attempt(gateway, List.copyOf(queue)).send();
+            new Attempt(List.copyOf(queue)).sendTo(gateway);
             queue.clear();
         });
     }
 
     /** Whether every write has its outcome, and every gateway that still runs has replied. */
     boolean done() {
-        return open == 0 && awaited.stream().noneMatch(Gateway::alive);
+        return open == 0 && libraryCalls == 0 && awaited.stream().noneMatch(Gateway::alive);
     }
 
     /** Hands the outcomes to the history, and returns how many writes applied. */
     int finish() {
+        phones.values().forEach(this::checkOrder);
         int applied = 0;
         for (Errand errand : errands) {
             if (errand.snapshot != 0) {
@@ -196,6 +215,18 @@ final class Writers {
             }
         }
         return applied;
+    }
+
+    private void checkOrder(Phone phone) {
+        long latest = 0;
+        for (Errand errand : phone.inOrder) {
+            if (errand.attempts == 1 && errand.snapshot != 0) {
+                if (errand.snapshot < latest) {
+                    throw broken(errand, "overtook an earlier write through the library");
+                }
+                latest = errand.snapshot;
+            }
+        }
     }
 
     @Override
@@ -221,43 +252,57 @@ final class Writers {
         }
     }
 
-    /** One request. */
+    /** One request, or one call of the library. */
     private final class Attempt {
-        private final Gateway gateway;
         private final List<Errand> batch;
         private final boolean[] settledBefore;
         private long arrivedNanos;
         private long newestBefore;
         private boolean replied;
 
-        Attempt(Gateway gateway, List<Errand> batch) {
-            this.gateway = gateway;
+        Attempt(List<Errand> batch) {
             this.batch = batch;
             this.settledBefore = new boolean[batch.size()];
-        }
-
-        void send() {
-            var request = WriteRequest.newBuilder();
             for (int i = 0; i < batch.size(); i++) {
                 Errand errand = batch.get(i);
-                request.addWrites(errand.write);
                 errand.queued = false;
                 errand.attempts++;
                 errand.unrefusedAttempts++;
                 settledBefore[i] = errand.snapshot != 0;
             }
+        }
+
+        void sendTo(Gateway gateway) {
             awaited.add(gateway);
             gateway.call(() -> {
-                arrivedNanos = world.nanos();
                 newestBefore = history.newestSnapshot();
-                batch.stream().filter(errand -> errand.snapshot == 0).forEach(e -> e.arrivals.add(arrivedNanos));
-                gateway.ports.writes().write(request.build(), this::onReply);
+                onArrival();
+                var request = WriteRequest.newBuilder().addAllWrites(writes()).build();
+                gateway.ports.writes().write(request, reply -> onReply(gateway, reply));
             });
             world.after(TIMEOUT_NANOS, () -> {
                 if (!replied) {
                     batch.forEach(this::requeue);
                 }
             });
+        }
+
+        /** Nobody knows when the library's requests arrived, but that it was before it gave their outcomes. */
+        void sendThrough(StarlingClient client) {
+            libraryCalls++;
+            newestBefore = history.newestSnapshot();
+            batch.forEach(errand -> phones.get(errand.write.getId()).inOrder.add(errand));
+            onArrival();
+            client.write(writes(), results -> world.after(0, () -> onResults(results)));
+        }
+
+        private List<Write> writes() {
+            return batch.stream().map(errand -> errand.write).toList();
+        }
+
+        private void onArrival() {
+            arrivedNanos = world.nanos();
+            batch.stream().filter(errand -> errand.snapshot == 0).forEach(e -> e.arrivals.add(arrivedNanos));
         }
 
         private void requeue(Errand errand) {
@@ -267,23 +312,45 @@ final class Writers {
             }
         }
 
-        private void onReply(WriteReply reply) {
+        private void onReply(Gateway gateway, WriteReply reply) {
             if (replied || reply.getOutcomesCount() != batch.size()) {
                 throw new Violation(Promise.CONTRACT, "a second or ill-sized reply: " + reply);
             }
             replied = true;
             awaited.remove(gateway);
             for (int i = 0; i < batch.size(); i++) {
-                Errand errand = batch.get(i);
                 Outcome outcome = reply.getOutcomes(i);
-                if (outcome == Outcome.REFUSED) {
-                    onRefused(errand);
-                } else if (outcome == Outcome.UNKNOWN) {
-                    requeue(errand);
-                } else {
+                if (outcome != Outcome.REFUSED && outcome != Outcome.UNKNOWN) {
                     gateway.served("an outcome to a write", arrivedNanos);
-                    onOutcome(errand, outcome, reply.getSnapshots(i), settledBefore[i]);
                 }
+                take(i, outcome, reply.getSnapshots(i));
+            }
+        }
+
+        private void onResults(WriteResults results) {
+            libraryCalls--;
+            long calledNanos = arrivedNanos;
+            arrivedNanos = world.nanos();
+            for (Errand errand : batch) {
+                errand.arrivals.replaceAll(arrival -> arrival == calledNanos ? arrivedNanos : arrival);
+            }
+            for (int i = 0; i < batch.size(); i++) {
+                if (results.wasUnknown(i)) {
+                    batch.get(i).arrivals.add(arrivedNanos);
+                    batch.get(i).hiddenAttempts = true;
+                }
+            }
+            for (int i = 0; i < batch.size(); i++) {
+                take(i, results.outcome(i), results.snapshot(i));
+            }
+        }
+
+        private void take(int index, Outcome outcome, long snapshot) {
+            Errand errand = batch.get(index);
+            switch (outcome) {
+                case REFUSED -> onRefused(errand);
+                case UNKNOWN -> requeue(errand);
+                default -> onOutcome(errand, outcome, snapshot, settledBefore[index]);
             }
         }
 
@@ -301,7 +368,7 @@ final class Writers {
             // The writes of one request apply in order, so those behind this one do not count.
             List<Errand> behind = batch.subList(batch.lastIndexOf(errand), batch.size());
             if (phones.get(errand.write.getId()).reportsAfter(errand).stream()
-                    .noneMatch(later -> later.attempts > (behind.contains(later) ? 1 : 0))) {
+                    .noneMatch(later -> later.hiddenAttempts || later.attempts > (behind.contains(later) ? 1 : 0))) {
                 throw broken(errand, "is superseded by a report that nobody had sent before it");
             }
             if (errand.snapshot == 0) {

@@ -1,0 +1,39 @@
+package io.starling.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Five nodes at the full load, coarsely modelled. All times are simulated. */
+class DrillTest {
+    private static final int STANDS_FOR = 1_000;
+    private static final int FAULT_SECONDS = 3;
+
+    private static Drill fiveNodes() {
+        return new Drill(1, new Layout(5), STANDS_FOR);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lose:gateway, 2000, 2000"})
+    void aFaultCostsLittle(String mishap, long mostStaleMillis, long mostWriteMillis) {
+        List<Drill.Span> spans = fiveNodes().suffer(Mishap.parse(mishap), FAULT_SECONDS);
+
+        assertThat(spans).hasSize(2).allSatisfy(span -> {
+            assertThat(span.waits().longestStale()).as("%s", span).isLessThanOrEqualTo(mostStaleMillis);
+            assertThat(span.waits().longestWrite()).as("%s", span).isBetween(1L, mostWriteMillis);
+            assertThat(span.waits().unapplied()).as("%s", span).isZero();
+        });
+    }
+
+    @Test
+    void workTakesTimeAndASeedReplaysExactly() {
+        Drill.Span calm = fiveNodes().calm(1);
+
+        assertThat(calm.cores()).isBetween(2.0, 20.0);
+        assertThat(calm.waits().freshP50()).isBetween(10L, 100L);
+        assertThat(fiveNodes().calm(1)).isEqualTo(calm);
+    }
+}
