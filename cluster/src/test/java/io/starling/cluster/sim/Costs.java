@@ -5,7 +5,7 @@ import io.starling.cluster.wire.Envelope;
 
 /** What work costs in a world whose steps take time. All times are those of one core at the usual speed. */
 public interface Costs {
-    /** @param bulkNanos what a thread does in slices between its other tasks, and nothing waits for */
+    /** A thread does bulk work in slices between its other tasks, and nothing waits for it. */
     record Work(long nanos, long bulkNanos) {
         public static final Work NONE = new Work(0, 0);
     }

@@ -62,7 +62,7 @@ final class Drill {
         waits = new Waits(world);
         settle();
         city = new City(cluster, standsFor, waits);
-        int warmUpSeconds = 4 + (int) Math.sqrt(layout.nodes());
+        int warmUpSeconds = 1 + (int) Math.sqrt(layout.nodes());
         for (int second = 0; second < 2 * warmUpSeconds; second++) {
             world.runFor(SECOND);
             city.addQueries(second < warmUpSeconds ? 1.0 / warmUpSeconds : 0);

@@ -3,16 +3,21 @@ package io.starling.cluster.simulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.grpc.Metadata;
 import io.grpc.Status;
+import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Question;
 import io.starling.api.v1.Questions;
 import io.starling.api.v1.WatchRequest;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Violation.Promise;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -31,18 +36,26 @@ final class PortCalls {
         void end(Status status);
 
         long backlogBytes();
+
+        /** How long the present message has waited on the gateway's machine. */
+        long waitedNanos();
     }
 
     private PortCalls() {}
 
-    static Call open(String method, Ports ports, Caller caller) {
+    static Call open(String method, Metadata headers, Ports ports, Caller caller) {
         Consumer<String> refuse = reason -> caller.end(Status.UNAVAILABLE.withDescription(reason));
         Consumer<ByteString> last = reply -> {
             caller.reply(reply);
             caller.end(Status.OK);
         };
         return switch (method) {
-            case "Write" -> message -> ports.writes().write(new Writes(message, message.length), caller::reply);
+            case "Write" ->
+                message -> ports.writes()
+                        .write(
+                                new Writes(message, message.length),
+                                arrival(ports.writes(), headers, caller),
+                                caller::reply);
             case "Watch" -> watch(ports.queries(), caller, refuse);
             case "Ask" -> message -> ask(parse(Questions.parser(), message), ports.queries(), caller);
             case "Query" ->
@@ -52,6 +65,12 @@ final class PortCalls {
                 message -> ports.admin().status(reply(status -> last.accept(status.toByteString()), refuse));
             default -> throw new UnsupportedOperationException(method + " is not simulated");
         };
+    }
+
+    private static Arrival arrival(WritePort writes, Metadata headers, Caller caller) {
+        String patience = headers.get(WriteHeaders.PATIENCE_MS);
+        boolean overdue = patience != null && caller.waitedNanos() > World.millis(Long.parseLong(patience));
+        return new Arrival(writes.nanos() - caller.waitedNanos(), overdue ? Arrival.Kind.OVERDUE : Arrival.Kind.LIVE);
     }
 
     private static Call watch(QueryPort queries, Caller caller, Consumer<String> refuse) {

@@ -29,7 +29,7 @@ final class Prices implements Costs {
     private static final double NETWORK_BYTE_NANOS = 1;
 
     /** To read through the 62,500 objects of one shard. */
-    private static final long SCAN_NANOS = 1_000_000;
+    private static final double SCAN_NANOS = 1_000_000;
 
     /** The public port's work for a byte of writes, and for one of watches or questions. */
     private static final double PACKING_NANOS = 3;

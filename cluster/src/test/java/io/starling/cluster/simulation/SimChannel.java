@@ -36,6 +36,9 @@ final class SimChannel extends ManagedChannel {
     private final List<Call<?, ?>> open = new ArrayList<>();
     private boolean shut;
 
+    /** When the message that the gateway now reads reached its machine. */
+    private long arrivedNanos;
+
     /** The process that the connection has reached, and its thread for this connection. */
     private @Nullable Gateway gateway;
 
@@ -96,7 +99,11 @@ final class SimChannel extends ManagedChannel {
                 }
             }
             if (thread != null) {
-                thread.execute(task);
+                long nanos = world.nanos();
+                thread.execute(() -> {
+                    arrivedNanos = nanos;
+                    task.run();
+                });
             } else if (node.up()) {
                 reset();
             } else {
@@ -140,7 +147,7 @@ final class SimChannel extends ManagedChannel {
                     ready = true;
                     listener.onReady();
                 });
-                served = PortCalls.open(name, Objects.requireNonNull(gateway).ports, this);
+                served = PortCalls.open(name, headers, Objects.requireNonNull(gateway).ports, this);
             });
         }
 
@@ -195,6 +202,11 @@ final class SimChannel extends ManagedChannel {
         @Override
         public long backlogBytes() {
             return down.unreceivedBytes();
+        }
+
+        @Override
+        public long waitedNanos() {
+            return world.nanos() - arrivedNanos;
         }
 
         private void toClient(long bytes, Work work, Runnable task) {

@@ -1,0 +1,1 @@
+# A simulation with costs
