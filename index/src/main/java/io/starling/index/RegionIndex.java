@@ -1,36 +1,43 @@
 package io.starling.index;
 
 import io.starling.api.v1.Query;
+import io.starling.index.objects.Fleet;
+import io.starling.index.queries.StandingQueries;
+import io.starling.index.queries.StandingQuery;
+import io.starling.index.results.PartialSink;
 import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects whose reported place is in one box, and the standing queries over them. One thread uses it.
  *
- * <p>The caller applies the changes of one or more snapshots and then calls {@link #settle}.
+ * <p>The caller applies the changes of one or more snapshots and then calls {@link #settle}. A region without queries
+ * only stores what it is given. The first queries build the grids that they need, within the budgets of their settles.
  */
 public final class RegionIndex {
-    private static final int MOST_UNWATCHED_CHANGES = 1_024;
+    private static final long USUAL_BUDGET_NANOS = 4_000_000;
+
+    /** Putting off the few searches of an ordinary settle would cost more than it saves. */
+    private static final long LEAST_UPKEEP_NANOS = 2_000_000;
 
     private final Fleet fleet;
-    private final StandingQueries queries;
+    private @Nullable StandingQueries queries;
+    private long snapshot;
 
     public RegionIndex(Box box) {
         fleet = new Fleet(box);
-        queries = new StandingQueries(fleet);
     }
 
     /** Adds or replaces an object. One that comes with an id may or may not be held already. */
     public void put(ObjectState object) {
         fleet.put(object);
-        // No query will ask what these changes were, so a region that is loading need not keep them all for one long
-        // step.
-        if (queries.size() == 0 && fleet.log.size() >= MOST_UNWATCHED_CHANGES) {
-            fleet.forgetChanges();
-        }
     }
 
     /** Drops an object, if it is held. */
@@ -39,78 +46,107 @@ public final class RegionIndex {
     }
 
     /**
-     * Starts a valid query and returns its handle. Its first result comes with the next {@link #settle}, or a few
-     * later if it looks ahead and a large region must first sort its objects for that.
+     * Starts a valid query and returns its handle. Its first result comes with the next {@link #settle} that has time.
      *
      * @param reachMeters a nearest query's result is the k nearest of this region's objects that are no farther than
      *     this and than its own {@code maxMeters}; it may be infinite
      * @param moves whether a circle or area reports its members' new reports and labels, as nearest queries always do
      */
     public int watch(Query query, double reachMeters, boolean moves, long tag) {
-        return queries.watch(query, query.hasWithin() ? Polygons.of(query.getWithin()) : null, reachMeters, moves, tag);
+        Polygons area = query.hasWithin() ? Polygons.of(query.getWithin()) : null;
+        return active().watch(query, area, reachMeters, moves, tag);
     }
 
     /** Starts a query whose shape, which it need not have, is given as prepared polygons or this region's piece of them. */
     public int watch(Query query, Polygons area, boolean moves, long tag) {
-        return queries.watch(query, area, Double.POSITIVE_INFINITY, moves, tag);
+        return active().watch(query, area, Double.POSITIVE_INFINITY, moves, tag);
     }
 
     /** Gives a nearest query a new centre, reach and tag. It starts afresh, with a reset. */
     public void move(int handle, int lonE7, int latE7, double reachMeters, long tag) {
-        queries.move(handle, lonE7, latE7, reachMeters, tag);
+        active().move(handle, lonE7, latE7, reachMeters, tag);
     }
 
     public void unwatch(int handle) {
-        queries.unwatch(handle);
-    }
-
-    /**
-     * Expires what is due at the snapshot, and reports each result that has changed, once. It may be called again
-     * with the same snapshot, to answer new queries at once. The sink must not call this index.
-     */
-    public void settle(long snapshot, PartialSink sink) {
-        settle(snapshot, Long.MAX_VALUE, sink);
-    }
-
-    /** Settles, but spends only about this long on first results. Those that must wait are {@link #gathering}. */
-    public void settle(long snapshot, long budgetNanos, PartialSink sink) {
-        fleet.advance(snapshot, queries.size());
-        queries.settle(snapshot, budgetNanos, sink);
-        fleet.forgetChanges();
-    }
-
-    /** Leaves the members out of all of a new circle's or area's changes. They come only when the count changes. */
-    public void countOnly(int handle) {
-        queries.area(handle).countOnly = true;
-    }
-
-    /** Makes a new circle or area wait for {@link #gatherMore} after each piece of a large first result. */
-    public void gatherOnRequest(int handle) {
-        queries.area(handle).onRequest = true;
-    }
-
-    /** Asks for one more piece. */
-    public void gatherMore(int handle) {
-        queries.gatherMore(handle);
-    }
-
-    public QueryCost cost(int handle) {
-        return queries.cost(handle);
-    }
-
-    /** Returns the queries that take the most time, dearest first. It reads every query. */
-    public List<QueryCost> dearest(int most) {
-        return queries.dearest(most);
+        active().unwatch(handle);
     }
 
     /** Leaves the members out of a new circle's or area's changes, up to and with the first that is complete. */
     public void keepQuiet(int handle) {
-        queries.keepQuiet(handle);
+        active().keepQuiet(handle);
     }
 
-    /** Whether a first result is unfinished, so that another {@link #settle} would gather more of it. */
+    /** Leaves the members out of all of a new circle's or area's changes. They come only when the count changes. */
+    public void countOnly(int handle) {
+        active().countOnly(handle);
+    }
+
+    /**
+     * Says that the subscriber of a new circle or area has its result at an earlier snapshot. If the region settled that
+     * one within the two seconds before the query's turn, its first change is complete, is no reset, and holds only the
+     * difference. Its counts are then those that entered less those that left.
+     *
+     * @return whether the region remembers the snapshot now
+     */
+    public boolean startFrom(int handle, long earlierSnapshot) {
+        active().startFrom(handle, earlierSnapshot);
+        return fleet.remembers(earlierSnapshot);
+    }
+
+    /** Makes a new circle or area wait for {@link #gatherMore} after each piece of a large first result. */
+    public void gatherOnRequest(int handle) {
+        active().gatherOnRequest(handle);
+    }
+
+    /** Asks for one more piece. */
+    public void gatherMore(int handle) {
+        active().gatherMore(handle);
+    }
+
+    /**
+     * Expires what is due at the snapshot, and reports each result that has changed. It may be called again with the
+     * same snapshot, to go on with what is {@link #gathering}. The sink must not call this index.
+     *
+     * @param budgetNanos about how long it may spend on first results. Nearest queries that have run out of candidates
+     *     may take as long again to search, and those that find no time left say that they are incomplete.
+     */
+    public void settle(long next, long budgetNanos, PartialSink sink) {
+        settle(next, Math.max(LEAST_UPKEEP_NANOS, budgetNanos), budgetNanos, sink);
+    }
+
+    /** Settles with a few milliseconds for first results. No query that has had a result is left incomplete. */
+    public void settle(long next, PartialSink sink) {
+        settle(next, Long.MAX_VALUE, USUAL_BUDGET_NANOS, sink);
+    }
+
+    /** Whether another {@link #settle} would bring a result, or more of one. */
     public boolean gathering() {
-        return queries.isGathering();
+        return queries != null && queries.hasWork();
+    }
+
+    /** Queries that share their work each have all of its cost. */
+    public QueryCost cost(int handle) {
+        StandingQuery query = active().table.of(handle);
+        return new QueryCost(handle, active().table.tag(handle), query.nanosPerSecond(snapshot), query.bytes());
+    }
+
+    /** Returns the queries that take the most time, dearest first, and one of those that share it. It reads them all. */
+    public List<QueryCost> dearest(int most) {
+        Comparator<QueryCost> byTime = Comparator.comparingLong(QueryCost::nanosPerSecond);
+        var dearest = new PriorityQueue<>(byTime);
+        for (int number = 0; queries != null && most > 0 && number < queries.table.limit(); number++) {
+            StandingQuery query = queries.table.find(number);
+            if (query != null
+                    && (dearest.size() < most
+                            || query.nanosPerSecond(snapshot)
+                                    > dearest.element().nanosPerSecond())) {
+                dearest.add(cost(query.handle()));
+                if (dearest.size() > most) {
+                    dearest.remove();
+                }
+            }
+        }
+        return dearest.stream().sorted(byTime.reversed()).toList();
     }
 
     public int objects() {
@@ -123,21 +159,51 @@ public final class RegionIndex {
     }
 
     public int queries() {
-        return queries.size();
+        return queries == null ? 0 : queries.table.subscribers();
     }
 
     /** Those of its queries whose centre lies outside its box. */
     public int guestQueries() {
-        return queries.guests();
+        return queries == null ? 0 : queries.guests();
     }
 
     /** Gives about {@code most} of its objects, and as many of the queries that are centred in it. */
     public void sample(int most, PlaceSink sink) {
-        Sampler.sample(fleet, queries, most, sink);
+        // The order of the tables has nothing to do with places, so even steps make a fair sample.
+        int step = fleet.size() / most + 1;
+        for (int slot = 0; slot < fleet.table.slots(); slot += step) {
+            if (fleet.table.isPresent(slot)) {
+                sink.object(Place.lon(fleet.table.place(slot)), Place.lat(fleet.table.place(slot)));
+            }
+        }
+        step = (queries() - guestQueries()) / most + 1;
+        for (int number = 0; queries != null && number < queries.table.limit(); number += step) {
+            StandingQuery query = queries.table.find(number);
+            if (query != null && query.isLive() && !queries.isGuest(query)) {
+                sink.query(query.lonE7(), query.latE7(), query.reachMeters(), query.weight());
+            }
+        }
     }
 
-    /** The distinct tags, label sets and filters that it keeps. */
+    /** The distinct tags and label sets that it keeps. */
     int labels() {
         return fleet.labels.size();
+    }
+
+    void settle(long next, long upkeepNanos, long startingNanos, PartialSink sink) {
+        snapshot = next;
+        fleet.advance(next);
+        if (queries != null) {
+            queries.settle(next, upkeepNanos, startingNanos, sink);
+            queries = queries.isIdle() ? null : queries;
+        }
+        fleet.onSettled(next);
+    }
+
+    private StandingQueries active() {
+        if (queries == null) {
+            queries = new StandingQueries(fleet);
+        }
+        return queries;
     }
 }

@@ -7,9 +7,12 @@ import io.starling.api.Members;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
+import io.starling.index.results.PartialSink;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Polygons;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,12 +20,19 @@ import java.util.Map;
 import java.util.Set;
 
 /** An index together with a plain copy of its objects. Each settle checks every result and every change. */
-final class CheckedRegion {
+final class CheckedRegion implements PartialSink {
+    static final long AMPLE_NANOS = Long.MAX_VALUE;
+
     final RegionIndex index;
     final Map<Integer, Report> fleet = new LinkedHashMap<>();
     final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
+    /** The objects at each snapshot that was settled. */
+    final Map<Long, List<Report>> pasts = new HashMap<>();
+
+    private final Box box;
     private final Set<Integer> written = new HashSet<>();
+    private final Set<Long> completed = new HashSet<>();
     private long nextTag;
 
     /** What one query's subscriber knows. */
@@ -33,8 +43,15 @@ final class CheckedRegion {
         final boolean moves;
         int handle;
         int changes;
+        int count;
         boolean complete;
         double lastMeters;
+        boolean countOnly;
+        boolean quiet;
+        boolean paused;
+
+        /** The size of the result that it started from, or -1. */
+        int heldBefore = -1;
 
         Subscriber(Query query, double reachMeters, boolean moves) {
             this.query = query;
@@ -44,6 +61,7 @@ final class CheckedRegion {
     }
 
     CheckedRegion(Box box) {
+        this.box = box;
         index = new RegionIndex(box);
     }
 
@@ -64,7 +82,12 @@ final class CheckedRegion {
 
     long watch(Query query, double reachMeters, boolean moves) {
         Subscriber subscriber = new Subscriber(query, reachMeters, moves);
-        subscriber.handle = index.watch(query, reachMeters, moves, nextTag);
+        if (query.hasWithin() && nextTag % 2 == 0) {
+            Polygons piece = Polygons.of(query.getWithin()).piece(box, query.getAheadSeconds());
+            subscriber.handle = index.watch(query.toBuilder().clearShape().build(), piece, moves, nextTag);
+        } else {
+            subscriber.handle = index.watch(query, reachMeters, moves, nextTag);
+        }
         subscribers.put(nextTag, subscriber);
         return nextTag++;
     }
@@ -85,33 +108,103 @@ final class CheckedRegion {
         index.unwatch(subscribers.remove(tag).handle);
     }
 
-    void settle(long snapshot) {
-        fleet.values().removeIf(report -> report.expires() <= snapshot);
-        Set<Long> reported = new HashSet<>();
-        index.settle(snapshot, (tag, count, lastMeters, complete, bytes, offset, length) -> {
-            assertThat(reported.add(tag)).as("one change for each query").isTrue();
-            Subscriber subscriber = subscribers.get(tag);
-            receive(subscriber, parse(Arrays.copyOfRange(bytes, offset, offset + length)));
-            assertThat(subscriber.members.size()).isEqualTo(count);
-            subscriber.complete = complete;
-            subscriber.lastMeters = lastMeters;
-        });
-        written.clear();
-        assertThat(index.objects()).isEqualTo(fleet.size());
-        assertThat(index.queries()).isEqualTo(subscribers.size());
-        assertThat(index.gathering()).isEqualTo(subscribers.values().stream().anyMatch(each -> !each.complete));
-        subscribers.values().forEach(subscriber -> check(subscriber, snapshot));
+    void countOnly(long tag) {
+        subscribers.get(tag).countOnly = true;
+        index.countOnly(subscribers.get(tag).handle);
     }
 
-    private void receive(Subscriber subscriber, Change change) {
-        assertThat(change.getReset()).isEqualTo(subscriber.changes++ == 0);
-        if (subscriber.complete) {
-            assertThat(change.getSerializedSize())
-                    .as("a change changes something")
-                    .isPositive();
+    void keepQuiet(long tag) {
+        subscribers.get(tag).quiet = true;
+        index.keepQuiet(subscribers.get(tag).handle);
+    }
+
+    /** Returns whether the index remembers the snapshot. */
+    boolean startFrom(long tag, long snapshot) {
+        Subscriber subscriber = subscribers.get(tag);
+        List<Member> held = FullScan.answer(subscriber.query, 0, pasts.get(snapshot));
+        subscriber.members.apply(Change.newBuilder().addAllEntered(held).build());
+        subscriber.heldBefore = held.size();
+        return index.startFrom(subscriber.handle, snapshot);
+    }
+
+    void gatherMore(long tag) {
+        subscribers.get(tag).paused = false;
+        index.gatherMore(subscribers.get(tag).handle);
+    }
+
+    void settle(long snapshot) {
+        settle(snapshot, AMPLE_NANOS, AMPLE_NANOS);
+    }
+
+    void settle(long snapshot, long upkeepNanos, long startingNanos) {
+        fleet.values().removeIf(report -> report.expires() <= snapshot);
+        pasts.put(snapshot, List.copyOf(fleet.values()));
+        pasts.keySet().removeIf(past -> past < snapshot - 4_000_000);
+        index.settle(snapshot, upkeepNanos, startingNanos, this);
+        written.clear();
+        completed.clear();
+        assertThat(index.objects()).isEqualTo(fleet.size());
+        assertThat(index.queries()).isEqualTo(subscribers.size());
+        assertThat(index.gathering())
+                .isEqualTo(subscribers.values().stream().anyMatch(each -> !each.complete && !each.paused));
+        for (Subscriber subscriber : subscribers.values()) {
+            if (subscriber.changes > 0) {
+                check(subscriber, snapshot);
+            } else {
+                assertThat(startingNanos).as("the first change comes at once").isLessThan(AMPLE_NANOS);
+            }
         }
+    }
+
+    @Override
+    public void partial(long tag, int count, double lastMeters, boolean complete, byte[] bytes, int at, int length) {
+        assertThat(completed).as("no change follows a complete one in a settle").doesNotContain(tag);
+        if (complete) {
+            completed.add(tag);
+        }
+        Subscriber subscriber = subscribers.get(tag);
+        Change change = parse(Arrays.copyOfRange(bytes, at, at + length));
+        checkKind(subscriber, change, count, complete);
+        apply(subscriber, change);
+        subscriber.heldBefore = change.getReset() ? -1 : subscriber.heldBefore;
+        subscriber.count = count + Math.max(0, subscriber.heldBefore);
+        if (!subscriber.countOnly && !subscriber.quiet) {
+            assertThat(subscriber.members.size()).isEqualTo(subscriber.count);
+        }
+        subscriber.changes++;
+        subscriber.complete = complete;
+        subscriber.lastMeters = lastMeters;
+    }
+
+    @Override
+    public void pieceEnded(long tag) {
+        subscribers.get(tag).paused = true;
+    }
+
+    private static void checkKind(Subscriber subscriber, Change change, int count, boolean complete) {
+        boolean first = subscriber.changes == 0;
+        boolean nearest = subscriber.query.hasNearest();
+        if (!first || subscriber.heldBefore < 0) {
+            assertThat(change.getReset()).isEqualTo(first || (nearest && !subscriber.complete));
+        }
+        if (subscriber.countOnly || subscriber.quiet) {
+            assertThat(change.toBuilder().clearReset().build()).isEqualTo(Change.getDefaultInstance());
+            assertThat(!subscriber.complete || count + Math.max(0, subscriber.heldBefore) != subscriber.count)
+                    .as("a change changes the count")
+                    .isTrue();
+        } else if (subscriber.complete) {
+            assertThat(nearest || complete).isTrue();
+            assertThat(change.getSerializedSize() > 0)
+                    .as("a change changes something, or says that the query must wait")
+                    .isEqualTo(complete);
+        }
+    }
+
+    private void apply(Subscriber subscriber, Change change) {
         Set<Integer> held = new HashSet<>();
-        subscriber.members.ranked().forEach(member -> held.add(member.getKey()));
+        if (!change.getReset()) {
+            subscriber.members.ranked().forEach(member -> held.add(member.getKey()));
+        }
         for (int key : change.getLeftList()) {
             assertThat(held.remove(key)).as("only a member leaves").isTrue();
         }
@@ -120,7 +213,7 @@ final class CheckedRegion {
         }
         for (Member moved : change.getMovedList()) {
             assertThat(subscriber.moves
-                            && written.contains(moved.getKey())
+                            && (written.contains(moved.getKey()) || subscriber.changes == 0)
                             && moved.getId().isEmpty())
                     .as("moved %s", moved)
                     .isTrue();
@@ -132,12 +225,20 @@ final class CheckedRegion {
     }
 
     private void check(Subscriber subscriber, long snapshot) {
-        if (subscriber.query.getAheadSeconds() == 0 || fleet.size() < GridChoice.SLOTS_PER_SETTLE / 2) {
-            assertThat(subscriber.changes).as("the first change comes at once").isPositive();
-        } else if (subscriber.changes == 0) {
+        if (!subscriber.complete && (subscriber.query.hasNearest() || subscriber.countOnly || subscriber.quiet)) {
             return;
         }
         List<Member> truth = FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values());
+        if (subscriber.countOnly || subscriber.quiet) {
+            assertThat(subscriber.count).as("%s", subscriber.query).isEqualTo(truth.size());
+            if (subscriber.quiet) {
+                // It takes over the members from another part with the same result.
+                subscriber.members.apply(
+                        Change.newBuilder().addAllEntered(truth).build());
+                subscriber.quiet = false;
+            }
+            return;
+        }
         List<Member> expected = comparable(truth, subscriber.moves);
         List<Member> actual = comparable(subscriber.members.ranked(), subscriber.moves);
         if (!subscriber.complete) {

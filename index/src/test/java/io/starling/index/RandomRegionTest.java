@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
+import io.starling.index.selections.Grids;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
@@ -27,11 +28,12 @@ class RandomRegionTest {
         Random random = world.random;
         CheckedRegion region = new CheckedRegion(world.box);
         int keys = List.of(10, 150, 600, 1_500).get(random.nextInt(4));
-        int queries = keys < 200 ? 200 : 40;
+        int queries = keys < 200 ? 200 : 40 + random.nextInt(3) / 2 * 60;
+        long stepMicros = random.nextBoolean() ? 1_000_000 : 100_000;
         long snapshot = 1_799_000_000_000_000L;
         long seq = 0;
         for (int step = 0; step < 24; step++) {
-            snapshot += random.nextInt(3) * 1_000_000L;
+            snapshot += random.nextInt(3) * stepMicros;
             // Now and then a step stands for many merged snapshots, or most of the fleet leaves.
             int writes = step == 0 || random.nextInt(6) == 0 ? 2 * keys : random.nextInt(keys / 4);
             int removePercent = step % 12 == 11 ? 90 : 5;
@@ -43,23 +45,38 @@ class RandomRegionTest {
                     region.put(world.report(key, region.fleet.get(key), seq++, snapshot), random.nextInt(20) > 0);
                 }
             }
-            renewQueries(world, region, step % 10 == 9 ? queries / 8 : queries);
-            region.settle(snapshot);
+            // For some steps it stands by, with no queries.
+            renewQueries(
+                    world,
+                    region,
+                    snapshot,
+                    step % 10 == 9 ? queries / 8 : step % 10 == 5 && seed % 3 == 0 ? 0 : queries);
+            region.settle(snapshot, budgetNanos(random), budgetNanos(random));
         }
         region.subscribers.values().forEach(subscriber -> checkFootprint(region, subscriber));
         List.copyOf(region.subscribers.keySet()).forEach(region::unwatch);
         List.copyOf(region.fleet.keySet()).forEach(region::remove);
         region.settle(snapshot);
-        region.settle(snapshot + GridChoice.LINGER_MICROS);
+        region.settle(snapshot + Grids.LINGER_MICROS);
         assertThat(region.index.labels()).as("labels that outlive their users").isZero();
     }
 
-    private static void renewQueries(RandomWorld world, CheckedRegion region, int queries) {
+    private static long budgetNanos(Random random) {
+        return random.nextInt(3) == 0 ? random.nextInt(100_000) : CheckedRegion.AMPLE_NANOS;
+    }
+
+    private static void renewQueries(RandomWorld world, CheckedRegion region, long snapshot, int queries) {
         Random random = world.random;
         List<Report> fleet = new ArrayList<>(region.fleet.values());
         while (region.subscribers.size() < queries + queries / 10) {
             double reachMeters = random.nextInt(4) == 0 ? world.meters() : Double.POSITIVE_INFINITY;
-            region.watch(world.query(fleet), reachMeters, random.nextBoolean());
+            Query query = world.query(fleet);
+            for (int equal = random.nextInt(8) == 0 ? random.nextInt(5) : 0; equal >= 0; equal--) {
+                long tag = region.watch(query, reachMeters, random.nextBoolean());
+                if (!query.hasNearest()) {
+                    varyArea(random, region, snapshot, tag);
+                }
+            }
         }
         for (long tag : List.copyOf(region.subscribers.keySet())) {
             if (region.subscribers.get(tag).query.hasNearest() && random.nextInt(8) == 0) {
@@ -70,6 +87,21 @@ class RandomRegionTest {
         List<Long> tags = new ArrayList<>(region.subscribers.keySet());
         while (tags.size() > queries) {
             region.unwatch(tags.remove(random.nextInt(tags.size())));
+        }
+    }
+
+    private static void varyArea(Random random, CheckedRegion region, long snapshot, long tag) {
+        if (random.nextInt(8) == 0) {
+            region.countOnly(tag);
+        } else if (random.nextInt(8) == 0) {
+            region.keepQuiet(tag);
+            return;
+        }
+        // A snapshot that is settled again, after more writes, no longer names one result.
+        List<Long> pasts =
+                region.pasts.keySet().stream().filter(past -> past < snapshot).toList();
+        if (!pasts.isEmpty() && random.nextInt(3) == 0) {
+            region.startFrom(tag, pasts.get(random.nextInt(pasts.size())));
         }
     }
 

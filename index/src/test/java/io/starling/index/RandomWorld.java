@@ -10,6 +10,7 @@ import io.starling.api.v1.Ring;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
@@ -34,6 +35,8 @@ final class RandomWorld {
 
     private final double lookAheadShare;
     private final double pileShare;
+
+    private final List<Filter> filters = new ArrayList<>();
 
     RandomWorld(long seed) {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
@@ -81,7 +84,13 @@ final class RandomWorld {
     }
 
     Query query(List<Report> some) {
-        Query.Builder query = Query.newBuilder().setFilter(filter());
+        // Filters recur, so that they earn grids of their own.
+        if (filters.size() < 6 || random.nextBoolean()) {
+            filters.add(filter());
+        }
+        Query.Builder query = Query.newBuilder()
+                .setFilter(filters.get(
+                        random.nextBoolean() ? filters.size() - 1 : random.nextInt(Math.min(6, filters.size()))));
         int[] centre = random.nextInt(12) == 0 ? wrap(random.nextInt(), random.nextInt() / 2) : place();
         double lon = centre[0] / 1e7;
         double lat = centre[1] / 1e7;

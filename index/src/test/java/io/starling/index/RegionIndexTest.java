@@ -2,17 +2,20 @@ package io.starling.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.within;
 
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
+import io.starling.index.selections.Grids;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Cases that random regions are too small for, or would only meet by luck. {@link CheckedRegion} checks each settle. */
@@ -87,68 +90,169 @@ class RegionIndexTest {
     }
 
     @Test
-    void aResultThatIsGatheredOnRequestWaitsAfterEachPiece() {
+    void aResultThatIsGatheredOnRequestWaitsAfterEachPieceAndKeepsWhatItHasCurrent() {
         for (int key = 0; key < 20_000; key++) {
-            putWithin(key, 1_000);
+            putWithin(key, 100_000);
         }
-        int handle = region.index.watch(circle(1_000), ANYWHERE, false, 0);
-        region.index.gatherOnRequest(handle);
-        int[] members = {0};
-        int pieces = 0;
-        for (; members[0] < 20_000; pieces++) {
-            for (int i = 0; i < 3; i++) {
-                region.index.settle(0, (tag, count, meters, complete, bytes, at, length) -> members[0] = count);
+        long tag = region.watch(square(95_000), ANYWHERE, true);
+        region.index.gatherOnRequest(region.subscribers.get(tag).handle);
+        region.settle(0);
+        int pieces = 1;
+        for (int snapshot = 1; !region.subscribers.get(tag).complete; snapshot += 2, pieces++) {
+            int before = members(tag).size();
+            for (int i = 0; i < 1_000; i++) {
+                putWithin(random.nextInt(20_000), 100_000);
             }
+            region.settle(snapshot);
             assertThat(region.index.gathering()).isFalse();
-            region.index.gatherMore(handle);
+            assertThat(members(tag).size()).isCloseTo(before, within(100));
+            region.gatherMore(tag);
+            region.settle(snapshot + 1);
         }
         assertThat(pieces).isEqualTo(3);
     }
 
     @Test
-    void manyAreasThatStartTogetherTakeTurns() {
+    void manyQueriesThatStartTogetherTakeTurns() {
         for (int key = 0; key < 1_000; key++) {
             putWithin(key, 1_000);
         }
         for (int i = 0; i < 40; i++) {
             region.watch(circle(100), ANYWHERE, false);
         }
-        region.settle(0);
+        region.settle(0, 0, 1_000_000);
         assertThat(region.index.gathering()).isTrue();
         region.unwatch(39);
         region.watch(nearest(3), ANYWHERE, false);
         for (int snapshot = 1; region.index.gathering(); snapshot++) {
             assertThat(snapshot).isLessThan(10);
             putWithin(snapshot, 100_000);
-            region.settle(snapshot);
+            region.settle(snapshot, 0, 1_000_000);
         }
     }
 
     @Test
-    void theFirstLookAheadInALargeRegionWaitsForItsObjectsToBeSortedAndNoOtherQueryDoes() {
-        int objects = 40_000;
+    void aLargeGridIsFilledInStepsWhileObjectsChangeAndQueriesForRareTagsGoOn() {
+        int objects = 140_000;
         for (int key = 0; key < objects; key++) {
-            drive(key, key % 3 == 0 ? "free" : "busy");
+            drive(key, key % 5_000 == 0 ? "rare" : "free");
         }
-        long now = region.watch(nearest(5), ANYWHERE, false);
         long ahead = region.watch(lookAhead("free"), ANYWHERE, false);
-        region.settle(0);
-        assertThat(region.subscribers.get(now).complete).isTrue();
-        assertThat(region.subscribers.get(ahead).changes).isZero();
-        for (int snapshot = 1; region.index.gathering(); snapshot++) {
-            assertThat(snapshot).isLessThan(5);
+        long rare = region.watch(lookAhead("rare"), ANYWHERE, false);
+        int snapshot = 0;
+        for (; region.index.gathering(); snapshot++) {
             for (int i = 0; i < 2_000; i++) {
-                drive(random.nextInt(objects), i % 2 == 0 ? "free" : "busy");
+                drive(random.nextInt(objects + 1_000), i % 2 == 0 ? "free" : "busy");
+                region.remove(random.nextInt(objects));
+            }
+            region.settle(snapshot, 0, 0);
+            assertThat(region.subscribers.get(rare).complete).isEqualTo(snapshot > 0);
+        }
+        assertThat(snapshot).isEqualTo(4);
+        assertThat(members(ahead)).hasSize(5);
+    }
+
+    @Test
+    void aRegionThatStoodByGivesAnAreaWhatHasChangedSinceASnapshotThatItRemembers() {
+        for (long snapshot = 0; snapshot <= 3_000_000; snapshot += 500_000) {
+            for (int i = 0; i < 500; i++) {
+                putWithin(random.nextInt(2_000), 100_000);
+                region.remove(random.nextInt(10_000));
             }
             region.settle(snapshot);
         }
-        assertThat(members(ahead)).hasSize(5);
+        long recent = region.watch(square(50_000), ANYWHERE, true);
+        long old = region.watch(square(50_000), ANYWHERE, true);
+        assertThat(region.startFrom(recent, 1_000_000)).isTrue();
+        assertThat(region.startFrom(old, 500_000)).isFalse();
+        region.settle(3_000_000);
+        assertThat(region.subscribers.get(recent).heldBefore).isPositive();
+        assertThat(region.subscribers.get(old).heldBefore).as("after a reset").isNegative();
+    }
 
-        region.unwatch(ahead);
-        region.settle(10);
-        long again = region.watch(lookAhead("free"), ANYWHERE, false);
-        region.settle(11);
-        assertThat(members(again)).as("the sorting outlasts its query").hasSize(5);
+    @Test
+    void ridersInACrowdThatFailsTheirFiltersSoonCostNoMoreThanTheirAnswers() {
+        for (int key = 0; key < 10_000; key++) {
+            int spreadE7 = key < 7_000 ? 10_000 : 1_000_000;
+            put(
+                    key,
+                    LON + random.nextInt(spreadE7),
+                    LAT + random.nextInt(spreadE7),
+                    key < 7_000 ? "busy" : "free",
+                    "van");
+        }
+        List<IntFunction<Filter.Builder>> filters = List.of(
+                i -> Filter.newBuilder().addAll("van").addAll("free"),
+                i -> Filter.newBuilder().addNone("busy").addNone("own-" + i),
+                i -> Filter.newBuilder().addAny("free").addAny("own-" + i));
+        for (IntFunction<Filter.Builder> filter : filters) {
+            long tag = 0;
+            for (int i = 0; i < 12; i++) {
+                tag = region.watch(
+                        nearest(5).toBuilder().setFilter(filter.apply(i)).build(), 1e6 + i, false);
+            }
+            region.settle(0);
+            assertThat(region.index.cost(region.subscribers.get(tag).handle).nanosPerSecond())
+                    .isLessThan(30_000);
+        }
+    }
+
+    @Test
+    void ridersBesideAPileThatChangesItsTagsTogetherSearchAgain() {
+        for (int key = 0; key < 3_000; key++) {
+            put(key, LON + (key < 2_900 ? 0 : random.nextInt(9_000)), LAT, key < 2_900 ? "busy" : "free");
+        }
+        for (int i = 0; i < 50; i++) {
+            Query.Builder query = nearest(1 + i % 7).toBuilder();
+            query.getFilterBuilder().addAll("free");
+            query.getNearestBuilder().setLat(52.5 + i * 1e-6);
+            region.watch(query.build(), ANYWHERE, false);
+        }
+        region.settle(0);
+        for (int snapshot = 1; snapshot < 10; snapshot++) {
+            for (int key = snapshot % 3; key < 2_900; key += 3) {
+                put(key, LON, LAT, snapshot % 6 < 3 ? "free" : "busy");
+            }
+            region.settle(snapshot);
+        }
+        assertThat(region.index.dearest(1).get(0).nanosPerSecond())
+                .as("far less than judging each of 9,000 changes")
+                .isLessThan(600_000);
+    }
+
+    @Test
+    void equalNearestQueriesShareTheirWorkUntilTheyMoveOrEnd() {
+        for (int key = 0; key < 200; key++) {
+            putWithin(key, 1_000);
+        }
+        for (int i = 0; i < 5; i++) {
+            region.watch(nearest(3), ANYWHERE, false);
+        }
+        region.settle(0);
+        assertThat(region.index.dearest(10)).hasSize(1);
+        region.unwatch(0);
+        long moved = region.move(2, LON + 500, LAT, ANYWHERE);
+        putWithin(0, 0);
+        region.settle(1);
+        assertThat(region.index.dearest(10)).hasSize(2);
+        region.move(moved, LON, LAT, ANYWHERE);
+        region.settle(2);
+        assertThat(region.index.dearest(10)).hasSize(1);
+    }
+
+    @Test
+    void theDearestQueryIsTheOneWithTheMostWorkOfLate() {
+        long small = region.watch(circle(5), ANYWHERE, true);
+        long large = region.watch(circle(50), ANYWHERE, true);
+        for (int snapshot = 0; snapshot < 3; snapshot++) {
+            for (int key = 0; key < 500; key++) {
+                putWithin(key, 3_000);
+            }
+            region.settle(snapshot);
+        }
+        assertThat(region.index.dearest(5)).extracting(QueryCost::tag).containsExactly(large, small);
+        region.settle(30_000_000);
+        assertThat(region.index.dearest(1).get(0).nanosPerSecond()).isZero();
     }
 
     @Test
@@ -164,7 +268,7 @@ class RegionIndexTest {
                 assertThat(members(ahead)).hasSize(5);
             }
             List.copyOf(region.subscribers.keySet()).forEach(region::unwatch);
-            snapshot += GridChoice.LINGER_MICROS;
+            snapshot += Grids.LINGER_MICROS;
             region.settle(snapshot);
         }
     }
@@ -185,8 +289,8 @@ class RegionIndexTest {
     }
 
     @Test
-    void filtersWorkWithMoreLabelSetsThanACellEntryCanNumber() {
-        int objects = CellEntry.OTHER_LABELS + 3_000;
+    void filtersWorkWithATagForEachObject() {
+        int objects = 20_000;
         for (int key = 0; key < objects; key++) {
             int spreadE7 = key < objects - 6_000 ? 1_000_000 : 1_000;
             put(
@@ -204,7 +308,7 @@ class RegionIndexTest {
                 false);
         region.watch(
                 nearest(5).toBuilder()
-                        .setFilter(Filter.newBuilder().addAny("own-7").addAny("own-66000"))
+                        .setFilter(Filter.newBuilder().addAny("own-7").addAny("own-16000"))
                         .build(),
                 ANYWHERE,
                 false);
@@ -256,6 +360,7 @@ class RegionIndexTest {
             region.settle(snapshot);
             region.unwatch(tag);
         }
+        region.settle(Grids.LINGER_MICROS + 1_000);
         assertThat(region.index.labels()).as("three sets and their three tags").isEqualTo(6);
     }
 
@@ -346,6 +451,16 @@ class RegionIndexTest {
         return Query.newBuilder()
                 .setNearest(Nearest.newBuilder().setLon(13.4).setLat(52.5).setK(k))
                 .build();
+    }
+
+    private static Query square(int halfSideE7) {
+        Query.Builder query = Query.newBuilder();
+        var ring = query.getWithinBuilder().addPolygonsBuilder().addRingsBuilder();
+        for (int corner = 0; corner < 5; corner++) {
+            ring.addLonLat((LON + (corner / 2 % 2 == 0 ? -halfSideE7 : halfSideE7)) / 1e7);
+            ring.addLonLat((LAT + ((corner + 1) / 2 % 2 == 0 ? -halfSideE7 : halfSideE7)) / 1e7);
+        }
+        return query.build();
     }
 
     private static Query circle(double meters) {

@@ -4,7 +4,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.RegionSink;
 import io.starling.cluster.placement.RegionMeter;
 import io.starling.cluster.wire.RegionReport;
-import io.starling.index.PartialSink;
+import io.starling.index.results.PartialSink;
 import io.starling.index.RegionIndex;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;

@@ -5,7 +5,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RegionMessage;
-import io.starling.index.PartialSink;
+import io.starling.index.results.PartialSink;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

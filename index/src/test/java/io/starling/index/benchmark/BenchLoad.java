@@ -258,8 +258,8 @@ final class BenchLoad {
     }
 
     private void drawAreas(SplittableRandom random, int count) {
-        Shape shape = List.of(Shape.CIRCLE, Shape.ROUND, Shape.ROUND, Shape.CORRIDOR)
-                .get(random.nextInt(4));
+        Shape shape =
+                List.of(Shape.CIRCLE, Shape.ROUND, Shape.ROUND, Shape.CORRIDOR).get(random.nextInt(4));
         double meters = magnitude(random, 20, 80) * (shape == Shape.CORRIDOR ? 3 : 1);
         Askers areas = areas(count, shape, random.nextBoolean() ? Wish.ANYONE : wish(random))
                 .sized(meters, (int) magnitude(random, 4, 60));
@@ -299,6 +299,7 @@ final class BenchLoad {
                         clumpMeters,
                         piledShare,
                         piles,
-                        String.join("\n  ", askers.stream().map(Askers::toString).toList()));
+                        String.join(
+                                "\n  ", askers.stream().map(Askers::toString).toList()));
     }
 }

@@ -45,8 +45,10 @@ final class BenchQueries {
                 }
             }
             case CIRCLE ->
-                query.setCircle(
-                        Circle.newBuilder().setLon(lon(at[0])).setLat(lat(at[1])).setMeters(radius));
+                query.setCircle(Circle.newBuilder()
+                        .setLon(lon(at[0]))
+                        .setLat(lat(at[1]))
+                        .setMeters(radius));
             default -> query.setWithin(Area.newBuilder().addPolygons(polygon(kind, at, radius)));
         }
         return query.build();
@@ -118,9 +120,8 @@ final class BenchQueries {
                     return around(i, corners, meters, meters);
                 }));
             case COMB ->
-                polygon.addRings(ring(at, turn, corners + 1, i -> new double[] {
-                    2 * radius * i / corners, i % corners == 0 ? -10 : i % 2 * 2 * radius
-                }));
+                polygon.addRings(ring(at, turn, corners + 1, i ->
+                        new double[] {2 * radius * i / corners, i % corners == 0 ? -10 : i % 2 * 2 * radius}));
             default ->
                 polygon.addRings(ring(at, turn, corners, i -> {
                     double meters = radius * random.nextDouble(1 - jag, 1 + jag);

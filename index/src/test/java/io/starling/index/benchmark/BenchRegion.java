@@ -2,8 +2,8 @@ package io.starling.index.benchmark;
 
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
-import io.starling.index.PartialSink;
 import io.starling.index.RegionIndex;
+import io.starling.index.results.PartialSink;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
@@ -182,7 +182,8 @@ final class BenchRegion implements PartialSink {
             sum += reports.get(i).key + reports.get(i).expires + reports.get(i).idLength;
         }
         for (Part part : starting) {
-            sum += part.query.getFilter().getSerializedSize() + part.query.getNearest().getK();
+            sum += part.query.getFilter().getSerializedSize()
+                    + part.query.getNearest().getK();
         }
         for (Part part : ending) {
             sum += part.handle;

@@ -34,7 +34,10 @@ final class BenchWatch {
                         .findAny()
                         .orElse(null);
                 old.remove(here);
-                parts.add(here == null ? region.watch(query, footprint, Double.POSITIVE_INFINITY, kind.moves) : here.move(query));
+                parts.add(
+                        here == null
+                                ? region.watch(query, footprint, Double.POSITIVE_INFINITY, kind.moves)
+                                : here.move(query));
             }
         }
         old.forEach(Part::end);

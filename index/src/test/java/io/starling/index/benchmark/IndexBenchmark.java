@@ -182,7 +182,8 @@ public final class IndexBenchmark {
             regions.add(new BenchRegion(box));
             return;
         }
-        int[] sorted = Arrays.stream(places).mapToInt(place -> place[axis]).sorted().toArray();
+        int[] sorted =
+                Arrays.stream(places).mapToInt(place -> place[axis]).sorted().toArray();
         int line = sorted[(int) ((long) sorted.length * (count / 2) / count)];
         boolean byLon = axis == 0;
         Box low = new Box(box.west(), box.south(), byLon ? line - 1 : box.east(), byLon ? box.north() : line - 1);
@@ -220,7 +221,11 @@ public final class IndexBenchmark {
     }
 
     private double longestMillis() {
-        return (double) regions.stream().mapToLong(each -> each.longestNanos).max().orElseThrow() / 1e6;
+        return (double) regions.stream()
+                        .mapToLong(each -> each.longestNanos)
+                        .max()
+                        .orElseThrow()
+                / 1e6;
     }
 
     private double total(ToLongFunction<BenchRegion> count) {

@@ -9,13 +9,30 @@ public final class Edges {
 
     /** Judges two places against a closed ring in one pass. Adds 1 if it holds the first, and 2 if the second. */
     public static int holdsEach(long[] ring, long first, long second) {
-        long firstCrossings = 0;
-        long secondCrossings = 0;
+        long firstX = Place.lon(first);
+        long firstY = Place.lat(first);
+        long secondX = Place.lon(second);
+        long secondY = Place.lat(second);
+        long fromX = Place.lon(ring[0]);
+        long fromY = Place.lat(ring[0]);
+        // Only the sign bits count: whether each has crossed an odd number of edges, and has been in line with none.
+        long firstOdd = 0;
+        long secondOdd = 0;
+        long clear = -1;
         for (int corner = 1; corner < ring.length; corner++) {
-            firstCrossings += crossing(ring[corner - 1], ring[corner], first);
-            secondCrossings += crossing(ring[corner - 1], ring[corner], second);
+            long dx = Place.lon(ring[corner]) - fromX;
+            long dy = Place.lat(ring[corner]) - fromY;
+            long firstTurn = (fromX - firstX) * dy - (fromY - firstY) * dx;
+            long secondTurn = (fromX - secondX) * dy - (fromY - secondY) * dx;
+            firstOdd ^= ((fromY - firstY) ^ (fromY - firstY + dy)) & ~(firstTurn ^ dy);
+            secondOdd ^= ((fromY - secondY) ^ (fromY - secondY + dy)) & ~(secondTurn ^ dy);
+            clear &= (firstTurn | -firstTurn) & (secondTurn | -secondTurn);
+            fromX += dx;
+            fromY += dy;
         }
-        return holds(firstCrossings) + 2 * holds(secondCrossings);
+        return clear < 0
+                ? (int) (firstOdd >>> 63 | secondOdd >>> 63 << 1)
+                : holds(ring, first) + 2 * holds(ring, second);
     }
 
     /** Returns {@link #TOUCH} if the edge holds the place, 1 if it crosses the ray from there to the east, or else 0. */
@@ -50,7 +67,39 @@ public final class Edges {
         return leftmost >= 0 && rightmost <= 0;
     }
 
-    private static int holds(long crossings) {
-        return (int) ((crossings & 1) | -(crossings >>> 32) >>> 63);
+    /** Returns the flat distance to the farthest corner, where a unit of longitude has this length. */
+    static double farthest(long[] corners, long place, double lonLength) {
+        double most = 0;
+        for (long corner : corners) {
+            double x = ((double) Place.lon(corner) - Place.lon(place)) * lonLength;
+            double y = (double) Place.lat(corner) - Place.lat(place);
+            most = Math.max(most, x * x + y * y);
+        }
+        return Math.sqrt(most);
+    }
+
+    /** The same for the nearest point on the lines from each corner to the next. */
+    static double nearest(long[] corners, long place, double lonLength) {
+        double least = Double.POSITIVE_INFINITY;
+        for (int corner = 1; corner < corners.length; corner++) {
+            double x = ((double) Place.lon(corners[corner]) - Place.lon(place)) * lonLength;
+            double y = (double) Place.lat(corners[corner]) - Place.lat(place);
+            double dx = ((double) Place.lon(corners[corner - 1]) - Place.lon(corners[corner])) * lonLength;
+            double dy = (double) Place.lat(corners[corner - 1]) - Place.lat(corners[corner]);
+            double along =
+                    Math.max(0, Math.min(1, -(x * dx + y * dy) / Math.max(dx * dx + dy * dy, Double.MIN_NORMAL)));
+            x += along * dx;
+            y += along * dy;
+            least = Math.min(least, x * x + y * y);
+        }
+        return Math.sqrt(least);
+    }
+
+    private static int holds(long[] ring, long place) {
+        long crossings = 0;
+        for (int corner = 1; corner < ring.length; corner++) {
+            crossings += crossing(ring[corner - 1], ring[corner], place);
+        }
+        return crossings >= TOUCH ? 1 : (int) crossings & 1;
     }
 }

@@ -24,8 +24,16 @@ public final class Polygons {
         ALL
     }
 
+    /**
+     * Two circles around one centre. The outer holds every place that is inside, even before it is rounded. Every place
+     * in the inner one is inside, and its radius is 0 if none was found.
+     */
+    public record Circles(int lonE7, int latE7, double innerMeters, double outerMeters) {}
+
     private static final int NORTH_POLE = 1;
     private static final int SOUTH_POLE = 2;
+    private static final int MOST_CORNERS_FOR_CIRCLES = 1_024;
+    private static final double ROUNDING_METERS = 0.02;
     private static final Box NOWHERE = new Box(0, 0, 0, 0);
 
     private final EdgeTree edges;
@@ -73,8 +81,7 @@ public final class Polygons {
         return Long.BYTES * (2 + edges.nodes.length + edges.corners.length);
     }
 
-    /** A box that holds all of its corners. */
-    public Box bounds() {
+    private Box bounds() {
         return edges.isEmpty() ? NOWHERE : edges.bounds();
     }
 
@@ -128,6 +135,30 @@ public final class Polygons {
         Box globe = Box.GLOBE;
         Box inland = new Box(globe.west() + 1, globe.south() + 1, globe.east() - 1, globe.north() - 1);
         return edges.isOneRun() && poles == 0 && inland.contains(bounds()) ? edges.corners.clone() : null;
+    }
+
+    /** With many corners it goes by their box alone, so it is always quick. */
+    public Circles circles() {
+        Box box = bounds();
+        int lon = (int) (((long) box.west() + box.east()) / 2);
+        int lat = (box.south() + box.north()) / 2;
+        boolean few = edges.corners.length <= MOST_CORNERS_FOR_CIRCLES;
+        long[] corners =
+                few ? edges.corners : new long[] {Place.of(box.west(), box.south()), Place.of(box.east(), box.north())};
+        // The straight line in longitude and latitude is no shorter than the great circle.
+        double widest = Trig.cos(Math.max(box.south(), Math.min(box.north(), 0)));
+        double outerE7 = Edges.farthest(corners, Place.of(lon, lat), widest);
+        // Within the box a great circle is shorter than that line, at its narrowest, by less than this.
+        double narrowest = Trig.cos(Math.max(-box.south(), box.north()));
+        double span = ((double) box.east() - box.west() + box.north() - box.south()) * Trig.RADIANS_PER_E7;
+        double innerE7 = few && contains(lon, lat)
+                ? Edges.nearest(corners, Place.of(lon, lat), narrowest) * (1 - span * span)
+                : 0;
+        return new Circles(
+                lon,
+                lat,
+                Math.max(0, innerE7 * Sphere.METERS_PER_E7 - ROUNDING_METERS),
+                poles != 0 ? Double.POSITIVE_INFINITY : outerE7 * Sphere.METERS_PER_E7 + ROUNDING_METERS);
     }
 
     private boolean hasEdgeOn(int lonE7, Box box) {

@@ -1,0 +1,240 @@
+package io.starling.index.cells;
+
+import io.starling.index.objects.Ids;
+import io.starling.index.store.Numbers;
+import io.starling.index.store.Prefetch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cells of all a region's grids. A cell is a number, and the four that one divides into are consecutive. A leaf has
+ * the slots of its objects, and the covers of the queries to which it matters.
+ */
+public final class Cells {
+    /** A leaf with more objects divides, once all objects have moved. */
+    public static final int MOST_OBJECTS = 32;
+
+    /** Four leaves join when they have no more than this together. */
+    static final int JOINED_OBJECTS = MOST_OBJECTS * 3 / 8;
+
+    static final int NO_PARENT = -1;
+
+    private static final int[] NO_SLOTS = {};
+
+    /** In place of a leaf's slots: they are in a {@link Pile}. */
+    private static final int[] PILED = {};
+
+    private final Ids ids;
+    private final Numbers quads = new Numbers();
+
+    /** By cell: the first of its four if above 0. For a leaf, its count of objects with a minus sign. */
+    private int[] links = {};
+
+    private int[][] slots = {};
+    private int[][] covers = {};
+    private final Int2ObjectOpenHashMap<Pile> piles = new Int2ObjectOpenHashMap<>(0);
+
+    // By cell / 4. A root has a group of four to itself.
+    private int[] parents = {};
+    private @Nullable Grid[] grids = {};
+
+    // The leaves that may have to divide or join.
+    final IntArrayList overfull = new IntArrayList();
+    final IntArrayList sparse = new IntArrayList();
+
+    public Cells(Ids ids) {
+        this.ids = ids;
+        allocate(NO_PARENT); // No link may be 0.
+    }
+
+    public Grid addGrid(Frame frame, double seconds, int selection) {
+        Grid grid = new Grid(allocate(NO_PARENT), frame, seconds, selection);
+        grids[grid.root / 4] = grid;
+        return grid;
+    }
+
+    public void removeGrid(Grid grid) {
+        grids[grid.root / 4] = null;
+        free(grid.root);
+    }
+
+    public Grid gridAt(int root) {
+        return Objects.requireNonNull(grids[root / 4]);
+    }
+
+    /** The array is valid until cells divide or a grid is added. */
+    public int[] links() {
+        return links;
+    }
+
+    public int link(int cell) {
+        return links[cell];
+    }
+
+    /** Counts a leaf's objects. */
+    public int count(int leaf) {
+        return -links[leaf];
+    }
+
+    /** Holds the {@link #count} objects of a leaf that is no pile. */
+    public int[] slots(int leaf) {
+        return slots[leaf];
+    }
+
+    public @Nullable Pile pile(int leaf) {
+        return slots[leaf] == PILED ? piles.get(leaf) : null;
+    }
+
+    /** Returns a {@link CoverList}. */
+    public int[] covers(int leaf) {
+        return covers[leaf];
+    }
+
+    /** Adds all the objects at or below a cell to the list. */
+    public void collect(int cell, IntArrayList into) {
+        Pile pile = pile(cell);
+        if (pile != null) {
+            pile.collect(into);
+        } else if (links[cell] <= 0) {
+            into.addElements(into.size(), slots[cell], 0, count(cell));
+        } else {
+            for (int child = links[cell]; child < links[cell] + 4; child++) {
+                collect(child, into);
+            }
+        }
+    }
+
+    /** Adds the objects of several leaves. */
+    public void collectAll(IntArrayList leaves, IntArrayList into) {
+        long sum = 0;
+        for (int i = 0; i < leaves.size(); i++) {
+            sum += slots[leaves.getInt(i)].length;
+        }
+        Prefetch.keep(sum);
+        for (int i = 0; i < leaves.size(); i++) {
+            collect(leaves.getInt(i), into);
+        }
+    }
+
+    public void add(int leaf, int slot) {
+        int count = -links[leaf]--;
+        int[] list = slots[leaf];
+        if (count >= list.length) {
+            if (list == PILED) {
+                pileAt(leaf).add(slot);
+                return;
+            }
+            list = Arrays.copyOf(list, count + count / 2 + 4);
+            slots[leaf] = list;
+        }
+        list[count] = slot;
+        if (count == MOST_OBJECTS) {
+            overfull.add(leaf);
+        }
+    }
+
+    public void remove(int leaf, int slot) {
+        int last = - ++links[leaf];
+        int[] list = slots[leaf];
+        if (list == PILED) {
+            pileAt(leaf).remove(slot);
+            if (last <= JOINED_OBJECTS) {
+                slots[leaf] = piles.remove(leaf).toArray();
+            }
+        } else {
+            int at = 0;
+            while (list[at] != slot) {
+                at++;
+            }
+            list[at] = list[last];
+        }
+        // Of four that could join, one has at most a quarter. So not every leaf need look.
+        if (last <= JOINED_OBJECTS / 4) {
+            sparse.add(leaf);
+        }
+    }
+
+    public int bytes() {
+        return 4 * quads.inUse() * 300;
+    }
+
+    int parent(int cell) {
+        return parents[cell / 4];
+    }
+
+    /** Returns false for a root, and for a cell that has been joined since the last division. */
+    boolean isChild(int cell) {
+        return parent(cell) != NO_PARENT && links[parent(cell)] == (cell & -4);
+    }
+
+    void setCovers(int leaf, int[] list) {
+        if (covers[leaf] != list) {
+            covers[leaf] = list;
+        }
+    }
+
+    /** Gives a leaf these objects in place of its own. */
+    void setSlots(int leaf, int[] from, int start, int end) {
+        int count = end - start;
+        links[leaf] = -count;
+        if (count > MOST_OBJECTS) {
+            slots[leaf] = PILED;
+            piles.put(leaf, new Pile(ids, from, start, end));
+        } else {
+            slots[leaf] = count == 0 ? NO_SLOTS : new int[Math.min(count + 6, MOST_OBJECTS + 2)];
+            System.arraycopy(from, start, slots[leaf], 0, count);
+        }
+    }
+
+    /** Empties a leaf, and returns the first of four empty ones below it. */
+    int divide(int leaf) {
+        int first = allocate(leaf);
+        links[leaf] = first;
+        slots[leaf] = NO_SLOTS;
+        covers[leaf] = CoverList.EMPTY;
+        return first;
+    }
+
+    /** Makes an empty leaf of a cell. */
+    void join(int cell) {
+        free(links[cell]);
+        links[cell] = 0;
+    }
+
+    private Pile pileAt(int leaf) {
+        return Objects.requireNonNull(piles.get(leaf));
+    }
+
+    private int allocate(int parent) {
+        int quad = quads.take();
+        if (quad == parents.length) {
+            parents = Arrays.copyOf(parents, quad + quad / 2 + 2);
+            grids = Arrays.copyOf(grids, parents.length);
+            links = Arrays.copyOf(links, 4 * parents.length);
+            slots = Arrays.copyOf(slots, links.length);
+            covers = Arrays.copyOf(covers, links.length);
+            Arrays.fill(slots, 4 * quad, slots.length, NO_SLOTS);
+            Arrays.fill(covers, 4 * quad, covers.length, CoverList.EMPTY);
+        }
+        parents[quad] = parent;
+        return 4 * quad;
+    }
+
+    private void free(int first) {
+        for (int cell = first; cell < first + 4; cell++) {
+            if (links[cell] > 0) {
+                free(links[cell]);
+            } else if (slots[cell] == PILED) {
+                piles.remove(cell);
+            }
+            links[cell] = 0;
+            slots[cell] = NO_SLOTS;
+            covers[cell] = CoverList.EMPTY;
+        }
+        parents[first / 4] = NO_PARENT;
+        quads.giveBack(first / 4);
+    }
+}

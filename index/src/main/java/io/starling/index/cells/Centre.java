@@ -1,0 +1,115 @@
+package io.starling.index.cells;
+
+import static io.starling.model.geo.Sphere.METERS_PER_E7;
+import static io.starling.model.geo.Sphere.RADIUS_METERS;
+import static io.starling.model.geo.Trig.HALF_TURN_E7;
+import static io.starling.model.geo.Trig.RADIANS_PER_E7;
+
+import io.starling.model.geo.Trig;
+
+/**
+ * Measures from one place, anywhere on Earth, in chords: straight lines through the globe, in metres. They order as great
+ * circles do and are quicker to find, so they rule cells and objects out. They never rank.
+ */
+public final class Centre {
+    private static final double SQUARED_DIAMETER = 4 * RADIUS_METERS * RADIUS_METERS;
+
+    /** Within this many radians, about 20 km, short series are right to a part in a billion. */
+    private static final double NEAR = 0.003;
+
+    /** More than any two places differ by. */
+    private static final long EVERYWHERE_E7 = 1L << 33;
+
+    private int lonE7;
+    private int latE7;
+    private double cosLat;
+    private double sinLat;
+
+    // The window that was last opened.
+    private long lonReachE7;
+    private long latReachE7;
+
+    /** Returns a little more than the chord of a great circle's arc, which may be infinite. */
+    public static double chord(double meters) {
+        double halfAngleE7 = Math.min(meters / METERS_PER_E7, HALF_TURN_E7) / 2;
+        return loosened(2 * RADIUS_METERS * Trig.sin(halfAngleE7));
+    }
+
+    /** Adds more than the errors of this class, and of keeping a square as a float. */
+    public static double loosened(double chord) {
+        return chord * (1 + 1e-6) + 1e-5;
+    }
+
+    public void moveTo(int toLonE7, int toLatE7, double toCosLat) {
+        lonE7 = toLonE7;
+        latE7 = toLatE7;
+        cosLat = toCosLat;
+        sinLat = Math.copySign(Math.sqrt(Math.max(0, 1 - toCosLat * toCosLat)), toLatE7);
+    }
+
+    public int lonE7() {
+        return lonE7;
+    }
+
+    public int latE7() {
+        return latE7;
+    }
+
+    public double cosLat() {
+        return cosLat;
+    }
+
+    public double squaredChord(double otherLonE7, double otherLatE7) {
+        return squaredChord(otherLonE7 - lonE7, otherLatE7 - latE7, otherLatE7);
+    }
+
+    /** Returns at most the squared chord to any place in a cell. It is out by less than the cell's width. */
+    public double leastSquaredChord(long west, long south, int bits, Frame frame) {
+        long east = Math.min(frame.east(), west + (1L << bits) - 1);
+        long north = Math.min(frame.north(), south + (1L << bits) - 1);
+        long lonGap = Math.max(0, Math.max(west - lonE7, lonE7 - east));
+        long otherWay = 2 * (long) HALF_TURN_E7 - lonGap - (east - west);
+        long latGap = Math.max(0, Math.max(south - latE7, latE7 - north));
+        return squaredChord((double) Math.max(0, Math.min(lonGap, otherWay)), (double) latGap, (double)
+                (north + south > 0 ? north : south));
+    }
+
+    /** Sets a box in longitude and latitude that holds every place within a chord, or within an arc. */
+    public void openWindow(double meters) {
+        double radians = meters * (1 / RADIUS_METERS);
+        double unitsE7 = 1.02 / METERS_PER_E7 * meters;
+        boolean small = radians < cosLat / 4;
+        latReachE7 = small ? (long) unitsE7 + 1 : EVERYWHERE_E7;
+        lonReachE7 = small ? (long) (unitsE7 / cosLat) + 1 : EVERYWHERE_E7;
+        if (Math.abs(lonE7) + lonReachE7 >= (long) HALF_TURN_E7) {
+            lonReachE7 = EVERYWHERE_E7;
+        }
+    }
+
+    /** Returns a bit for each quarter of a cell that is in the frame, and on a side of the middle that the window reaches. */
+    public int quartersInWindow(long west, long south, int bits, Frame frame) {
+        long middleLon = west + (1L << (bits - 1));
+        long middleLat = south + (1L << (bits - 1));
+        long pastEast = (lonE7 + lonReachE7 - middleLon) | (frame.east() - middleLon);
+        long pastNorth = (latE7 + latReachE7 - middleLat) | (frame.north() - middleLat);
+        long columns = (lonE7 - lonReachE7 - middleLon) >>> 63 | ~pastEast >>> 63 << 1;
+        long rows = (latE7 - latReachE7 - middleLat) >>> 63 | ~pastNorth >>> 63 << 2;
+        return (int) (columns * rows);
+    }
+
+    /** The haversine formula, with the second cosine taken at the given latitude. */
+    private double squaredChord(double lonGapE7, double latGapE7, double atLatE7) {
+        double x = lonGapE7 * RADIANS_PER_E7;
+        double y = latGapE7 * RADIANS_PER_E7;
+        double rise = (atLatE7 - latE7) * RADIANS_PER_E7;
+        if (Math.abs(x) + Math.abs(y) + Math.abs(rise) < NEAR * cosLat) {
+            double cosines = cosLat * (cosLat - rise * (sinLat + 0.5 * rise * cosLat));
+            double xx = x * x;
+            double yy = y * y;
+            return SQUARED_DIAMETER / 4 * (yy * (1 - yy * (1.0 / 12)) + cosines * xx * (1 - xx * (1.0 / 12)));
+        }
+        double halfLon = Trig.sin(lonGapE7 / 2);
+        double halfLat = Trig.sin(latGapE7 / 2);
+        return SQUARED_DIAMETER * (halfLat * halfLat + cosLat * Trig.cos(atLatE7) * halfLon * halfLon);
+    }
+}

@@ -1,0 +1,154 @@
+package io.starling.index.cells;
+
+import io.starling.index.store.Packed;
+import io.starling.model.geo.Box;
+import io.starling.model.geo.Place;
+import io.starling.model.geo.Sphere;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.Arrays;
+
+/** Goes through the leaves of some grids that have objects, in the order of how near to a centre those can be. */
+public final class NearestLeaves {
+    // A waiting cell's words.
+    private static final int CELL_AND_BITS = 0;
+    private static final int CORNER = 1;
+    private static final int MARGIN_AND_DRIFT = 2;
+    private static final int WORDS = 3;
+
+    public final Centre centre = new Centre();
+
+    private final Cells cells;
+
+    /** The bits of a float that is at most the chord to a cell's objects, and where its words are. */
+    private final LongHeapPriorityQueue waiting = new LongHeapPriorityQueue();
+
+    private long[] words = {};
+    private int end;
+    private Frame frame = Frame.of(Box.GLOBE);
+    private int leaf;
+    private boolean drifts;
+
+    public NearestLeaves(Cells cells) {
+        this.cells = cells;
+    }
+
+    /** Estimates how far from the centre this many objects reach, from the size of the leaves there. It may be infinite. */
+    public double guessMeters(Grid[] grids, int objects) {
+        Frame around = grids[0].frame;
+        long place = Place.of(centre.lonE7(), centre.latE7());
+        if (around.clamp(centre.lonE7(), centre.latE7()) != place) {
+            return Double.POSITIVE_INFINITY;
+        }
+        long path = around.path(place);
+        double perSquareE7 = 0;
+        for (Grid grid : grids) {
+            int first = cells.link(grid.root);
+            for (int group = 0; first > 0 && group < grid.groups(); group++) {
+                int cell = first + group;
+                int depth = 0;
+                while (cells.link(cell) > 0) {
+                    cell = cells.link(cell) + Frame.quarter(path, depth++);
+                }
+                // A leaf that is nearly empty has fuller siblings, or it would not be so small.
+                double side = (double) (1L << (around.bits() - depth));
+                perSquareE7 += (cells.count(cell) + Cells.JOINED_OBJECTS / 4.0) / (side * side);
+            }
+        }
+        return perSquareE7 == 0
+                ? Double.POSITIVE_INFINITY
+                : Math.sqrt(objects * centre.cosLat() / (Math.PI * perSquareE7)) * Sphere.METERS_PER_E7;
+    }
+
+    /** The bound is a chord, and is only ever lowered. */
+    public void start(Grid[] grids, double aheadSeconds, double bound) {
+        waiting.clear();
+        end = 0;
+        frame = grids[0].frame;
+        for (Grid grid : grids) {
+            int first = cells.link(grid.root);
+            if (first < 0) {
+                add(grid.root, frame.west(), frame.south(), frame.bits(), 0, 0);
+            }
+            for (int group = 0; first > 0 && group < grid.groups(); group++) {
+                float margin = (float) (1.0001 * grid.marginMeters(group, centre, bound, aheadSeconds));
+                long marginAndDrift = Packed.of(Float.floatToRawIntBits(margin), grid.topSpeed(group) > 0 ? 1 : 0);
+                centre.openWindow(bound + margin);
+                offer(first + group, frame.west(), frame.south(), frame.bits(), marginAndDrift, bound);
+            }
+        }
+    }
+
+    /** Moves to the next leaf, unless none is left within the bound. */
+    public boolean next(double bound) {
+        while (!waiting.isEmpty() && Float.intBitsToFloat(Packed.high(waiting.firstLong())) <= bound) {
+            int at = Packed.low(waiting.dequeueLong());
+            int cell = Packed.high(words[at + CELL_AND_BITS]);
+            long marginAndDrift = words[at + MARGIN_AND_DRIFT];
+            int link = cells.link(cell);
+            if (link < 0) {
+                leaf = cell;
+                drifts = Packed.low(marginAndDrift) != 0;
+                return true;
+            }
+            int bits = Packed.low(words[at + CELL_AND_BITS]);
+            long west = Place.lon(words[at + CORNER]);
+            long south = Place.lat(words[at + CORNER]);
+            centre.openWindow(bound + margin(marginAndDrift));
+            for (int left = centre.quartersInWindow(west, south, bits--, frame); left != 0; left &= left - 1) {
+                int quarter = Integer.numberOfTrailingZeros(left);
+                long x = west + ((long) (quarter & 1) << bits);
+                long y = south + ((long) (quarter >> 1) << bits);
+                offer(link + quarter, x, y, bits, marginAndDrift, bound);
+            }
+        }
+        return false;
+    }
+
+    public int leaf() {
+        return leaf;
+    }
+
+    /** Whether the leaf's objects may be elsewhere at the time that is looked to. */
+    public boolean drifts() {
+        return drifts;
+    }
+
+    private void offer(int top, long topWest, long topSouth, int topBits, long marginAndDrift, double bound) {
+        int cell = top;
+        long west = topWest;
+        long south = topSouth;
+        int bits = topBits;
+        while (cells.link(cell) > 0) {
+            int quarters = centre.quartersInWindow(west, south, bits, frame);
+            if (Integer.bitCount(quarters) != 1) {
+                break;
+            }
+            int quarter = Integer.numberOfTrailingZeros(quarters);
+            cell = cells.link(cell) + quarter;
+            bits--;
+            west += (long) (quarter & 1) << bits;
+            south += (long) (quarter >> 1) << bits;
+        }
+        if (cells.link(cell) != 0) {
+            double chord = Math.sqrt(centre.leastSquaredChord(west, south, bits, frame)) - margin(marginAndDrift);
+            if (chord <= bound) {
+                add(cell, west, south, bits, marginAndDrift, (float) chord);
+            }
+        }
+    }
+
+    private void add(int cell, long west, long south, int bits, long marginAndDrift, float chord) {
+        if (end == words.length) {
+            words = Arrays.copyOf(words, 2 * end + WORDS);
+        }
+        words[end + CELL_AND_BITS] = Packed.of(cell, bits);
+        words[end + CORNER] = Place.of((int) west, (int) south);
+        words[end + MARGIN_AND_DRIFT] = marginAndDrift;
+        waiting.enqueue(Packed.of(Math.max(0, Float.floatToRawIntBits(chord)), end));
+        end += WORDS;
+    }
+
+    private static float margin(long marginAndDrift) {
+        return Float.intBitsToFloat(Packed.high(marginAndDrift));
+    }
+}

@@ -1,0 +1,89 @@
+package io.starling.index.cells;
+
+import io.starling.index.objects.Ids;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+
+/**
+ * The objects of a cell that is one coordinate, and too full. They rank by id, but only as many as searches have asked for
+ * are kept in that order, so the others come and go for the price of one comparison.
+ */
+public final class Pile {
+    private static final int SAMPLES = 64;
+
+    private final IntComparator byId;
+    private final IntOpenHashSet all;
+
+    /** The first in id order. */
+    private final IntArrayList head = new IntArrayList(0);
+
+    Pile(Ids ids, int[] slots, int start, int end) {
+        // An id can be here under its new key before its old key is dropped.
+        byId = (slot, other) -> {
+            int order = ids.compare(slot, other);
+            return order != 0 ? order : Integer.compare(slot, other);
+        };
+        all = new IntOpenHashSet(slots, start, end - start);
+    }
+
+    public int size() {
+        return all.size();
+    }
+
+    /** Returns the object with this rank, from 0. */
+    public int get(int rank) {
+        while (rank >= head.size()) {
+            lengthenHead();
+        }
+        return head.getInt(rank);
+    }
+
+    void add(int slot) {
+        all.add(slot);
+        if (isUnderHead(slot)) {
+            head.add(~IntArrays.binarySearch(head.elements(), 0, head.size(), slot, byId), slot);
+            head.size(Math.min(head.size(), 4_096 + all.size() / 8));
+        }
+    }
+
+    void remove(int slot) {
+        all.remove(slot);
+        if (isUnderHead(slot)) {
+            head.removeInt(IntArrays.binarySearch(head.elements(), 0, head.size(), slot, byId));
+        }
+    }
+
+    void collect(IntArrayList into) {
+        into.addAll(all);
+    }
+
+    int[] toArray() {
+        return all.toIntArray();
+    }
+
+    private boolean isUnderHead(int slot) {
+        return !head.isEmpty() && byId.compare(slot, head.getInt(head.size() - 1)) <= 0;
+    }
+
+    /** Takes about four times as many, and at least a few hundredths of all, since each time reads every id. */
+    private void lengthenHead() {
+        int[] slots = all.toIntArray();
+        int[] sample = new int[Math.min(SAMPLES, slots.length)];
+        for (int i = 0; i < sample.length; i++) {
+            sample[i] = slots[i * (slots.length / sample.length)];
+        }
+        IntArrays.quickSort(sample, byId);
+        int before = head.size();
+        for (long at = 1 + (4L * before + 32) * sample.length / slots.length; head.size() <= before; at *= 2) {
+            head.clear();
+            for (int slot : slots) {
+                if (at >= sample.length || byId.compare(slot, sample[(int) at]) <= 0) {
+                    head.add(slot);
+                }
+            }
+        }
+        head.unstableSort(byId);
+    }
+}

@@ -1,0 +1,69 @@
+package io.starling.index.labels;
+
+import io.starling.api.v1.Filter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps each filter once, for as long as queries have it. */
+public final class Filters {
+    private final LabelSets sets;
+    private final Map<List<List<String>>, LabelFilter> bySource = new HashMap<>();
+
+    public Filters(LabelSets sets) {
+        this.sets = sets;
+    }
+
+    public LabelFilter acquire(Filter source) {
+        // A message's own hash code loads protobuf's descriptors, which stalls a new host's first query for about 80
+        // ms.
+        List<List<String>> key = List.of(source.getAllList(), source.getAnyList(), source.getNoneList());
+        LabelFilter filter = bySource.get(key);
+        if (filter == null) {
+            filter = compile(key, source);
+            bySource.put(key, filter);
+        }
+        return retain(filter);
+    }
+
+    public LabelFilter retain(LabelFilter filter) {
+        filter.users++;
+        return filter;
+    }
+
+    public void release(LabelFilter filter) {
+        if (--filter.users == 0) {
+            bySource.remove(filter.source);
+            for (int condition : filter.required) {
+                sets.releaseTag(Condition.tag(condition));
+            }
+            for (int condition : filter.alternatives) {
+                sets.releaseTag(Condition.tag(condition));
+            }
+        }
+    }
+
+    private LabelFilter compile(List<List<String>> key, Filter source) {
+        IntArrayList required = new IntArrayList(source.getAllCount() + source.getNoneCount());
+        for (int i = 0; i < source.getAllCount(); i++) {
+            addOnce(required, Condition.having(sets.acquireTag(source.getAllBytes(i))));
+        }
+        for (int i = 0; i < source.getNoneCount(); i++) {
+            addOnce(required, Condition.lacking(sets.acquireTag(source.getNoneBytes(i))));
+        }
+        IntArrayList alternatives = new IntArrayList(source.getAnyCount());
+        for (int i = 0; i < source.getAnyCount(); i++) {
+            addOnce(alternatives, Condition.having(sets.acquireTag(source.getAnyBytes(i))));
+        }
+        return new LabelFilter(key, required.toIntArray(), alternatives.toIntArray());
+    }
+
+    private void addOnce(IntArrayList conditions, int condition) {
+        if (conditions.contains(condition)) {
+            sets.releaseTag(Condition.tag(condition));
+        } else {
+            conditions.add(condition);
+        }
+    }
+}

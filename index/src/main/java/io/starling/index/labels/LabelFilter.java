@@ -1,0 +1,42 @@
+package io.starling.index.labels;
+
+import java.util.List;
+
+/** A filter in terms of one region's tags, shared by the queries that have it. */
+public final class LabelFilter {
+    /** The {@link Condition}s that must all hold. */
+    public final int[] required;
+
+    /** Unless there are none, one of these must hold too. Each is the having of a tag. */
+    public final int[] alternatives;
+
+    public final int hash;
+
+    final List<List<String>> source;
+    int users;
+
+    LabelFilter(List<List<String>> source, int[] required, int[] alternatives) {
+        this.source = source;
+        hash = source.hashCode();
+        this.required = required;
+        this.alternatives = alternatives;
+    }
+
+    /** The set may be {@link LabelSets#ABSENT}, which matches nothing. */
+    public boolean accepts(int set, LabelSets sets) {
+        if (set == LabelSets.ABSENT) {
+            return false;
+        }
+        for (int condition : required) {
+            if (!Condition.holds(condition, set, sets)) {
+                return false;
+            }
+        }
+        for (int condition : alternatives) {
+            if (sets.has(set, Condition.tag(condition))) {
+                return true;
+            }
+        }
+        return alternatives.length == 0;
+    }
+}

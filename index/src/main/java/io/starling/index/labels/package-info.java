@@ -1,0 +1,5 @@
+/** Owns a region's tags, the sets of them that objects have, and the filters that queries have. */
+@NullMarked
+package io.starling.index.labels;
+
+import org.jspecify.annotations.NullMarked;

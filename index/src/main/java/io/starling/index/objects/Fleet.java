@@ -1,0 +1,245 @@
+package io.starling.index.objects;
+
+import com.google.protobuf.ByteString;
+import io.starling.index.labels.LabelSets;
+import io.starling.index.store.IntsByKey;
+import io.starling.index.store.Prefetch;
+import io.starling.model.Invariant;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.function.IntConsumer;
+
+/** A region's objects: applies their reports to the table, and remembers what they were before. */
+public final class Fleet {
+    /** How far back {@link #changesSince} reaches. */
+    public static final long HISTORY_MICROS = History.MICROS;
+
+    private static final int BATCH = 256;
+
+    /** A region with fewer objects than this stays in the cache, and is spared the batch's memory. */
+    private static final int BATCH_FROM_OBJECTS = 256;
+
+    /** A burst shortens the history, to this many entries for each object and a few more. */
+    private static final int ENTRIES_PER_OBJECT = 4;
+
+    private static final int SPARE_ENTRIES = 1 << 14;
+
+    public final Box box;
+    public final ObjectTable table = new ObjectTable();
+    public final Ids ids = new Ids();
+    public final LabelSets labels = new LabelSets();
+    public final TagLists tagLists = new TagLists(table, labels);
+
+    private final IntsByKey slotsByKey = new IntsByKey();
+    private final Expiry expiry = new Expiry(table);
+    private final IntConsumer dropper = this::drop;
+    private final PendingReports pending = new PendingReports();
+    private final History history = new History();
+    private int[] likelySlots = {};
+
+    /** Pairs: a position in the history, and the label set or the complement of the slot that it is the last to need. */
+    private final LongArrayFIFOQueue retired = new LongArrayFIFOQueue();
+
+    private long settledPosition;
+    private int size;
+
+    public Fleet(Box box) {
+        this.box = box;
+    }
+
+    public int size() {
+        flush();
+        return size;
+    }
+
+    public void put(ObjectState report) {
+        if (!box.contains(report.lonE7, report.latE7)) {
+            Invariant.check(false, "Object %d at %d, %d is outside %s", report.key, report.lonE7, report.latE7, box);
+        }
+        ByteString encoded = report.labels;
+        pending.addReport(report, encoded == null ? PendingReports.SAME_LABELS : labels.acquire(encoded));
+        flushIfFull();
+    }
+
+    public void remove(int key) {
+        pending.addRemoval(key);
+        flushIfFull();
+    }
+
+    /** Brings the table to the snapshot. */
+    public void advance(long snapshot) {
+        flush();
+        expiry.forEachDue(snapshot, dropper);
+    }
+
+    /** Fills an empty log with the changes since the last settle. Before the first there are none. */
+    public void changesSinceSettle(ChangeLog log) {
+        history.replay(history.hasSettled() ? settledPosition : history.end(), log);
+        log.complete(table);
+    }
+
+    /** Whether it settled the snapshot, and still knows what has changed since. */
+    public boolean remembers(long snapshot) {
+        return history.positionAfter(snapshot) != History.FORGOTTEN;
+    }
+
+    /** Fills an empty log with the changes since a snapshot that it {@link #remembers}. */
+    public void changesSince(long snapshot, ChangeLog log) {
+        history.replay(history.positionAfter(snapshot), log);
+        log.complete(table);
+    }
+
+    public void onSettled(long snapshot) {
+        settledPosition = history.end();
+        history.onSettled(snapshot, (long) ENTRIES_PER_OBJECT * size + SPARE_ENTRIES);
+        freeRetired();
+    }
+
+    public long historyBytes() {
+        return history.bytes();
+    }
+
+    private void flushIfFull() {
+        if (pending.size() == BATCH || size < BATCH_FROM_OBJECTS) {
+            flush();
+        }
+    }
+
+    /** Each pass fetches what the next one needs, for the whole batch at once. */
+    private void flush() {
+        int count = pending.size();
+        if (count == 0) {
+            return;
+        }
+        if (likelySlots.length < count) {
+            likelySlots = new int[Math.min(BATCH, 2 * count)];
+        }
+        findSlots(count);
+        for (int i = 0; i < count; i++) {
+            int slot = likelySlots[i];
+            boolean plain = pending.labels(i) == PendingReports.SAME_LABELS && pending.idLength(i) == 0;
+            if (plain && isHeld(slot)) {
+                apply(slot, i);
+            } else {
+                applyUnusual(i);
+            }
+        }
+        pending.clear();
+        if (!history.hasSettled()) {
+            history.forgetAll();
+            freeRetired();
+        }
+    }
+
+    /** These are the slots that the keys had before the batch. */
+    private void findSlots(int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += slotsByKey.touch(pending.key(i));
+        }
+        for (int i = 0; i < count; i++) {
+            likelySlots[i] = slotsByKey.get(pending.key(i));
+        }
+        for (int i = 0; i < count; i++) {
+            sum += table.touch(Math.max(0, likelySlots[i]));
+        }
+        Prefetch.keep(sum);
+    }
+
+    private void apply(int slot, int report) {
+        remember(slot);
+        if (pending.expires(report) < table.expires(slot)) {
+            expiry.schedule(slot, pending.expires(report));
+        }
+        table.setReport(slot, pending.words, report * ObjectTable.WORDS);
+    }
+
+    /** It is a removal, or has an id or labels. */
+    private void applyUnusual(int report) {
+        int key = pending.key(report);
+        int set = pending.labels(report);
+        int slot = slotsByKey.get(key);
+        if (set == PendingReports.REMOVED) {
+            dropIfHeld(slot);
+            return;
+        }
+        if (pending.idLength(report) > 0) {
+            slot = slotForId(slot, report);
+        }
+        if (!isHeld(slot)) {
+            if (pending.idLength(report) == 0 || set == PendingReports.SAME_LABELS) {
+                Invariant.check(false, "Object %d came without its id or labels, but %s does not hold it", key, box);
+            }
+            expiry.schedule(slot, pending.expires(report));
+            size++;
+        }
+        apply(slot, report);
+        if (set == table.labels(slot)) {
+            labels.release(set);
+        } else if (set != PendingReports.SAME_LABELS) {
+            relabel(slot, set);
+        }
+    }
+
+    private int slotForId(int known, int report) {
+        int start = pending.idStart(report);
+        if (known != IntsByKey.NONE && ids.compare(known, pending.ids, start, pending.idLength(report)) == 0) {
+            return known;
+        }
+        dropIfHeld(known); // The key has passed to another object.
+        int slot = table.allocate(pending.key(report));
+        ids.set(slot, pending.ids, start, pending.idLength(report));
+        slotsByKey.put(pending.key(report), slot);
+        return slot;
+    }
+
+    private boolean isHeld(int slot) {
+        return slot != IntsByKey.NONE && table.isPresent(slot);
+    }
+
+    private void dropIfHeld(int slot) {
+        if (isHeld(slot)) {
+            drop(slot);
+        }
+    }
+
+    private void drop(int slot) {
+        remember(slot);
+        relabel(slot, LabelSets.ABSENT);
+        table.setDroppedAt(slot, history.end());
+        retire(~slot);
+        size--;
+    }
+
+    private void remember(int slot) {
+        history.add(slot, table.labels(slot), table.place(slot), table.motion(slot));
+    }
+
+    private void relabel(int slot, int set) {
+        int oldSet = table.labels(slot);
+        table.setLabels(slot, set);
+        tagLists.onRelabeled(slot, oldSet, set);
+        if (oldSet != LabelSets.ABSENT) {
+            retire(oldSet);
+        }
+    }
+
+    private void retire(int setOrSlot) {
+        retired.enqueue(history.end());
+        retired.enqueue(setOrSlot);
+    }
+
+    private void freeRetired() {
+        while (!retired.isEmpty() && retired.firstLong() <= history.first()) {
+            long position = retired.dequeueLong();
+            int setOrSlot = (int) retired.dequeueLong();
+            if (setOrSlot >= 0) {
+                labels.release(setOrSlot);
+            } else if (table.wasDroppedAt(~setOrSlot, position)) {
+                slotsByKey.remove(table.key(~setOrSlot), ~setOrSlot);
+                table.free(~setOrSlot);
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.starling.index.objects;
+
+import io.starling.index.store.Hashes;
+import java.util.Arrays;
+
+/** The objects' ids by slot. Each page spaces its ids by the longest of them, so reading one is a single fetch. */
+public final class Ids {
+    private static final int PAGE_BITS = 10;
+    private static final int PAGE_SLOTS = 1 << PAGE_BITS;
+
+    /** An id is a length byte and then its bytes. */
+    private byte[][] pages = {};
+
+    private int[] strides = {};
+
+    /** Slots are first used in rising order. */
+    void set(int slot, byte[] source, int offset, int length) {
+        int page = slot >>> PAGE_BITS;
+        if (page == pages.length) {
+            pages = Arrays.copyOf(pages, page + 1);
+            strides = Arrays.copyOf(strides, page + 1);
+            pages[page] = new byte[0];
+            strides[page] = 1;
+        }
+        if (length >= strides[page] || start(slot) >= pages[page].length) {
+            widen(page, slot & (PAGE_SLOTS - 1), Math.max(strides[page], length + 1));
+        }
+        pages[page][start(slot)] = (byte) length;
+        System.arraycopy(source, offset, pages[page], start(slot) + 1, length);
+    }
+
+    private int length(int slot) {
+        return pages[slot >>> PAGE_BITS][start(slot)];
+    }
+
+    /** Reads both ends of the id's space, to bring it into the cache. */
+    public int touch(int slot) {
+        byte[] page = pages[slot >>> PAGE_BITS];
+        return page[start(slot)] + page[start(slot) + strides[slot >>> PAGE_BITS] - 1];
+    }
+
+    /** Writes the length byte and the id, and returns where they end. It may write on as far as the longest id would. */
+    public int write(int slot, byte[] target, int offset) {
+        // Copying the same length each time spares a branch that would be mispredicted.
+        System.arraycopy(pages[slot >>> PAGE_BITS], start(slot), target, offset, strides[slot >>> PAGE_BITS]);
+        return offset + 1 + length(slot);
+    }
+
+    public int hash(int slot) {
+        return Hashes.of(pages[slot >>> PAGE_BITS], start(slot) + 1, length(slot));
+    }
+
+    /** Orders by unsigned bytes. */
+    public int compare(int slot, int other) {
+        return compare(slot, pages[other >>> PAGE_BITS], start(other) + 1, length(other));
+    }
+
+    public int compare(int slot, byte[] id, int offset, int length) {
+        int from = start(slot) + 1;
+        return Arrays.compareUnsigned(
+                pages[slot >>> PAGE_BITS], from, from + length(slot), id, offset, offset + length);
+    }
+
+    private int start(int slot) {
+        return (slot & (PAGE_SLOTS - 1)) * strides[slot >>> PAGE_BITS];
+    }
+
+    private void widen(int page, int slotInPage, int stride) {
+        int oldStride = strides[page];
+        int oldSlots = pages[page].length / oldStride;
+        int slots = page > 0 ? PAGE_SLOTS : Math.min(PAGE_SLOTS, Math.max(oldSlots, 2 * slotInPage + 2));
+        byte[] widened = new byte[slots * stride];
+        for (int i = 0; i < oldSlots; i++) {
+            System.arraycopy(pages[page], i * oldStride, widened, i * stride, oldStride);
+        }
+        pages[page] = widened;
+        strides[page] = stride;
+    }
+}

@@ -1,0 +1,110 @@
+package io.starling.index.objects;
+
+import io.starling.index.labels.LabelSets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the objects that have each tag, and lists those of the tags that are not common. An object that loses a tag stays
+ * in its list until the list is full, so a change of labels only appends.
+ */
+public final class TagLists {
+    /** In place of a list: so many objects have the tag that reading the whole table is about as quick. */
+    private static final int[] COMMON = {};
+
+    private static final int COMMON_ONE_IN = 8;
+    private static final int LEAST_COMMON = 256;
+
+    private final ObjectTable table;
+    private final LabelSets sets;
+
+    // By tag. A list starts with its length. A tag that one object has had all along needs none.
+    private int[] counts = {};
+    private int[] onlySlots = {};
+    private int[] @Nullable [] lists = {};
+
+    TagLists(ObjectTable table, LabelSets sets) {
+        this.table = table;
+        this.sets = sets;
+    }
+
+    /** An object that has the tag as a mark too counts twice. */
+    public int count(int tag) {
+        return tag < counts.length ? counts[tag] : 0;
+    }
+
+    public boolean isListed(int tag) {
+        return count(tag) == 0 || lists[tag] != COMMON;
+    }
+
+    /** Replaces the contents of {@code slots} with the objects of a listed tag, each once. */
+    public void collect(int tag, IntArrayList slots) {
+        slots.clear();
+        if (count(tag) > 0) {
+            int[] list = lists[tag];
+            if (list == null) {
+                slots.add(onlySlots[tag]);
+            } else {
+                slots.addElements(0, list, 1, tidy(tag, list));
+            }
+        }
+    }
+
+    /** The record has the new labels already. Either set may be {@link LabelSets#ABSENT}. */
+    void onRelabeled(int slot, int oldSet, int newSet) {
+        // Joining comes first, so that the tags that stay never seem unused.
+        for (int i = newSet == LabelSets.ABSENT ? 0 : sets.size(newSet); --i >= 0; ) {
+            int tag = sets.tag(newSet, i);
+            if (oldSet == LabelSets.ABSENT || !sets.has(oldSet, tag)) {
+                append(tag, slot);
+            }
+            counts[tag]++;
+        }
+        for (int i = oldSet == LabelSets.ABSENT ? 0 : sets.size(oldSet); --i >= 0; ) {
+            int tag = sets.tag(oldSet, i);
+            if (--counts[tag] == 0) {
+                lists[tag] = null;
+            }
+        }
+    }
+
+    private void append(int tag, int slot) {
+        if (tag >= counts.length) {
+            counts = Arrays.copyOf(counts, tag + tag / 2 + 4);
+            onlySlots = Arrays.copyOf(onlySlots, counts.length);
+            lists = Arrays.copyOf(lists, counts.length);
+        }
+        int[] list = lists[tag];
+        if (counts[tag] == 0) {
+            onlySlots[tag] = slot;
+        } else if (list == null) {
+            lists[tag] = new int[] {2, onlySlots[tag], slot, 0};
+        } else if (list != COMMON) {
+            if (list[0] == list.length - 1) {
+                if (counts[tag] > LEAST_COMMON + table.slots() / COMMON_ONE_IN) {
+                    lists[tag] = COMMON;
+                    return;
+                }
+                int size = list[0] > 3 * counts[tag] / 2 ? tidy(tag, list) : list[0];
+                list = Arrays.copyOf(list, 4 + size + size / 2);
+                lists[tag] = list;
+            }
+            list[++list[0]] = slot;
+        }
+    }
+
+    /** Leaves only the objects that have the tag now, each once, and returns their number. */
+    private int tidy(int tag, int[] list) {
+        Arrays.sort(list, 1, 1 + list[0]);
+        int size = 0;
+        for (int at = 1; at <= list[0]; at++) {
+            int slot = list[at];
+            if ((size == 0 || list[size] != slot) && table.isPresent(slot) && sets.has(table.labels(slot), tag)) {
+                list[++size] = slot;
+            }
+        }
+        list[0] = size;
+        return size;
+    }
+}

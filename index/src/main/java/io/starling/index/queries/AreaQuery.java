@@ -1,0 +1,156 @@
+package io.starling.index.queries;
+
+import io.starling.api.v1.Query;
+import io.starling.index.cells.Zone;
+import io.starling.index.labels.LabelFilter;
+import io.starling.index.objects.Fleet;
+import io.starling.index.objects.Motion;
+import io.starling.index.store.Bits;
+import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Edges;
+import io.starling.model.geo.Place;
+import io.starling.model.geo.Polygons;
+import io.starling.model.geo.Projection;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a standing circle or area. It keeps no members: whether an object was one follows from its old state. Its
+ * words are the corners of the usual small polygon, which saves four cache misses in each turn.
+ */
+final class AreaQuery extends StandingQuery {
+    static final long NO_SNAPSHOT = Long.MIN_VALUE;
+
+    private static final long[] NO_CORNERS = {0};
+
+    /** What is left of a first result that is too large for one step. Changes to these objects do not count yet. */
+    static final class Unjudged {
+        final Bits slots = new Bits();
+
+        /** Those of them that are known to be inside. */
+        final Bits inside = new Bits();
+
+        int nextSlot;
+
+        /** It waits to be asked for its next piece. */
+        boolean paused;
+    }
+
+    final boolean moves;
+
+    /** A circle has none. */
+    private final @Nullable Polygons polygons;
+
+    private final double innerMeters;
+    private final double outerMeters;
+    private final int sampleOneIn;
+
+    int members;
+
+    @Nullable
+    Unjudged unjudged;
+
+    // How its subscriber wants the result.
+    boolean quiet;
+    boolean countOnly;
+    boolean onRequest;
+    long since = NO_SNAPSHOT;
+
+    AreaQuery(Query query, @Nullable Polygons polygons, LabelFilter filter, boolean moves) {
+        super(filter, query.getAheadSeconds(), Exclusions.of(query), NO_CORNERS);
+        this.polygons = polygons;
+        this.moves = moves;
+        sampleOneIn = query.getSampleOneIn();
+        if (polygons == null) {
+            setCentre(
+                    Degrees.toE7(query.getCircle().getLon()),
+                    Degrees.toE7(query.getCircle().getLat()));
+            outerMeters = query.getCircle().getMeters();
+            innerMeters = outerMeters;
+        } else {
+            long[] ring = polygons.shortRing();
+            words = ring == null ? NO_CORNERS : ring;
+            Polygons.Circles circles = polygons.circles();
+            setCentre(circles.lonE7(), circles.latE7());
+            outerMeters = circles.outerMeters();
+            innerMeters = circles.innerMeters();
+        }
+    }
+
+    @Override
+    public double reachMeters() {
+        return outerMeters;
+    }
+
+    @Override
+    public double weight() {
+        return 1 + Math.min(Math.max(0, members), 1_000) / 4.0;
+    }
+
+    /** It has a cover for every dozen members or so. */
+    @Override
+    public long bytes() {
+        return 400L
+                + 2L * Math.max(0, members)
+                + exclusionBytes()
+                + (polygons == null ? 0 : polygons.bytes())
+                + (unjudged == null ? 0 : 2L * unjudged.slots.bytes());
+    }
+
+    @Override
+    void describe(double meters, Zone into) {
+        super.describe(meters, into);
+        into.area = true;
+        into.polygons = polygons;
+        into.coreMeters = innerMeters;
+        into.ignoresMoves = !reportsMoves();
+    }
+
+    boolean reportsMoves() {
+        return moves && !countOnly;
+    }
+
+    /** Whether its changes now name the members. */
+    boolean namesMembers() {
+        return !countOnly && !quiet;
+    }
+
+    /** Whether the object can be a member at all, wherever it is. */
+    boolean admits(int slot, Fleet fleet) {
+        boolean sampled = sampleOneIn <= 1
+                || Integer.remainderUnsigned(HashCommon.murmurHash3(fleet.table.key(slot)), sampleOneIn) == 0;
+        return sampled && !excludes(slot, fleet.ids);
+    }
+
+    /** Judges two states of an object. Adds 1 if the first is inside, and 2 if the second is. */
+    int containsEach(long place, long motion, long otherPlace, long otherMotion, Projection projection) {
+        if (words != NO_CORNERS) {
+            return Edges.holdsEach(
+                    words, judgedPlace(place, motion, projection), judgedPlace(otherPlace, otherMotion, projection));
+        }
+        return (contains(place, motion, projection) ? 1 : 0) + (contains(otherPlace, otherMotion, projection) ? 2 : 0);
+    }
+
+    boolean contains(long place, long motion, Projection projection) {
+        if (polygons == null) {
+            return meters(place, motion, projection) <= outerMeters;
+        }
+        long judged = judgedPlace(place, motion, projection);
+        return words != NO_CORNERS
+                ? Edges.holdsEach(words, judged, judged) != 0
+                : polygons.contains(Place.lon(judged), Place.lat(judged));
+    }
+
+    /** Only a circle's members have a distance. */
+    double memberMeters(long place, long motion, Projection projection) {
+        return polygons == null ? meters(place, motion, projection) : 0;
+    }
+
+    private long judgedPlace(long place, long motion, Projection projection) {
+        if (aheadSeconds == 0) {
+            return place;
+        }
+        Motion.project(place, motion, aheadSeconds, projection);
+        return Place.of((int) Math.round(projection.lonE7()), (int) Math.round(projection.latE7()));
+    }
+}

@@ -1,0 +1,194 @@
+package io.starling.index.queries;
+
+import io.starling.index.cells.Cells;
+import io.starling.index.cells.Cover;
+import io.starling.index.cells.Grid;
+import io.starling.index.cells.ZoneWalk;
+import io.starling.index.objects.Fleet;
+import io.starling.index.objects.ObjectTable;
+import io.starling.index.queries.AreaQuery.Unjudged;
+import io.starling.index.store.Bits;
+import io.starling.index.store.Prefetch;
+import io.starling.model.geo.Place;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Finds the first result of a circle or area. It notes the objects in the leaves under it, and judges them: at once if
+ * they are few, and else a piece at a time, each object as it is by then.
+ */
+final class AreaSearch {
+    static final int PIECE_MEMBERS = 8_000;
+
+    private static final int PIECE_OBJECTS = 4 * PIECE_MEMBERS;
+    private static final int BATCH = 256;
+    private static final int LEAF_NANOS = 150;
+
+    private final Settling settling;
+    private final Fleet fleet;
+    private final Plans plans;
+    private final Cells cells;
+    private final AreaUpkeep upkeep;
+    private final ZoneWalk walk;
+    private final int[] cover = new int[Cover.INTS];
+    private final Bits seen = new Bits();
+
+    // The objects that are known to be inside, and the others.
+    private final IntArrayList inside = new IntArrayList();
+    private final IntArrayList doubtful = new IntArrayList();
+    private final IntArrayList leaves = new IntArrayList();
+
+    AreaSearch(Settling settling, Plans plans, AreaUpkeep upkeep) {
+        this.settling = settling;
+        this.plans = plans;
+        this.upkeep = upkeep;
+        fleet = settling.fleet;
+        cells = plans.cells;
+        walk = new ZoneWalk(cells);
+    }
+
+    /** Sends the result, or its first piece. */
+    void start(AreaQuery query) {
+        collect(query);
+        int objects = inside.size() + doubtful.size();
+        settling.writer.reset();
+        if (objects > PIECE_MEMBERS) {
+            Unjudged unjudged = new Unjudged();
+            inside.forEach((int slot) -> unjudged.inside.add(slot));
+            inside.forEach((int slot) -> unjudged.slots.add(slot));
+            doubtful.forEach((int slot) -> unjudged.slots.add(slot));
+            query.unjudged = unjudged;
+            gatherPiece(query, unjudged);
+            return;
+        }
+        if (query.plan.length > 1) {
+            dropRepeats();
+        }
+        judgeAll(query);
+        if (query.aheadSeconds > 0) {
+            plans.waste.onDrift(query.plan, query.aheadSeconds, objects, 2 * query.members);
+        }
+        finish(query);
+    }
+
+    void gatherPiece(AreaQuery query, Unjudged unjudged) {
+        int before = query.members;
+        int slot = unjudged.slots.next(unjudged.nextSlot);
+        for (int judged = 0;
+                slot != Bits.NONE && judged < PIECE_OBJECTS && query.members - before < PIECE_MEMBERS;
+                judged += BATCH) {
+            inside.clear();
+            doubtful.clear();
+            for (int i = 0; i < BATCH && slot != Bits.NONE; i++, slot = unjudged.slots.next(slot)) {
+                unjudged.slots.remove(slot);
+                (unjudged.inside.has(slot) ? inside : doubtful).add(slot);
+            }
+            judgeAll(query);
+        }
+        if (slot == Bits.NONE) {
+            finish(query);
+            return;
+        }
+        unjudged.nextSlot = slot;
+        unjudged.paused = query.onRequest && query.namesMembers();
+        settling.writer.unfinished(unjudged.paused);
+        settling.send(query, query.members, 0);
+    }
+
+    /** Marks every object that may be a member as held, without judging any. */
+    void holdAll(AreaQuery query) {
+        collect(query);
+        inside.forEach((int slot) -> settling.held.add(slot));
+        doubtful.forEach((int slot) -> settling.held.add(slot));
+    }
+
+    /** Lets go of lists that a large area has grown. */
+    void trim() {
+        inside.clear();
+        inside.trim(PIECE_MEMBERS);
+        doubtful.clear();
+        doubtful.trim(PIECE_MEMBERS);
+    }
+
+    private void finish(AreaQuery query) {
+        query.unjudged = null;
+        query.quiet = false;
+        settling.send(query, query.members, 0);
+    }
+
+    private void collect(AreaQuery query) {
+        query.describe(query.reachMeters(), walk.zone);
+        for (Grid grid : query.plan) {
+            walk.walk(grid);
+        }
+        collect(true, inside);
+        collect(false, doubtful);
+        settling.budget.spend(
+                Settling.SEARCH_NANOS + (long) LEAF_NANOS * walk.size() + 3L * (inside.size() + doubtful.size()));
+        walk.clear();
+    }
+
+    private void collect(boolean ofInnerLeaves, IntArrayList into) {
+        leaves.clear();
+        for (int row = 0; row < walk.size(); row++) {
+            if (walk.isInside(row) == ofInnerLeaves) {
+                leaves.add(walk.leaf(row));
+            }
+        }
+        into.clear();
+        cells.collectAll(leaves, into);
+    }
+
+    /** An object can be in several grids of a plan. */
+    private void dropRepeats() {
+        inside.removeIf(slot -> !seen.add(slot));
+        doubtful.removeIf(slot -> !seen.add(slot));
+        inside.forEach((int slot) -> seen.remove(slot));
+        doubtful.forEach((int slot) -> seen.remove(slot));
+    }
+
+    private void judgeAll(AreaQuery query) {
+        query.describe(query.reachMeters(), walk.zone);
+        walk.zone.ignoresMoves = true;
+        walk.zone.writeCover(0, cover);
+        for (int from = 0; from < inside.size(); from += BATCH) {
+            judge(query, inside.elements(), from, Math.min(inside.size(), from + BATCH), true);
+        }
+        for (int from = 0; from < doubtful.size(); from += BATCH) {
+            judge(query, doubtful.elements(), from, Math.min(doubtful.size(), from + BATCH), false);
+        }
+        settling.budget.spend((long) Settling.OBJECT_NANOS * (inside.size() + 2L * doubtful.size()));
+    }
+
+    private void judge(AreaQuery query, int[] slots, int from, int to, boolean areInside) {
+        ObjectTable table = fleet.table;
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += table.place(slots[i]) + table.motion(slots[i]);
+        }
+        Prefetch.keep(sum);
+        // An object may have changed while it waited to be judged.
+        boolean allMatch = query.exact && query.unjudged == null;
+        int mismatches = 0;
+        int mismatchedSet = 0;
+        for (int i = from; i < to; i++) {
+            int slot = slots[i];
+            long place = table.place(slot);
+            int reach = query.aheadSeconds > 0 ? 0 : Cover.reach(cover, 0, Place.lon(place), Place.lat(place));
+            if (reach >= Cover.RIM || !table.isPresent(slot)) {
+                continue;
+            }
+            if (!allMatch && !query.filter.accepts(table.labels(slot), fleet.labels)) {
+                mismatches++;
+                mismatchedSet = table.labels(slot);
+            } else if ((areInside
+                            || (query.aheadSeconds == 0 && reach < Cover.core(cover, 0))
+                            || query.contains(place, table.motion(slot), settling.projection))
+                    && query.admits(slot, fleet)) {
+                upkeep.enter(query, slot, place, table.motion(slot));
+            }
+        }
+        if (mismatches > 0) {
+            plans.waste.onMismatches(query.plan, query.filter, mismatchedSet, mismatches);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.starling.index.queries;
+
+import io.starling.index.labels.LabelSets;
+import io.starling.index.objects.ChangeLog;
+import io.starling.index.objects.Fleet;
+import io.starling.index.results.ChangeWriter;
+
+/** Keeps circles and areas current, by judging the old and the new state of each object that changed. */
+final class AreaUpkeep {
+    // Whether an object was a member, and whether it is one now.
+    private static final int WAS = 1;
+    private static final int IS = 2;
+
+    private final Settling settling;
+    private final Fleet fleet;
+    private final ChangeWriter writer;
+    private final Plans plans;
+
+    AreaUpkeep(Settling settling, Plans plans) {
+        this.settling = settling;
+        this.plans = plans;
+        fleet = settling.fleet;
+        writer = settling.writer;
+    }
+
+    /** Applies the changes that hit it. */
+    void follow(AreaQuery query, int[] changes, int count) {
+        ChangeLog log = settling.log;
+        AreaQuery.Unjudged unjudged = query.unjudged;
+        int before = query.members;
+        for (int i = 0; i < count; i++) {
+            int change = changes[i];
+            if (unjudged != null && unjudged.slots.has(log.slot(change))) {
+                unjudged.inside.remove(log.slot(change));
+                continue;
+            }
+            int matches =
+                    query.exact && log.labels(change) == log.oldLabels(change) ? WAS | IS : matches(query, log, change);
+            if (matches != 0) {
+                apply(query, log, change, matches);
+            } else if (log.labels(change) != LabelSets.ABSENT) {
+                plans.onMismatch(query, log.labels(change));
+            }
+        }
+        if (writer.events() > 0 || (query.countOnly && query.members != before)) {
+            if (unjudged != null) {
+                writer.unfinished(false);
+            }
+            settling.send(query, query.members, 0);
+        }
+    }
+
+    /** Applies a change from any log, whether or not it hit the query. */
+    void apply(AreaQuery query, ChangeLog log, int change) {
+        int matches = matches(query, log, change);
+        if (matches != 0) {
+            apply(query, log, change, matches);
+        }
+    }
+
+    void enter(AreaQuery query, int slot, long place, long motion) {
+        query.members++;
+        if (query.reportsMoves()) {
+            settling.held.add(slot);
+        }
+        if (query.namesMembers()) {
+            writer.entered(slot, query.memberMeters(place, motion, settling.projection));
+        }
+    }
+
+    private int matches(AreaQuery query, ChangeLog log, int change) {
+        boolean matched = query.filter.accepts(log.oldLabels(change), fleet.labels);
+        boolean matches = log.labels(change) == log.oldLabels(change)
+                ? matched
+                : query.filter.accepts(log.labels(change), fleet.labels);
+        return (matched ? WAS : 0) | (matches ? IS : 0);
+    }
+
+    private void apply(AreaQuery query, ChangeLog log, int change, int matches) {
+        int slot = log.slot(change);
+        long place = log.place(change);
+        long motion = log.motion(change);
+        int member = matches
+                & query.containsEach(log.oldPlace(change), log.oldMotion(change), place, motion, settling.projection);
+        if (member == 0 || (member == (WAS | IS) && !query.reportsMoves()) || !query.admits(slot, fleet)) {
+            return;
+        }
+        if (member == IS) {
+            enter(query, slot, place, motion);
+        } else if (member == WAS) {
+            query.members--;
+            if (query.namesMembers()) {
+                writer.left(slot);
+            }
+        } else {
+            settling.held.add(slot);
+            if (query.namesMembers()) {
+                writer.moved(slot, query.memberMeters(place, motion, settling.projection));
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.starling.index.queries;
+
+import io.starling.index.cells.Cells;
+import io.starling.index.cells.Frame;
+import io.starling.index.cells.Grid;
+import io.starling.index.cells.Listings;
+import io.starling.index.cells.Reshaper;
+import io.starling.index.matching.Hits;
+import io.starling.index.matching.Matcher;
+import io.starling.index.objects.Fleet;
+import io.starling.index.selections.Grids;
+import io.starling.index.selections.Planner;
+import io.starling.index.selections.Routes;
+import io.starling.index.selections.SelectionTree;
+import io.starling.index.selections.Waste;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/** Keeps each query listed in the right grids, and the grids up to date. */
+final class Plans {
+    /** One in this many hits that fail a filter is looked into. */
+    private static final int MISMATCHES_PER_LOOK = 8;
+
+    /** A hit costs as much as this many objects read by a search. */
+    private static final int WASTE_PER_HIT = 3;
+
+    final Cells cells;
+    final Waste waste;
+    final Hits hits = new Hits();
+
+    private final Settling settling;
+    private final QueryTable table;
+    private final SelectionTree tree;
+    private final Listings listings;
+    private final Reshaper reshaper;
+    private final Grids grids;
+    private final Planner planner;
+    private final Matcher matcher;
+
+    /** The queries to list before the next matching. Some may have ended since. */
+    private final IntArrayList unlisted = new IntArrayList();
+
+    private int mismatches;
+    private boolean wasteful;
+
+    Plans(Settling settling, QueryTable table) {
+        this.settling = settling;
+        this.table = table;
+        Fleet fleet = settling.fleet;
+        cells = new Cells(fleet.ids);
+        listings = new Listings(cells, (number, zone) -> {
+            StandingQuery query = table.get(number);
+            query.describe(query.listedMeters, zone);
+        });
+        reshaper = new Reshaper(cells, fleet.table, listings);
+        tree = new SelectionTree(fleet);
+        Routes routes = new Routes(tree, fleet.labels);
+        grids = new Grids(fleet, cells, reshaper, tree, routes);
+        planner = new Planner(fleet, tree, grids);
+        waste = new Waste(fleet, tree, grids);
+        matcher = new Matcher(cells, Frame.of(fleet.box), routes, settling.log, settling.held, hits);
+    }
+
+    /** Whether it has no grid and no selection left. */
+    boolean isEmpty() {
+        return grids.isEmpty() && tree.size() == 1;
+    }
+
+    /** Brings the cells to the snapshot, and finds the hits. */
+    void matchChanges() {
+        listings.sweep();
+        for (int i = 0; i < unlisted.size(); i++) {
+            StandingQuery query = table.find(unlisted.getInt(i));
+            if (query != null && query.live && query.listedMeters == StandingQuery.UNLISTED) {
+                query.listedMeters = query.reachMeters();
+                listings.list(query.number, query.plan);
+            }
+        }
+        unlisted.clear();
+        listings.flush();
+        if (!grids.isEmpty()) {
+            settling.fleet.changesSinceSettle(settling.log);
+            matcher.matchChanges();
+            reshaper.reshape();
+        }
+        if (waste.onSnapshot(settling.snapshot)) {
+            grids.dropIdle(settling.snapshot);
+        }
+    }
+
+    /** Gives the query the best plan that there is now. Returns false, and leaves it as it is, if that is not filled yet. */
+    boolean replan(StandingQuery query) {
+        Grid[] plan = planner.plan(query.filter, query.aheadSeconds, settling.snapshot);
+        if (Arrays.equals(plan, query.plan)) {
+            return true;
+        }
+        for (Grid grid : plan) {
+            if (!grids.fill(grid, settling.budget)) {
+                return false;
+            }
+        }
+        relist(query);
+        setPlan(query, plan);
+        query.exact = planner.wasExact();
+        return true;
+    }
+
+    /** Notes a hit by an object that fails the query's filter. */
+    void onMismatch(StandingQuery query, int set) {
+        if (++mismatches % MISMATCHES_PER_LOOK == 0) {
+            waste.onMismatches(query.plan, query.filter, set, MISMATCHES_PER_LOOK * WASTE_PER_HIT);
+            wasteful = true;
+        }
+    }
+
+    /** Looks for a better plan, if the turn had mismatches. All its hits must have been judged under the old one. */
+    void afterTurn(StandingQuery query) {
+        if (wasteful) {
+            wasteful = false;
+            if (query.live && !settling.budget.isSpent()) {
+                replan(query);
+            }
+        }
+    }
+
+    /** Lists it afresh before the next matching, if it is live then. */
+    void relist(StandingQuery query) {
+        unlist(query);
+        unlisted.add(query.number);
+    }
+
+    /** This comes before its centre changes. */
+    void unlist(StandingQuery query) {
+        if (query.listedMeters != StandingQuery.UNLISTED) {
+            listings.unlist(query.number, query.plan);
+            query.listedMeters = StandingQuery.UNLISTED;
+        }
+    }
+
+    void release(StandingQuery query) {
+        unlist(query);
+        setPlan(query, StandingQuery.NO_PLAN);
+    }
+
+    private static void setPlan(StandingQuery query, Grid[] plan) {
+        for (Grid grid : query.plan) {
+            grid.users--;
+        }
+        for (Grid grid : plan) {
+            grid.users++;
+        }
+        query.plan = plan;
+    }
+}

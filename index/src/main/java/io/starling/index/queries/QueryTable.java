@@ -1,0 +1,137 @@
+package io.starling.index.queries;
+
+import io.starling.index.store.IntsByKey;
+import io.starling.index.store.Numbers;
+import io.starling.model.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A region's queries by number, and their subscribers by handle. Subscribers to equal nearest queries share one. */
+public final class QueryTable {
+    private static final int NONE = -1;
+
+    private final Numbers numbers = new Numbers();
+    private @Nullable StandingQuery[] byNumber = {};
+
+    /** The live nearest queries that others may join, by the hash of what decides their results. */
+    private final IntsByKey byResult = new IntsByKey();
+
+    private final Numbers handles = new Numbers();
+
+    // By handle. A follower's position is in its query's list.
+    private int[] queries = {};
+    private int[] positions = {};
+    private long[] tags = {};
+
+    public int subscribers() {
+        return handles.inUse();
+    }
+
+    /** Every query's number is below this. */
+    public int limit() {
+        return numbers.limit();
+    }
+
+    public @Nullable StandingQuery find(int number) {
+        return byNumber[number];
+    }
+
+    public StandingQuery of(int handle) {
+        if (handle < 0 || handle >= handles.limit() || queries[handle] == NONE) {
+            Invariant.check(false, "No query has handle %d", handle);
+        }
+        return get(queries[handle]);
+    }
+
+    public long tag(int handle) {
+        return tags[handle];
+    }
+
+    StandingQuery get(int number) {
+        return Objects.requireNonNull(byNumber[number]);
+    }
+
+    int newHandle() {
+        int handle = handles.take();
+        if (handle == queries.length) {
+            queries = Arrays.copyOf(queries, handle + handle / 2 + 2);
+            positions = Arrays.copyOf(positions, queries.length);
+            tags = Arrays.copyOf(tags, queries.length);
+        }
+        return handle;
+    }
+
+    void freeHandle(int handle) {
+        queries[handle] = NONE;
+        handles.giveBack(handle);
+    }
+
+    void add(StandingQuery query) {
+        query.number = numbers.take();
+        if (query.number == byNumber.length) {
+            byNumber = Arrays.copyOf(byNumber, query.number + query.number / 2 + 2);
+        }
+        byNumber[query.number] = query;
+    }
+
+    void remove(StandingQuery query) {
+        byNumber[query.number] = null;
+        numbers.giveBack(query.number);
+    }
+
+    void setFirstSubscriber(StandingQuery query, int handle, long tag) {
+        query.handle = handle;
+        query.tag = tag;
+        queries[handle] = query.number;
+        tags[handle] = tag;
+    }
+
+    /** Takes one of several subscribers from a query. */
+    void unsubscribe(StandingQuery query, int handle) {
+        IntArrayList followers = Objects.requireNonNull(query.followers);
+        int last = followers.popInt();
+        if (handle == query.handle) {
+            setFirstSubscriber(query, last, tags[last]);
+        } else if (handle != last) {
+            followers.set(positions[handle], last);
+            positions[last] = positions[handle];
+        }
+        query.followers = followers.isEmpty() ? null : followers;
+    }
+
+    /** Gives all the subscribers of one query to another. */
+    void handOver(StandingQuery from, StandingQuery to) {
+        follow(to, from.handle);
+        if (from.followers != null) {
+            from.followers.forEach((int handle) -> follow(to, handle));
+        }
+    }
+
+    @Nullable
+    NearestQuery withSameResult(NearestQuery query) {
+        int number = byResult.get(query.resultHash());
+        return number != IntsByKey.NONE && get(number) instanceof NearestQuery other && other.hasSameResult(query)
+                ? other
+                : null;
+    }
+
+    /** Lets others join it, until it is {@link #close}d. */
+    void open(NearestQuery query) {
+        byResult.put(query.resultHash(), query.number);
+    }
+
+    void close(NearestQuery query) {
+        byResult.remove(query.resultHash(), query.number);
+    }
+
+    private void follow(StandingQuery query, int handle) {
+        if (query.followers == null) {
+            query.followers = new IntArrayList(2);
+        }
+        queries[handle] = query.number;
+        positions[handle] = query.followers.size();
+        query.followers.add(handle);
+    }
+}

@@ -1,0 +1,50 @@
+package io.starling.index.queries;
+
+import io.starling.index.objects.ChangeLog;
+import io.starling.index.objects.Fleet;
+import io.starling.index.results.ChangeWriter;
+import io.starling.index.store.Bits;
+import io.starling.index.store.Budget;
+import io.starling.model.geo.Projection;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** The settle that is going on: its snapshot, what has changed, the time that is left, and where results go. */
+final class Settling {
+    // The prices of work, in nanoseconds. They were fitted to IndexBenchmark.
+    static final int HIT_NANOS = 100;
+    static final int MEMBER_NANOS = 80;
+    static final int OBJECT_NANOS = 25;
+    static final int SEARCH_NANOS = 2_000;
+
+    final Fleet fleet;
+    final ChangeLog log = new ChangeLog();
+    final Budget budget = new Budget();
+    final ChangeWriter writer;
+    final Projection projection = new Projection();
+
+    /** At least the candidates of nearest queries, and the members of areas that report moves. */
+    final Bits held = new Bits();
+
+    long snapshot;
+
+    /** The price of all that has been sent so far. */
+    long sentNanos;
+
+    private final QueryTable table;
+
+    Settling(Fleet fleet, QueryTable table) {
+        this.fleet = fleet;
+        this.table = table;
+        writer = new ChangeWriter(fleet);
+    }
+
+    /** Ends the present change, for each of the query's subscribers. */
+    void send(StandingQuery query, int count, double lastMeters) {
+        sentNanos += (long) MEMBER_NANOS * writer.events();
+        writer.end(query.tag, count, lastMeters);
+        IntArrayList followers = query.followers;
+        for (int i = 0; followers != null && i < followers.size(); i++) {
+            writer.repeat(table.tag(followers.getInt(i)));
+        }
+    }
+}

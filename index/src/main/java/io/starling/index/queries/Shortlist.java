@@ -1,0 +1,226 @@
+package io.starling.index.queries;
+
+import io.starling.index.cells.Centre;
+import io.starling.index.cells.Track;
+import io.starling.index.objects.Fleet;
+import io.starling.index.objects.ObjectTable;
+import io.starling.index.store.Packed;
+import io.starling.index.store.Prefetch;
+import io.starling.model.geo.Place;
+import io.starling.model.geo.Projection;
+import java.util.Arrays;
+
+/** The objects of one search that may still be among the nearest. It goes by rough distances until the end. */
+final class Shortlist {
+    private final Fleet fleet;
+    private final ObjectTable table;
+    private final Centre centre;
+    private final Track track = new Track();
+
+    @SuppressWarnings("NullAway.Init") // Each search sets it.
+    private NearestQuery query;
+
+    /** For each object, the bits of a float that is at most its squared chord, and its slot. */
+    private long[] entries = {};
+
+    private int size;
+
+    /** No object at a longer chord is wanted. */
+    private double bound;
+
+    /** The most by which an entry's chord falls short. */
+    private double shortfall;
+
+    private int mismatchedSet;
+
+    Shortlist(Fleet fleet, Centre centre) {
+        this.fleet = fleet;
+        this.centre = centre;
+        table = fleet.table;
+    }
+
+    void start(NearestQuery next, double meters) {
+        query = next;
+        size = 0;
+        shortfall = 0;
+        bound = Centre.chord(meters);
+    }
+
+    double bound() {
+        return bound;
+    }
+
+    /** The labels of one object that failed the filter in the last offer. */
+    int mismatchedSet() {
+        return mismatchedSet;
+    }
+
+    /** Keeps those that may be wanted, and returns how many were near enough but failed the filter. */
+    int offer(int[] slots, int count) {
+        if (size + count >= entries.length) {
+            entries = Arrays.copyOf(entries, 2 * (size + count) + 1);
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += table.place(slots[i]) + table.motion(slots[i]);
+        }
+        Prefetch.keep(sum);
+        int from = size;
+        if (query.aheadSeconds == 0) {
+            addNear(slots, count);
+        } else {
+            addArriving(slots, count);
+        }
+        int mismatches = query.exact ? 0 : dropMismatches(from);
+        if (query.exclusions != null) {
+            dropExcluded(from);
+        }
+        if (size > from && size >= query.wanted) {
+            narrow();
+        }
+        return mismatches;
+    }
+
+    /** Ranks exactly, and keeps as many as the query wants of those within the distance. */
+    void rank(long[] ranking, double mostMeters, Projection projection) {
+        sortAndDropRepeats();
+        Ranking.truncate(ranking, 0);
+        for (int i = 0; i < size; i++) {
+            int slot = Packed.low(entries[i]);
+            double meters = query.meters(table.place(slot), table.motion(slot), projection);
+            boolean full = Ranking.size(ranking) == query.wanted;
+            if (meters <= mostMeters && (!full || Ranking.beatsLast(ranking, slot, meters, fleet.ids))) {
+                Ranking.truncate(ranking, Ranking.size(ranking) - (full ? 1 : 0));
+                Ranking.insert(ranking, slot, meters, 0, fleet.ids);
+            }
+        }
+    }
+
+    private void addNear(int[] slots, int count) {
+        long beyond = beyondBound();
+        int end = size;
+        for (int i = 0; i < count; i++) {
+            long place = table.place(slots[i]);
+            long entry = entry(centre.squaredChord(Place.lon(place), Place.lat(place)), slots[i]);
+            entries[end] = entry;
+            end += (int) ((entry - beyond) >>> 63);
+        }
+        size = end;
+    }
+
+    private void addArriving(int[] slots, int count) {
+        long beyond = beyondBound();
+        for (int i = 0; i < count; i++) {
+            track.lay(table.place(slots[i]), table.motion(slots[i]));
+            double stray = track.follow(query.aheadSeconds);
+            double chord = Math.max(0, Math.sqrt(centre.squaredChord(track.lonE7(), track.latE7())) - stray);
+            long entry = entry(chord * chord, slots[i]);
+            if (entry < beyond) {
+                entries[size++] = entry;
+                shortfall = Math.max(shortfall, 2 * stray);
+            }
+        }
+    }
+
+    private int dropMismatches(int from) {
+        long sum = 0;
+        for (int i = from; i < size; i++) {
+            sum += fleet.labels.size(table.labels(Packed.low(entries[i])));
+        }
+        Prefetch.keep(sum);
+        int before = size;
+        size = from;
+        for (int i = from; i < before; i++) {
+            int set = table.labels(Packed.low(entries[i]));
+            if (query.filter.accepts(set, fleet.labels)) {
+                entries[size++] = entries[i];
+            } else {
+                mismatchedSet = set;
+            }
+        }
+        return before - size;
+    }
+
+    private void dropExcluded(int from) {
+        long sum = 0;
+        for (int i = from; i < size; i++) {
+            sum += fleet.ids.touch(Packed.low(entries[i]));
+        }
+        Prefetch.keep(sum);
+        int before = size;
+        size = from;
+        for (int i = from; i < before; i++) {
+            if (!query.excludes(Packed.low(entries[i]), fleet.ids)) {
+                entries[size++] = entries[i];
+            }
+        }
+    }
+
+    /** Draws the bound in to the last wanted object. */
+    private void narrow() {
+        if (query.plan.length > 1) {
+            sortAndDropRepeats();
+        } else {
+            select(query.wanted - 1);
+        }
+        if (size < query.wanted) {
+            return;
+        }
+        double last = Math.sqrt(Float.intBitsToFloat(Packed.high(entries[query.wanted - 1])));
+        bound = Math.min(bound, Centre.loosened(last + shortfall));
+        long beyond = beyondBound();
+        int end = query.wanted;
+        for (int i = end; i < size; i++) {
+            long entry = entries[i];
+            entries[end] = entry;
+            end += (int) ((entry - beyond) >>> 63);
+        }
+        size = end;
+    }
+
+    /** An object can be in several grids of a plan. */
+    private void sortAndDropRepeats() {
+        Arrays.sort(entries, 0, size);
+        int before = size;
+        size = Math.min(1, size);
+        for (int i = 1; i < before; i++) {
+            if (entries[i] != entries[size - 1]) {
+                entries[size++] = entries[i];
+            }
+        }
+    }
+
+    /** Puts the entry with this rank in its place, with the lesser ones before it. Its inner loop has no branch. */
+    private void select(int rank) {
+        long[] all = entries;
+        int from = 0;
+        int to = size;
+        while (to - from > 1) {
+            int middle = (from + to) >>> 1;
+            long pivot = all[middle];
+            all[middle] = all[to - 1];
+            int lesser = from;
+            for (int i = from; i < to - 1; i++) {
+                long entry = all[i];
+                all[i] = all[lesser];
+                all[lesser] = entry;
+                lesser += (int) ((entry - pivot) >>> 63);
+            }
+            all[to - 1] = all[lesser];
+            all[lesser] = pivot;
+            if (lesser == rank) {
+                return;
+            }
+            from = lesser < rank ? lesser + 1 : from;
+            to = lesser < rank ? to : lesser;
+        }
+    }
+
+    private long beyondBound() {
+        return entry(bound * bound, 0) + (1L << 32);
+    }
+
+    private static long entry(double squaredChord, int slot) {
+        return Packed.of(Float.floatToRawIntBits((float) squaredChord) & Integer.MAX_VALUE, slot);
+    }
+}

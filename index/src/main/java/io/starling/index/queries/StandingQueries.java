@@ -1,0 +1,324 @@
+package io.starling.index.queries;
+
+import io.starling.api.v1.Nearest;
+import io.starling.api.v1.Query;
+import io.starling.index.labels.Filters;
+import io.starling.index.labels.LabelFilter;
+import io.starling.index.matching.Hits;
+import io.starling.index.objects.Fleet;
+import io.starling.index.results.PartialSink;
+import io.starling.index.store.Prefetch;
+import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Polygons;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends a region's standing queries, and orders their work in a settle. */
+public final class StandingQueries {
+    /** This many queries are fetched into the cache together, ahead of their turns. */
+    private static final int BATCH = 128;
+
+    private static final int MOST_CATCH_UPS = 8;
+
+    public final QueryTable table = new QueryTable();
+
+    private final Fleet fleet;
+    private final Filters filters;
+    private final Settling settling;
+    private final Plans plans;
+    private final NearestUpkeep nearest;
+    private final AreaUpkeep areas;
+    private final AreaSearch areaSearch;
+
+    /** By the snapshot that they start from. They hold until an object changes. */
+    private final Long2ObjectMap<CatchUp> catchUps = new Long2ObjectArrayMap<>();
+
+    // The queries that wait for a search, and those that have more to gather, each in the order of their turns.
+    private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(0);
+    private final IntLinkedOpenHashSet gathering = new IntLinkedOpenHashSet(0);
+
+    private final IntArrayList handled = new IntArrayList();
+    private int guests;
+
+    public StandingQueries(Fleet fleet) {
+        this.fleet = fleet;
+        filters = new Filters(fleet.labels);
+        settling = new Settling(fleet, table);
+        plans = new Plans(settling, table);
+        nearest = new NearestUpkeep(settling, plans);
+        areas = new AreaUpkeep(settling, plans);
+        areaSearch = new AreaSearch(settling, plans, areas);
+    }
+
+    /** Whether it has no queries, and nothing left that it had made for any. */
+    public boolean isIdle() {
+        return table.subscribers() == 0 && plans.isEmpty();
+    }
+
+    public boolean hasWork() {
+        return !waiting.isEmpty() || !gathering.isEmpty();
+    }
+
+    /** Counts the subscribers whose query is centred outside the region. */
+    public int guests() {
+        return guests;
+    }
+
+    public boolean isGuest(StandingQuery query) {
+        return !fleet.box.contains(query.lonE7, query.latE7);
+    }
+
+    public long cellBytes() {
+        return plans.cells.bytes();
+    }
+
+    /** The polygons are null for a nearest query or a circle. */
+    public int watch(Query source, @Nullable Polygons polygons, double reachMeters, boolean moves, long tag) {
+        LabelFilter filter = filters.acquire(source.getFilter());
+        StandingQuery query = polygons == null && source.hasNearest()
+                ? nearestQuery(source, filter, reachMeters)
+                : new AreaQuery(source, polygons, filter, moves);
+        add(query);
+        int handle = table.newHandle();
+        subscribe(query, handle, tag);
+        return handle;
+    }
+
+    public void move(int handle, int lonE7, int latE7, double reachMeters, long tag) {
+        NearestQuery query = (NearestQuery) table.of(handle);
+        guests -= isGuest(query) ? 1 : 0;
+        if (query.followers == null) {
+            stop(query);
+        } else {
+            table.unsubscribe(query, handle);
+            query = new NearestQuery(filters.retain(query.filter), query.aheadSeconds, null, query.k, query.maxMeters);
+            add(query);
+        }
+        query.aim(lonE7, latE7, reachMeters);
+        subscribe(query, handle, tag);
+    }
+
+    public void unwatch(int handle) {
+        StandingQuery query = table.of(handle);
+        guests -= isGuest(query) ? 1 : 0;
+        if (query.followers == null) {
+            remove(query);
+        } else {
+            table.unsubscribe(query, handle);
+        }
+        table.freeHandle(handle);
+    }
+
+    public void keepQuiet(int handle) {
+        if (table.of(handle) instanceof AreaQuery area) {
+            area.quiet = true;
+        }
+    }
+
+    public void countOnly(int handle) {
+        ((AreaQuery) table.of(handle)).countOnly = true;
+    }
+
+    public void startFrom(int handle, long snapshot) {
+        ((AreaQuery) table.of(handle)).since = snapshot;
+    }
+
+    public void gatherOnRequest(int handle) {
+        ((AreaQuery) table.of(handle)).onRequest = true;
+    }
+
+    public void gatherMore(int handle) {
+        if (table.of(handle) instanceof AreaQuery area && area.unjudged != null) {
+            area.unjudged.paused = false;
+            gathering.add(area.number);
+        }
+    }
+
+    /** Live queries may spend the first budget on searching again, and those that wait may spend the second. */
+    public void settle(long snapshot, long upkeepNanos, long startingNanos, PartialSink sink) {
+        settling.snapshot = snapshot;
+        plans.matchChanges();
+        if (settling.log.size() > 0 || plans.isEmpty()) {
+            catchUps.clear();
+        }
+        settling.budget.renew(upkeepNanos);
+        followChanges(sink);
+        settling.log.clear();
+        settling.budget.renew(startingNanos);
+        startWaiting(sink);
+        gatherPieces(sink);
+        settling.writer.flush(sink);
+        if (!hasWork()) {
+            catchUps.clear();
+            settling.writer.trim();
+            areaSearch.trim();
+        }
+    }
+
+    private void followChanges(PartialSink sink) {
+        Hits hits = plans.hits;
+        for (int from = 0; from < hits.awakeCount(); from += BATCH) {
+            int to = Math.min(hits.awakeCount(), from + BATCH);
+            fetch(hits, from, to);
+            for (int i = from; i < to; i++) {
+                follow(table.get(hits.awake(i)), hits);
+                settling.writer.flushIfFull(sink);
+            }
+        }
+        hits.clear();
+    }
+
+    /** Each pass follows one reference. With more in one loop, the processor has too few misses in flight. */
+    private void fetch(Hits hits, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            StandingQuery query = table.get(hits.awake(i));
+            sum += query.number + query.tag + (query.words == null ? 1 : 0);
+        }
+        for (int i = from; i < to; i++) {
+            long[] words = table.get(hits.awake(i)).words;
+            // A branch, unlike an index computed from the length, lets these reads start before the length has come.
+            sum += words.length > 22 ? words[6] + words[14] + words[22] : words[Math.min(words.length - 1, 6)];
+        }
+        Prefetch.keep(sum);
+    }
+
+    private void follow(StandingQuery query, Hits hits) {
+        long before = spentNanos();
+        int count = hits.take(query.number);
+        if (query instanceof NearestQuery near) {
+            if (!nearest.follow(near, hits.taken(), count, hits.takeFlooded(query.number))) {
+                stop(near);
+                waiting.add(near.number);
+            }
+        } else {
+            areas.follow((AreaQuery) query, hits.taken(), count);
+        }
+        plans.afterTurn(query);
+        query.charge((long) Settling.HIT_NANOS * count + spentNanos() - before, settling.snapshot);
+    }
+
+    /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
+    private void startWaiting(PartialSink sink) {
+        while (!waiting.isEmpty() && !settling.budget.isSpent()) {
+            StandingQuery query = table.get(waiting.removeFirstInt());
+            long before = spentNanos();
+            long sent = settling.sentNanos;
+            if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query))) {
+                waiting.add(query.number);
+            }
+            query.charge(spentNanos() - before, settling.snapshot);
+            settling.budget.spend(settling.sentNanos - sent);
+            settling.writer.flushIfFull(sink);
+        }
+    }
+
+    /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */
+    private void gatherPieces(PartialSink sink) {
+        for (int left = gathering.size(), done = 0; left > 0 && (done++ == 0 || !settling.budget.isSpent()); left--) {
+            AreaQuery query = (AreaQuery) table.get(gathering.removeFirstInt());
+            long before = spentNanos();
+            long sent = settling.sentNanos;
+            if (query.unjudged != null) {
+                areaSearch.gatherPiece(query, query.unjudged);
+            }
+            noteIfGathering(query);
+            query.charge(spentNanos() - before, settling.snapshot);
+            settling.budget.spend(settling.sentNanos - sent);
+            settling.writer.flushIfFull(sink);
+        }
+        gathering.addAll(handled);
+        handled.clear();
+    }
+
+    private boolean start(NearestQuery query) {
+        NearestQuery equal = table.withSameResult(query);
+        if (equal != null) {
+            nearest.startLike(query, equal);
+            table.handOver(query, equal);
+            remove(query);
+            return true;
+        }
+        query.live = nearest.start(query);
+        if (query.live) {
+            table.open(query);
+        }
+        return query.live;
+    }
+
+    private boolean start(AreaQuery query) {
+        if (!plans.replan(query)) {
+            return false;
+        }
+        query.live = true;
+        if (fleet.remembers(query.since)) {
+            query.quiet = false;
+            if (query.reportsMoves()) {
+                areaSearch.holdAll(query);
+            }
+            catchUpFrom(query.since).send(query, areas);
+        } else {
+            areaSearch.start(query);
+            noteIfGathering(query);
+        }
+        return true;
+    }
+
+    private CatchUp catchUpFrom(long snapshot) {
+        if (catchUps.size() == MOST_CATCH_UPS && !catchUps.containsKey(snapshot)) {
+            catchUps.clear();
+        }
+        return catchUps.computeIfAbsent(snapshot, since -> new CatchUp(settling, since));
+    }
+
+    private void noteIfGathering(AreaQuery query) {
+        if (query.unjudged != null && !query.unjudged.paused) {
+            handled.add(query.number);
+        }
+    }
+
+    /** Only ever rises within one budget. */
+    private long spentNanos() {
+        return settling.sentNanos - settling.budget.nanosLeft();
+    }
+
+    private static NearestQuery nearestQuery(Query source, LabelFilter filter, double reachMeters) {
+        Nearest shape = source.getNearest();
+        double maxMeters = shape.hasMaxMeters() ? shape.getMaxMeters() : Double.POSITIVE_INFINITY;
+        var query = new NearestQuery(filter, source.getAheadSeconds(), Exclusions.of(source), shape.getK(), maxMeters);
+        query.aim(Degrees.toE7(shape.getLon()), Degrees.toE7(shape.getLat()), reachMeters);
+        return query;
+    }
+
+    private void add(StandingQuery query) {
+        table.add(query);
+        plans.hits.allowQuery(query.number);
+    }
+
+    private void subscribe(StandingQuery query, int handle, long tag) {
+        table.setFirstSubscriber(query, handle, tag);
+        guests += isGuest(query) ? 1 : 0;
+        waiting.add(query.number);
+    }
+
+    /** It no longer follows the changes. */
+    private void stop(StandingQuery query) {
+        if (query.live && query instanceof NearestQuery near) {
+            table.close(near);
+        }
+        plans.unlist(query);
+        query.live = false;
+    }
+
+    private void remove(StandingQuery query) {
+        stop(query);
+        plans.release(query);
+        filters.release(query.filter);
+        waiting.remove(query.number);
+        gathering.remove(query.number);
+        table.remove(query);
+    }
+}

@@ -1,0 +1,21 @@
+package io.starling.index.results;
+
+/** Receives the changes to the results of a region's standing queries. */
+public interface PartialSink {
+    /**
+     * Reports that one query's result within the region has changed. A query's first change is a reset, unless it
+     * started from a result that the subscriber had.
+     *
+     * @param tag the value given to {@code watch} or {@code move}
+     * @param count the members after this change
+     * @param lastMeters for a complete nearest result with members, the distance of the farthest; else 0
+     * @param complete false if the result is not known at this snapshot. A circle or area is then still being gathered,
+     *     and the changes so far describe a true subset. A nearest query has had to put off a search: this change is
+     *     empty, and the next is a reset.
+     * @param change holds an encoded {@code starling.v1.Change} in the given range, until this call returns
+     */
+    void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length);
+
+    /** Follows a change that held a piece of an unfinished first result, after which the query waits to be asked for more. */
+    default void pieceEnded(long tag) {}
+}

@@ -1,0 +1,173 @@
+package io.starling.index.selections;
+
+import io.starling.index.cells.Cells;
+import io.starling.index.cells.Frame;
+import io.starling.index.cells.Grid;
+import io.starling.index.cells.Reshaper;
+import io.starling.index.labels.Condition;
+import io.starling.index.objects.Fleet;
+import io.starling.index.store.Budget;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** Makes the grids of selections, fills them, and drops those that no query has used for a while. */
+public final class Grids {
+    /** One-shot queries come and go, and filling a large grid takes milliseconds. */
+    public static final long LINGER_MICROS = 3_000_000;
+
+    /** A large grid is filled in steps of this many slots. */
+    static final int SLOTS_PER_STEP = 1 << 16;
+
+    private static final int NANOS_PER_SLOT = 8;
+    private static final int NANOS_PER_OBJECT = 50;
+    private static final int NANOS_PER_GRID = 1_000;
+
+    /** Past this, forgetting every route is quicker than finding the objects. */
+    private static final int MANY_OBJECTS = 1 << 12;
+
+    private static final int NO_TAG = -1;
+
+    private final Fleet fleet;
+    private final Cells cells;
+    private final Reshaper reshaper;
+    private final SelectionTree tree;
+    private final Routes routes;
+    private final Frame present;
+    private final Frame ahead;
+    private int count;
+    private long entries;
+
+    public Grids(Fleet fleet, Cells cells, Reshaper reshaper, SelectionTree tree, Routes routes) {
+        this.fleet = fleet;
+        this.cells = cells;
+        this.reshaper = reshaper;
+        this.tree = tree;
+        this.routes = routes;
+        present = Frame.of(fleet.box);
+        ahead = Frame.ahead(fleet.box);
+    }
+
+    public boolean isEmpty() {
+        return count == 0;
+    }
+
+    /** Fills the grid, or as much of it as the budget allows and at least a step. Returns whether it is filled. */
+    public boolean fill(Grid grid, Budget budget) {
+        if (grid.filled) {
+            return true;
+        }
+        int tag = rarestListedTag(tree.of(grid));
+        if (tag != NO_TAG && routes.filling() != grid) {
+            fillFromList(grid, tag, budget);
+            return true;
+        }
+        do {
+            Grid begun = routes.filling();
+            fillStep(begun == null ? grid : begun, begun == null ? 0 : routes.filledSlots(), budget);
+        } while (!grid.filled && !budget.isSpent());
+        return grid.filled;
+    }
+
+    /** The cells must agree with the table, and hold no covers of queries that have gone. */
+    public void dropIdle(long snapshot) {
+        entries = 0;
+        for (int number = 0; number < tree.limit(); number++) {
+            Selection selection = tree.find(number);
+            for (int i = selection == null ? 0 : selection.grids.size(); selection != null && --i >= 0; ) {
+                Grid grid = selection.grids.get(i);
+                grid.wantedAt = grid.users > 0 ? snapshot : grid.wantedAt;
+                if (snapshot - grid.wantedAt >= LINGER_MICROS) {
+                    drop(selection.grids.remove(i));
+                } else {
+                    entries += grid.objects;
+                }
+            }
+            while (selection != null
+                    && selection.parent != null
+                    && selection.isBare()
+                    && snapshot - selection.wantedAt >= LINGER_MICROS) {
+                tree.remove(selection);
+                selection = selection.parent;
+            }
+        }
+    }
+
+    /** About how many objects all grids hold together. */
+    long entries() {
+        return entries;
+    }
+
+    Grid add(Selection selection, double seconds, long snapshot) {
+        Grid grid = cells.addGrid(seconds > 0 ? ahead : present, seconds, selection.number);
+        grid.wantedAt = snapshot;
+        selection.grids.add(grid);
+        count++;
+        return grid;
+    }
+
+    private int rarestListedTag(Selection selection) {
+        int rarest = NO_TAG;
+        for (int condition : selection.conditions) {
+            int tag = Condition.tag(condition);
+            if (Condition.isHaving(condition)
+                    && fleet.tagLists.isListed(tag)
+                    && (rarest == NO_TAG || fleet.tagLists.count(tag) < fleet.tagLists.count(rarest))) {
+                rarest = tag;
+            }
+        }
+        return rarest;
+    }
+
+    private void fillFromList(Grid grid, int tag, Budget budget) {
+        IntArrayList slots = new IntArrayList(0);
+        fleet.tagLists.collect(tag, slots);
+        budget.spend(NANOS_PER_GRID + (long) NANOS_PER_OBJECT * slots.size());
+        Selection selection = tree.of(grid);
+        slots.removeIf(slot -> !selection.accepts(fleet.table.labels(slot), fleet.labels));
+        insert(grid, slots, budget);
+        grid.filled = true;
+    }
+
+    private void fillStep(Grid grid, int from, Budget budget) {
+        Selection selection = tree.of(grid);
+        int to = Math.min(fleet.table.slots(), from + SLOTS_PER_STEP);
+        IntArrayList slots = new IntArrayList(to - from);
+        for (int slot = from; slot < to; slot++) {
+            if (fleet.table.isPresent(slot) && selection.accepts(fleet.table.labels(slot), fleet.labels)) {
+                slots.add(slot);
+            }
+        }
+        budget.spend(NANOS_PER_GRID + (long) NANOS_PER_SLOT * (to - from));
+        insert(grid, slots, budget);
+        grid.filled = to == fleet.table.slots();
+        routes.setFilling(grid.filled ? null : grid, to);
+    }
+
+    private void insert(Grid grid, IntArrayList slots, Budget budget) {
+        forgetRoutes(slots);
+        reshaper.insert(grid, slots);
+        entries += slots.size();
+        budget.spend((long) NANOS_PER_OBJECT * slots.size());
+    }
+
+    private void drop(Grid grid) {
+        count--;
+        if (grid == routes.filling()) {
+            routes.setFilling(null, 0);
+        }
+        // Changes are not routed while there is no grid, so no route could be kept right.
+        if (count == 0 || !grid.filled || grid.objects > MANY_OBJECTS) {
+            routes.forgetAll();
+        } else {
+            IntArrayList slots = new IntArrayList(grid.objects);
+            cells.collect(grid.root, slots);
+            forgetRoutes(slots);
+        }
+        cells.removeGrid(grid);
+    }
+
+    private void forgetRoutes(IntArrayList slots) {
+        for (int i = 0; i < slots.size(); i++) {
+            routes.forget(fleet.table.labels(slots.getInt(i)));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.starling.index.selections;
+
+import io.starling.index.cells.Grid;
+import io.starling.index.labels.Condition;
+import io.starling.index.labels.LabelFilter;
+import io.starling.index.objects.Fleet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the grids in which a query searches and is listed: those of the narrowest selections that together hold every
+ * match. It makes a selection at once for a tag that is plainly rare. All others come from {@link Waste}.
+ */
+public final class Planner {
+    private static final int NONE = -1;
+    private static final int UNAVAILABLE = Integer.MAX_VALUE;
+
+    private final Fleet fleet;
+    private final SelectionTree tree;
+    private final Grids grids;
+    private final List<Selection> chosen = new ArrayList<>();
+    private boolean exact;
+    private long snapshot;
+
+    public Planner(Fleet fleet, SelectionTree tree, Grids grids) {
+        this.fleet = fleet;
+        this.tree = tree;
+        this.grids = grids;
+    }
+
+    /** The grids may still have to be filled. */
+    public Grid[] plan(LabelFilter filter, double aheadSeconds, long atSnapshot) {
+        snapshot = atSnapshot;
+        exact = true;
+        chosen.clear();
+        descend(tree.everything, filter, filter.alternatives.length == 0);
+        if (chosen.size() == 1) {
+            return gridOf(chosen.get(0), aheadSeconds).alone;
+        }
+        return chosen.stream().map(each -> gridOf(each, aheadSeconds)).toArray(Grid[]::new);
+    }
+
+    /** Whether every object in the last plan's grids matches the filter. */
+    public boolean wasExact() {
+        return exact;
+    }
+
+    /** Takes the smallest child that the filter implies, or the children of all its alternatives if those are smaller. */
+    private void descend(Selection selection, LabelFilter filter, boolean hasAlternative) {
+        int best = NONE;
+        int bestObjects = UNAVAILABLE;
+        boolean hasAll = true;
+        for (int condition : filter.required) {
+            if (!selection.requires(condition)) {
+                hasAll = false;
+                int objects = objectsIfAvailable(selection, condition);
+                if (objects < bestObjects) {
+                    best = condition;
+                    bestObjects = objects;
+                }
+            }
+        }
+        if (!hasAlternative && objectsOfAlternatives(selection, filter) < bestObjects) {
+            for (int condition : filter.alternatives) {
+                descend(child(selection, condition), filter, true);
+            }
+        } else if (best != NONE) {
+            descend(child(selection, best), filter, hasAlternative || isAlternative(best, filter));
+        } else {
+            chosen.add(selection);
+            exact &= hasAll && hasAlternative;
+        }
+    }
+
+    private long objectsOfAlternatives(Selection selection, LabelFilter filter) {
+        long objects = 0;
+        boolean allExist = true;
+        for (int condition : filter.alternatives) {
+            objects += objectsIfAvailable(selection, condition);
+            allExist &= tree.child(selection, condition) != null;
+        }
+        return allExist || 4 * objects <= tree.objects(selection) ? objects : UNAVAILABLE;
+    }
+
+    private int objectsIfAvailable(Selection selection, int condition) {
+        Selection child = tree.child(selection, condition);
+        if (child != null) {
+            return tree.objects(child);
+        }
+        // One search for so rare a tag would read more objects than have it.
+        long having = fleet.tagLists.count(Condition.tag(condition));
+        boolean rare = Condition.isHaving(condition) && (having + 4) * (having + 4) <= 4L * tree.objects(selection);
+        return rare ? (int) having : UNAVAILABLE;
+    }
+
+    private Selection child(Selection selection, int condition) {
+        Selection child = tree.child(selection, condition);
+        return child != null ? child : tree.add(selection, condition, snapshot);
+    }
+
+    private static boolean isAlternative(int condition, LabelFilter filter) {
+        for (int alternative : filter.alternatives) {
+            if (alternative == condition) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the grid whose time is nearest, of those that look ahead or else of those that do not. */
+    private Grid gridOf(Selection selection, double seconds) {
+        Grid nearest = null;
+        for (int i = 0; i < selection.grids.size(); i++) {
+            Grid grid = selection.grids.get(i);
+            if (grid.looksAhead() == seconds > 0
+                    && (nearest == null || Math.abs(grid.seconds - seconds) < Math.abs(nearest.seconds - seconds))) {
+                nearest = grid;
+            }
+        }
+        if (nearest == null) {
+            return grids.add(selection, seconds, snapshot);
+        }
+        nearest.wantedAt = snapshot;
+        return nearest;
+    }
+}

@@ -1,0 +1,129 @@
+package io.starling.index.selections;
+
+import io.starling.index.cells.Grid;
+import io.starling.index.labels.Condition;
+import io.starling.index.labels.LabelSets;
+import io.starling.index.objects.ChangeLog;
+import io.starling.index.store.Prefetch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers for each label set which grids have its objects. So a report costs the grids that its object is in, however
+ * many tags, filters and grids the region has. A route is a grid's root, or its complement if the grid looks ahead.
+ */
+public final class Routes {
+    private static final int[] UNKNOWN = {0};
+
+    private final SelectionTree tree;
+    private final LabelSets sets;
+    private final IntArrayList found = new IntArrayList();
+
+    /** By set plus 1, so that an absent object has a place. */
+    private int[][] bySet = {};
+
+    // The grid that is being filled has only the objects in the slots so far.
+    private @Nullable Grid filling;
+    private int filledSlots = Integer.MAX_VALUE;
+
+    public Routes(SelectionTree tree, LabelSets sets) {
+        this.tree = tree;
+        this.sets = sets;
+    }
+
+    public static boolean looksAhead(int route) {
+        return route < 0;
+    }
+
+    public static int root(int route) {
+        return route ^ route >> 31;
+    }
+
+    /** This comes before any of these changes is routed. */
+    public void fetch(ChangeLog log, int from, int to) {
+        int known = bySet.length;
+        if (known <= sets.limit()) {
+            bySet = Arrays.copyOf(bySet, 2 + sets.limit() + sets.limit() / 2);
+            Arrays.fill(bySet, known, bySet.length, UNKNOWN);
+        }
+        long sum = 0;
+        for (int change = from; change < to; change++) {
+            sum += bySet[log.labels(change) + 1].length;
+        }
+        Prefetch.keep(sum);
+    }
+
+    public int[] of(int set, int slot) {
+        int[] routes = bySet[set + 1];
+        if (routes == UNKNOWN) {
+            routes = find(set);
+        }
+        return slot < filledSlots ? routes : withoutUnfilled(routes);
+    }
+
+    /** Called when an object takes the set, and when one that has it is put in a new grid or taken out of an old one. */
+    public void forget(int set) {
+        if (set + 1 < bySet.length && bySet[set + 1] != UNKNOWN) {
+            bySet[set + 1] = UNKNOWN;
+        }
+    }
+
+    void forgetAll() {
+        Arrays.fill(bySet, UNKNOWN);
+    }
+
+    @Nullable
+    Grid filling() {
+        return filling;
+    }
+
+    int filledSlots() {
+        return filledSlots;
+    }
+
+    void setFilling(@Nullable Grid grid, int slots) {
+        filling = grid;
+        filledSlots = grid == null ? Integer.MAX_VALUE : slots;
+    }
+
+    private int[] withoutUnfilled(int[] routes) {
+        found.clear();
+        for (int route : routes) {
+            if (filling == null || root(route) != filling.root) {
+                found.add(route);
+            }
+        }
+        return found.size() == routes.length ? routes : found.toIntArray();
+    }
+
+    private int[] find(int set) {
+        found.clear();
+        addRoutes(tree.everything, set);
+        bySet[set + 1] = found.toIntArray();
+        return bySet[set + 1];
+    }
+
+    private void addRoutes(Selection selection, int set) {
+        for (int i = 0; i < selection.grids.size(); i++) {
+            Grid grid = selection.grids.get(i);
+            int route = grid.looksAhead() ? ~grid.root : grid.root;
+            // A tag that is a mark too leads here twice.
+            if ((grid.filled || grid == filling) && !found.contains(route)) {
+                found.add(route);
+            }
+        }
+        for (int i = selection.childrenHaving == 0 ? 0 : sets.size(set); --i >= 0; ) {
+            Selection child = tree.child(selection, Condition.having(sets.tag(set, i)));
+            if (child != null) {
+                addRoutes(child, set);
+            }
+        }
+        for (int i = 0; i < selection.childrenLacking.size(); i++) {
+            Selection child = selection.childrenLacking.get(i);
+            if (Condition.holds(child.lastCondition(), set, sets)) {
+                addRoutes(child, set);
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.starling.index.selections;
+
+import io.starling.index.cells.Grid;
+import io.starling.index.labels.Condition;
+import io.starling.index.labels.LabelSets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The objects that meet some {@link Condition}s: those of its parent, and one more. */
+final class Selection {
+    final int number;
+    final @Nullable Selection parent;
+    final int[] conditions;
+
+    /** At most one for the present, and any number that look ahead. */
+    final List<Grid> grids = new ArrayList<>(1);
+
+    /** The children that add the lack of a tag. The others are found by the tags that an object has. */
+    final List<Selection> childrenLacking = new ArrayList<>(0);
+
+    int childrenHaving;
+    long wantedAt;
+
+    /** All objects. */
+    Selection(int number) {
+        this.number = number;
+        parent = null;
+        conditions = new int[0];
+    }
+
+    Selection(int number, Selection parent, int condition) {
+        this.number = number;
+        this.parent = parent;
+        conditions = Arrays.copyOf(parent.conditions, parent.conditions.length + 1);
+        conditions[parent.conditions.length] = condition;
+    }
+
+    int lastCondition() {
+        return conditions[conditions.length - 1];
+    }
+
+    boolean requires(int condition) {
+        for (int each : conditions) {
+            if (each == condition) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean accepts(int set, LabelSets sets) {
+        for (int condition : conditions) {
+            if (!Condition.holds(condition, set, sets)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean isBare() {
+        return grids.isEmpty() && childrenHaving == 0 && childrenLacking.isEmpty();
+    }
+}

@@ -1,0 +1,97 @@
+package io.starling.index.selections;
+
+import io.starling.index.cells.Grid;
+import io.starling.index.labels.Condition;
+import io.starling.index.objects.Fleet;
+import io.starling.index.store.Numbers;
+import io.starling.index.store.Packed;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A region's selections. The root has every object, and each step down adds one condition. */
+public final class SelectionTree {
+    final Selection everything;
+
+    private final Fleet fleet;
+    private final Numbers numbers = new Numbers();
+    private final Long2ObjectOpenHashMap<Selection> children = new Long2ObjectOpenHashMap<>(0);
+    private @Nullable Selection[] byNumber;
+
+    public SelectionTree(Fleet fleet) {
+        this.fleet = fleet;
+        everything = new Selection(numbers.take());
+        byNumber = new Selection[] {everything};
+    }
+
+    /** Counts them, with the root. */
+    public int size() {
+        return numbers.inUse();
+    }
+
+    /** Every selection's number is below this. */
+    int limit() {
+        return numbers.limit();
+    }
+
+    @Nullable
+    Selection find(int number) {
+        return byNumber[number];
+    }
+
+    Selection of(Grid grid) {
+        return Objects.requireNonNull(byNumber[grid.selection]);
+    }
+
+    @Nullable
+    Selection child(Selection parent, int condition) {
+        return children.get(Packed.of(parent.number, condition));
+    }
+
+    Selection add(Selection parent, int condition, long snapshot) {
+        Selection child = new Selection(numbers.take(), parent, condition);
+        child.wantedAt = snapshot;
+        if (child.number == byNumber.length) {
+            byNumber = Arrays.copyOf(byNumber, 2 * child.number);
+        }
+        byNumber[child.number] = child;
+        children.put(Packed.of(parent.number, condition), child);
+        fleet.labels.retainTag(Condition.tag(condition));
+        if (Condition.isHaving(condition)) {
+            parent.childrenHaving++;
+        } else {
+            parent.childrenLacking.add(child);
+        }
+        return child;
+    }
+
+    /** It is bare, and not the root. */
+    void remove(Selection child) {
+        Selection parent = Objects.requireNonNull(child.parent);
+        int condition = child.lastCondition();
+        byNumber[child.number] = null;
+        numbers.giveBack(child.number);
+        children.remove(Packed.of(parent.number, condition));
+        fleet.labels.releaseTag(Condition.tag(condition));
+        if (Condition.isHaving(condition)) {
+            parent.childrenHaving--;
+        } else {
+            parent.childrenLacking.remove(child);
+        }
+    }
+
+    /** Counts its objects if it has a grid, and else returns at least their number. */
+    int objects(Selection selection) {
+        if (!selection.grids.isEmpty() && selection.grids.get(0).filled) {
+            return selection.grids.get(0).objects;
+        }
+        return selection.parent == null ? fleet.size() : mostObjects(selection.parent, selection.lastCondition());
+    }
+
+    /** Returns at least the number of objects that such a child would have. */
+    int mostObjects(Selection parent, int condition) {
+        int having = fleet.tagLists.count(Condition.tag(condition));
+        return Math.min(objects(parent), Condition.isHaving(condition) ? having : Math.max(0, fleet.size() - having));
+    }
+}

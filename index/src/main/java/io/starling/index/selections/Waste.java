@@ -1,0 +1,138 @@
+package io.starling.index.selections;
+
+import io.starling.index.cells.Cells;
+import io.starling.index.cells.Grid;
+import io.starling.index.labels.Condition;
+import io.starling.index.labels.LabelFilter;
+import io.starling.index.objects.Fleet;
+import io.starling.index.store.Packed;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/**
+ * Counts the objects that queries meet in vain, by the grid that would have spared them. Once that waste would have paid
+ * for filling and keeping such a grid, it is made. So neither waste nor upkeep can be much more than the least possible,
+ * whichever tags are common, and wherever.
+ *
+ * <p>The unit is one object read by a search.
+ */
+public final class Waste {
+    /** The accounts start afresh this often, so a grid's price is its upkeep for that long. */
+    public static final long PERIOD_MICROS = 2_000_000;
+
+    private static final int UPKEEP_PER_OBJECT = 5;
+    private static final int SLOTS_SCANNED_PER_UNIT = 3;
+    private static final int PRICE_OF_A_GRID = 64;
+
+    /** Bounds the grids' memory: on average an object is in no more than this many. */
+    private static final int MOST_GRIDS_PER_OBJECT = 16;
+
+    private static final double LEAST_SECONDS_APART = 0.25;
+
+    private final Fleet fleet;
+    private final SelectionTree tree;
+    private final Grids grids;
+
+    /** By a selection's number, and a condition or the complement of a slice of time. */
+    private final Long2IntOpenHashMap accounts = new Long2IntOpenHashMap(0);
+
+    private long snapshot;
+    private long periodStart = Long.MIN_VALUE / 2;
+
+    public Waste(Fleet fleet, SelectionTree tree, Grids grids) {
+        this.fleet = fleet;
+        this.tree = tree;
+        this.grids = grids;
+    }
+
+    /** Returns whether a new period starts. */
+    public boolean onSnapshot(long next) {
+        snapshot = next;
+        if (next - periodStart < PERIOD_MICROS) {
+            return false;
+        }
+        periodStart = next;
+        accounts.clear();
+        accounts.trim(1 << 10);
+        return true;
+    }
+
+    /** Notes objects that failed a filter, of which one had this label set. Returns whether that has made a selection. */
+    public boolean onMismatches(Grid[] plan, LabelFilter filter, int set, int amount) {
+        for (Grid grid : plan) {
+            Selection selection = tree.of(grid);
+            if (selection.accepts(set, fleet.labels)) {
+                return blame(selection, filter, set, amount);
+            }
+        }
+        return false;
+    }
+
+    /** Notes how many moving objects a query that looks ahead has met in grids of another time, to find some it wanted. */
+    public void onDrift(Grid[] plan, double aheadSeconds, int met, int wanted) {
+        // Even the right time would meet a few leaves. And each object that is met is also met by its later reports.
+        int amount = 2 * (met - 2 * wanted - 3 * Cells.MOST_OBJECTS);
+        for (int i = 0; amount > 0 && i < plan.length; i++) {
+            blame(plan[i], aheadSeconds, amount / plan.length);
+        }
+    }
+
+    private void blame(Grid grid, double aheadSeconds, int amount) {
+        double gap = Math.abs(aheadSeconds - grid.seconds);
+        if (gap < LEAST_SECONDS_APART) {
+            return;
+        }
+        // Queries share an account if their times are about as near to each other as they are to the grid's.
+        int scale = Math.getExponent(gap / LEAST_SECONDS_APART);
+        int slice = (int) (aheadSeconds / LEAST_SECONDS_APART) >> scale << 4 | scale;
+        Selection selection = tree.of(grid);
+        int price = 2 * UPKEEP_PER_OBJECT * grid.objects + fleet.size() / SLOTS_SCANNED_PER_UNIT;
+        if (pays(selection, ~slice, amount, price)) {
+            grids.add(selection, aheadSeconds, snapshot);
+        }
+    }
+
+    private boolean blame(Selection selection, LabelFilter filter, int set, int amount) {
+        int narrowest = -1;
+        for (int condition : filter.required) {
+            if (!Condition.holds(condition, set, fleet.labels)
+                    && (narrowest < 0
+                            || tree.mostObjects(selection, condition) < tree.mostObjects(selection, narrowest))) {
+                narrowest = condition;
+            }
+        }
+        if (narrowest >= 0) {
+            return blame(selection, narrowest, amount);
+        }
+        int missing = 0;
+        for (int condition : filter.alternatives) {
+            missing += tree.child(selection, condition) == null ? 1 : 0;
+        }
+        boolean made = false;
+        for (int i = 0; missing > 0 && i < filter.alternatives.length; i++) {
+            made |= blame(selection, filter.alternatives[i], 1 + amount / missing);
+        }
+        return made;
+    }
+
+    private boolean blame(Selection selection, int condition, int amount) {
+        int tag = Condition.tag(condition);
+        int filling = Condition.isHaving(condition) && fleet.tagLists.isListed(tag)
+                ? fleet.tagLists.count(tag)
+                : fleet.size() / SLOTS_SCANNED_PER_UNIT;
+        int price = UPKEEP_PER_OBJECT * tree.mostObjects(selection, condition) + filling;
+        if (tree.child(selection, condition) != null || !pays(selection, condition, amount, price)) {
+            return false;
+        }
+        tree.add(selection, condition, snapshot);
+        return true;
+    }
+
+    private boolean pays(Selection selection, int cause, int amount, int price) {
+        long key = Packed.of(selection.number, cause);
+        if (accounts.addTo(key, amount) + amount < PRICE_OF_A_GRID + price) {
+            return false;
+        }
+        accounts.remove(key);
+        return grids.entries() <= (long) MOST_GRIDS_PER_OBJECT * fleet.size();
+    }
+}

@@ -1,0 +1,49 @@
+package io.starling.index.store;
+
+import java.util.Arrays;
+
+/** A set of small numbers. Unlike {@code BitSet} it does not track its highest word, so clearing a bit is always quick. */
+public final class Bits {
+    public static final int NONE = -1;
+
+    private long[] words = {};
+
+    public boolean has(int number) {
+        return number >>> 6 < words.length && (words[number >>> 6] >>> number & 1) != 0;
+    }
+
+    /** Returns whether it was new. */
+    public boolean add(int number) {
+        if (number >>> 6 >= words.length) {
+            words = Arrays.copyOf(words, 1 + (number >>> 6) + (number >>> 7));
+        }
+        long word = words[number >>> 6];
+        words[number >>> 6] = word | 1L << number;
+        return (word >>> number & 1) == 0;
+    }
+
+    /** Returns 1 if it was there, or else 0. */
+    public int remove(int number) {
+        if (number >>> 6 >= words.length) {
+            return 0;
+        }
+        long word = words[number >>> 6];
+        words[number >>> 6] = word & ~(1L << number);
+        return (int) (word >>> number) & 1;
+    }
+
+    /** Returns the least member that is not below the number, or {@link #NONE}. */
+    public int next(int number) {
+        long mask = -1L << number;
+        for (int at = number >>> 6; at < words.length; at++, mask = -1) {
+            if ((words[at] & mask) != 0) {
+                return at << 6 | Long.numberOfTrailingZeros(words[at] & mask);
+            }
+        }
+        return NONE;
+    }
+
+    public int bytes() {
+        return Long.BYTES * words.length;
+    }
+}

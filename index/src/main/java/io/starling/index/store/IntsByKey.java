@@ -1,0 +1,101 @@
+package io.starling.index.store;
+
+import java.util.Arrays;
+
+/**
+ * Maps ints to ints that are not negative. Unlike a library map it keeps key and value in one word, lets the caller fetch
+ * that word early, and grows a sixteenth at a time.
+ */
+public final class IntsByKey {
+    public static final int NONE = -1;
+
+    private static final int SEGMENTS = 16;
+
+    /** Open addressing with linear probing. A word is the key and the value plus one; 0 is free. */
+    private final long[][] segments = new long[SEGMENTS][];
+
+    private final int[] sizes = new int[SEGMENTS];
+
+    public IntsByKey() {
+        Arrays.fill(segments, new long[1]);
+    }
+
+    /** Reads the word where the key's probe starts, to bring it into the cache. */
+    public long touch(int key) {
+        long hash = hash(key);
+        long[] words = segments[segment(hash)];
+        return words[home(hash, words)];
+    }
+
+    public int get(int key) {
+        long hash = hash(key);
+        long[] words = segments[segment(hash)];
+        return Packed.low(words[find(words, hash, key)]) - 1;
+    }
+
+    public void put(int key, int value) {
+        long hash = hash(key);
+        int segment = segment(hash);
+        // The segments fill at the same rate, so each has its own limit and they do not all grow at once.
+        if ((sizes[segment] + 1) * 64L > segments[segment].length * (28L + segment)) {
+            grow(segment);
+        }
+        long[] words = segments[segment];
+        int at = find(words, hash, key);
+        if (words[at] == 0) {
+            sizes[segment]++;
+        }
+        words[at] = Packed.of(key, value + 1);
+    }
+
+    /** Forgets the key, unless it has been given another value. */
+    public void remove(int key, int value) {
+        long hash = hash(key);
+        long[] words = segments[segment(hash)];
+        int hole = find(words, hash, key);
+        if (words[hole] != Packed.of(key, value + 1)) {
+            return;
+        }
+        sizes[segment(hash)]--;
+        int mask = words.length - 1;
+        for (int at = (hole + 1) & mask; words[at] != 0; at = (at + 1) & mask) {
+            int home = home(hash(Packed.high(words[at])), words);
+            if (((at - home) & mask) >= ((at - hole) & mask)) {
+                words[hole] = words[at];
+                hole = at;
+            }
+        }
+        words[hole] = 0;
+    }
+
+    private void grow(int segment) {
+        long[] grown = new long[Math.max(4, 2 * segments[segment].length)];
+        for (long word : segments[segment]) {
+            if (word != 0) {
+                grown[find(grown, hash(Packed.high(word)), Packed.high(word))] = word;
+            }
+        }
+        segments[segment] = grown;
+    }
+
+    private static int find(long[] words, long hash, int key) {
+        int at = home(hash, words);
+        while (words[at] != 0 && Packed.high(words[at]) != key) {
+            at = (at + 1) & (words.length - 1);
+        }
+        return at;
+    }
+
+    private static long hash(int key) {
+        long mixed = key * 0x9E3779B97F4A7C15L;
+        return (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
+    }
+
+    private static int segment(long hash) {
+        return (int) (hash >>> 60);
+    }
+
+    private static int home(long hash, long[] words) {
+        return (int) (hash >>> 32) & (words.length - 1);
+    }
+}
