@@ -121,7 +121,7 @@ public final class Polygons {
      */
     public Polygons piece(Box box, double aheadSeconds) {
         List<Box> boxes = reachable(box, aheadSeconds);
-        if (boxes.get(0).contains(bounds())) {
+        if (!boxes.isEmpty() && boxes.get(0).contains(bounds())) {
             return this;
         }
         return new Polygons(EdgeTreeBuilder.build(edges.simplifiedFor(boxes)), poles);
@@ -165,8 +165,17 @@ public final class Polygons {
         return edges.hasEdgeIn(new Box(lonE7, box.south(), lonE7, box.north()));
     }
 
-    private static List<Box> reachable(Box box, double aheadSeconds) {
-        return box.widenedBy(Sphere.TOP_SPEED * aheadSeconds);
+    /** Returns boxes with every place that matters of those that the box's objects can reach. */
+    private List<Box> reachable(Box box, double aheadSeconds) {
+        // Only the latitudes near the polygons count. From a pole, a trip would reach every longitude.
+        double meters = Sphere.TOP_SPEED * aheadSeconds;
+        double reachE7 = Sphere.latReachE7(meters) + 1;
+        int south = (int) Math.max(box.south(), bounds().south() - reachE7);
+        int north = (int) Math.min(box.north(), bounds().north() + reachE7);
+        if (poles != 0) {
+            return box.widenedBy(meters);
+        }
+        return south > north ? List.of() : new Box(box.west(), south, box.east(), north).widenedBy(meters);
     }
 
     private static int polesOf(Box box) {

@@ -69,6 +69,15 @@ class PolygonsTest {
     }
 
     @Test
+    void aBoxThatReachesAPoleDoesNotTouchEveryPolygonAtItsLatitudes() {
+        Polygons block = Polygons.of(area(circular(6, corner -> 1_000.0)));
+        Box east = new Box(LON + 100_000, 0, LON + 200_000, Box.GLOBE.north());
+        assertThat(block.touches(east, 0)).isFalse();
+        assertThat(block.touches(east, 1)).isFalse();
+        assertThat(block.touches(east, 120)).isTrue();
+    }
+
+    @Test
     void aPieceOfAStarHasOnlyTheSpikesThatCrossItsBox() {
         Polygons star = Polygons.of(area(circular(25_000, corner -> corner % 2 == 0 ? 1_000_000.0 : 50_000.0)));
         Box box = new Box(LON + 600_000, LAT + 600_000, LON + 650_000, LAT + 650_000);
