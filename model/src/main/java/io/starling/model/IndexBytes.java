@@ -7,13 +7,13 @@ public final class IndexBytes {
 
     private IndexBytes() {}
 
-    /** One distinct set of tags and marks. */
-    public static int ofSet(int encodedBytes, int labels) {
-        return 170 + encodedBytes + 14 * labels;
+    /** Distinct sets of tags and marks, with this many in them together. */
+    public static long ofSets(int sets, long labels) {
+        return 90L * sets + 10 * labels;
     }
 
     /** Distinct tags and marks, of this length together. */
-    public static int ofLabels(int textBytes, int labels) {
-        return textBytes + 200 * labels;
+    public static long ofLabels(long textBytes, int labels) {
+        return textBytes + 70L * labels;
     }
 }

@@ -157,10 +157,6 @@ public final class Cells {
         }
     }
 
-    public int bytes() {
-        return 4 * quads.inUse() * 300;
-    }
-
     int parent(int cell) {
         return parents[cell / 4];
     }

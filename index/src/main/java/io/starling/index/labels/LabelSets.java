@@ -6,6 +6,7 @@ import io.starling.api.Fields;
 import io.starling.api.Varints;
 import io.starling.api.v1.Member;
 import io.starling.index.store.ByteStrings;
+import io.starling.model.IndexBytes;
 import io.starling.model.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -126,7 +127,8 @@ public final class LabelSets {
     }
 
     public long bytes() {
-        return tags.bytes() + sets.bytes();
+        return IndexBytes.ofLabels(tags.bytes(), tags.size())
+                + IndexBytes.ofSets(sets.size(), sets.bytes() / Integer.BYTES);
     }
 
     private int encode(int set, byte[] target, int start) {

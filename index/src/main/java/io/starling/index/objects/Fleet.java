@@ -12,9 +12,6 @@ import java.util.function.IntConsumer;
 
 /** A region's objects: applies their reports to the table, and remembers what they were before. */
 public final class Fleet {
-    /** How far back {@link #changesSince} reaches. */
-    public static final long HISTORY_MICROS = History.MICROS;
-
     private static final int BATCH = 256;
 
     /** A region with fewer objects than this stays in the cache, and is spared the batch's memory. */
@@ -94,10 +91,6 @@ public final class Fleet {
         settledPosition = history.end();
         history.onSettled(snapshot, (long) ENTRIES_PER_OBJECT * size + SPARE_ENTRIES);
         freeRetired();
-    }
-
-    public long historyBytes() {
-        return history.bytes();
     }
 
     private void flushIfFull() {

@@ -96,10 +96,6 @@ final class History {
         first = end;
     }
 
-    long bytes() {
-        return (end - first) * WORDS * Long.BYTES;
-    }
-
     private void turnPage() {
         long number = end >>> PAGE_BITS;
         long[] page = NO_PAGE;

@@ -71,10 +71,6 @@ public final class StandingQueries {
         return !fleet.box.contains(query.lonE7, query.latE7);
     }
 
-    public long cellBytes() {
-        return plans.cells.bytes();
-    }
-
     /** The polygons are null for a nearest query or a circle. */
     public int watch(Query source, @Nullable Polygons polygons, double reachMeters, boolean moves, long tag) {
         LabelFilter filter = filters.acquire(source.getFilter());

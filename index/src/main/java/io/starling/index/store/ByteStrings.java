@@ -6,9 +6,6 @@ import java.util.Arrays;
 public final class ByteStrings {
     private static final byte[] FREE = {};
 
-    /** What a string takes besides its bytes: its array's header, and its share of the tables. */
-    public static final int OVERHEAD_BYTES = 56;
-
     private final Numbers numbers = new Numbers();
     private final IntsByKey firstByHash = new IntsByKey();
     private byte[][] strings = {};
@@ -36,7 +33,7 @@ public final class ByteStrings {
         users[number] = 1;
         nextWithHash[number] = first;
         firstByHash.put(hash, number);
-        bytes += OVERHEAD_BYTES + length;
+        bytes += length;
         return number;
     }
 
@@ -60,7 +57,7 @@ public final class ByteStrings {
         } else {
             firstByHash.put(hash, nextWithHash[number]);
         }
-        bytes -= OVERHEAD_BYTES + strings[number].length;
+        bytes -= strings[number].length;
         strings[number] = FREE;
         numbers.giveBack(number);
     }
@@ -83,6 +80,7 @@ public final class ByteStrings {
         return numbers.limit();
     }
 
+    /** The length of all the strings together. */
     public long bytes() {
         return bytes;
     }

@@ -92,7 +92,7 @@ final class LabelSet {
     /** What it takes in a region, if it has about one label that no other set has. */
     int indexedBytes() {
         int shown = head(MARKS_END) - HEAD;
-        return IndexBytes.ofSet(shown, head(COUNT)) + IndexBytes.ofLabels(shown, Math.min(1, head(COUNT)));
+        return (int) (IndexBytes.ofSets(1, head(COUNT)) + IndexBytes.ofLabels(shown, Math.min(1, head(COUNT))));
     }
 
     int weight() {
