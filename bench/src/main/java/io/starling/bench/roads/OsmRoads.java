@@ -1,8 +1,10 @@
 package io.starling.bench.roads;
 
+import com.google.common.io.CountingInputStream;
 import crosby.binary.BinaryParser;
 import crosby.binary.Osmformat;
 import crosby.binary.file.BlockInputStream;
+import crosby.binary.file.FileBlock;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.BufferedInputStream;
@@ -24,14 +26,24 @@ final class OsmRoads extends BinaryParser {
     private final DoubleArrayList lats = new DoubleArrayList();
     private final List<Roads.Link> links = new ArrayList<>();
 
-    private OsmRoads() {}
+    private final CountingInputStream in;
+    private long wholeBytes;
+
+    private OsmRoads(CountingInputStream in) {
+        this.in = in;
+    }
 
     static Roads read(Path file) throws IOException {
-        OsmRoads osm = new OsmRoads();
-        try (var blocks = new BlockInputStream(new BufferedInputStream(Files.newInputStream(file)), osm)) {
+        var in = new CountingInputStream(new BufferedInputStream(Files.newInputStream(file)));
+        OsmRoads osm = new OsmRoads(in);
+        try (var blocks = new BlockInputStream(in, osm)) {
             blocks.process();
         } catch (IOException e) {
             throw new IOException("Cannot read " + file + " as an OpenStreetMap PBF file: " + e, e);
+        }
+        // The library takes an end in the middle of a block for the end of the file.
+        if (in.getCount() != osm.wholeBytes) {
+            throw new IOException(file + " is cut off after " + in.getCount() + " bytes. Download it again.");
         }
         if (osm.links.isEmpty()) {
             throw new IOException(file + " holds no roads for cars. Give an OpenStreetMap PBF extract of a city.");
@@ -44,6 +56,12 @@ final class OsmRoads extends BinaryParser {
             y[junction] = (float) projection.y(osm.lats.getDouble(junction));
         }
         return new Roads(0, projection, x, y, osm.links);
+    }
+
+    @Override
+    public void handleBlock(FileBlock block) {
+        super.handleBlock(block);
+        wholeBytes = in.getCount();
     }
 
     private static double middle(DoubleArrayList degrees) {
