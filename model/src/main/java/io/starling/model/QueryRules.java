@@ -9,7 +9,9 @@ import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Ring;
+import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Polygons;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -78,15 +80,20 @@ public final class QueryRules {
 
     /** Checks a place. The owner, such as {@code "nearest."} or nothing, goes before the field's name in an error. */
     public static void checkPlace(String owner, double lon, double lat) {
-        if (!(Math.abs(lon) <= 180)) {
+        if (!roundsToWithin(lon, 180)) {
             throw BadInput.of("%slon must be from -180 to 180, but is %s", owner, lon);
         }
-        if (!(Math.abs(lat) <= 90)) {
+        if (!roundsToWithin(lat, 90)) {
             boolean swapped = Math.abs(lat) <= 180 && Math.abs(lon) <= 90;
             throw BadInput.of(
                     "%slat must be from -90 to 90, but is %s%s",
                     owner, lat, swapped ? "; are lon and lat swapped?" : "");
         }
+    }
+
+    private static boolean roundsToWithin(double degrees, int most) {
+        return Math.abs(degrees) <= most
+                || (Math.abs(degrees) < most + 1 && Math.abs(Degrees.toE7(degrees)) == Degrees.toE7(most));
     }
 
     /** Compares sizes on the wire, which protobuf counts without encoding the text. */
@@ -154,7 +161,40 @@ public final class QueryRules {
                     throw BadInput.of("within: ring %d of polygon %d: %s", r, p, bad.getMessage());
                 }
             }
+            checkHoles(polygon, p);
         }
+    }
+
+    /** Islands that are written as holes would silently be left out. A hole that only pokes out is as tools leave it. */
+    private static void checkHoles(Polygon polygon, int number) {
+        if (polygon.getRingsCount() == 1) {
+            return;
+        }
+        Polygons outer = Polygons.of(Area.newBuilder()
+                .addPolygons(Polygon.newBuilder().addRings(polygon.getRings(0)))
+                .build());
+        for (int r = 1; r < polygon.getRingsCount(); r++) {
+            if (liesOutside(polygon.getRings(r), outer)) {
+                throw BadInput.of(
+                        "within: ring %d of polygon %d is a hole, but lies outside ring 0. Put the outer ring first, and"
+                                + " write separate parts as a MultiPolygon",
+                        r, number);
+            }
+        }
+    }
+
+    private static boolean liesOutside(Ring hole, Polygons outer) {
+        boolean anyOutside = false;
+        for (int i = 0; i < hole.getLonLatCount(); i += 2) {
+            int lon = Degrees.toE7(hole.getLonLat(i));
+            int lat = Degrees.toE7(hole.getLonLat(i + 1));
+            Polygons.Overlap corner = outer.overlap(new Box(lon, lat, lon, lat));
+            if (corner == Polygons.Overlap.ALL) {
+                return false;
+            }
+            anyOutside |= corner == Polygons.Overlap.NONE;
+        }
+        return anyOutside;
     }
 
     private static void checkRing(Ring ring) {

@@ -70,7 +70,11 @@ final class GeoJsonReader {
             switch (name) {
                 case "type" -> type = in.text();
                 case "coordinates" -> coordinates = nested();
-                case "geometry" -> new GeoObject().read();
+                case "geometry" -> {
+                    if (in.token() != JsonToken.VALUE_NULL) {
+                        new GeoObject().read();
+                    }
+                }
                 default -> {
                     in.startArray();
                     while (in.nextElement()) {
@@ -88,6 +92,9 @@ final class GeoJsonReader {
         }
 
         private void addPolygon(Object rings) {
+            if (listOf(rings).isEmpty()) {
+                return; // The other way in which tools write a feature with no shape.
+            }
             Polygon.Builder polygon = Polygon.newBuilder();
             for (Object corners : listOf(rings)) {
                 Ring.Builder ring = Ring.newBuilder();

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.regex.Pattern;
 
 /**
@@ -169,6 +170,10 @@ final class JsonInput {
             throw bad("is too large");
         }
         return number;
+    }
+
+    OptionalDouble numberOrNull() throws IOException {
+        return token() == JsonToken.VALUE_NULL ? OptionalDouble.empty() : OptionalDouble.of(number());
     }
 
     /** Also takes {@code 7.0}, as languages without integers write it. */

@@ -129,8 +129,8 @@ public final class Lines {
             case "seq" -> write.setSeq(in.whole(0, Long.MAX_VALUE));
             case "lon" -> write.setLon(in.number());
             case "lat" -> write.setLat(in.number());
-            case "speed" -> write.setSpeed(in.number());
-            case "heading" -> write.setHeading(in.number());
+            case "speed" -> in.numberOrNull().ifPresent(write::setSpeed);
+            case "heading" -> in.numberOrNull().ifPresent(write::setHeading);
             case "ttlSeconds" -> write.setTtlSeconds(in.number());
             case "fixTime" -> write.setFixTime((long) Math.floor(in.number()));
             case "tags" -> write.setTags(Tags.newBuilder().addAllValues(in.texts(Limits.TAGS)));

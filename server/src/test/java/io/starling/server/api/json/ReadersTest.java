@@ -86,7 +86,7 @@ class ReadersTest {
             {'within':{'type':'Polygon','coordinates':[[[0,0],[1,0],[0,0]]]}}      | needs 4 or more
             {'within':{'type':'Polygon','coordinates':[[[0,0],[1,0],[1,1],[0,1]]]}}| not closed
             {'within':{'type':'Polygon','filter':{}}}                              | belongs beside within
-            {'within':{'type':'Feature','geometry':null}}                          | within.geometry must be an object
+            {'within':{'type':'Feature','geometry':null}}                          | no polygon
             {'within':{'type':'FeatureCollection','features':[]}}                  | no polygon
             """)
     void aBadQueryNamesItsFieldAndCause(String json, String error) {
@@ -103,10 +103,47 @@ class ReadersTest {
                 "{'type':'Feature','id':7,'properties':{'type':'x','filter':null},'geometry':" + POLYGON + "}",
                 "{'crs':{'type':'name'},'features':[{'geometry':" + POLYGON
                         + ",'type':'Feature'}],'type':'FeatureCollection'}",
-                "{'type':'GeometryCollection','geometries':[" + POLYGON + "]}"
+                "{'type':'GeometryCollection','geometries':[" + POLYGON + "]}",
+                "{'type':'FeatureCollection','features':[{'type':'Feature','geometry':null},{'type':'Feature','geometry':"
+                        + POLYGON + "},{'type':'Feature','geometry':{'type':'Polygon','coordinates':[]}}]}"
             })
     void geoJsonIsTakenAsToolsWriteIt(String geoJson) {
         assertThat(within(geoJson)).isEqualTo(within(POLYGON));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            an island              | [[5,5],[6,5],[6,6],[5,5]]        | false
+            an island that touches | [[4,0],[6,0],[4,4],[4,0]]        | false
+            in a bay               | [[1,3],[3,3],[2,4],[1,3]]        | false
+            around the outer ring  | [[-9,-9],[9,-9],[0,19],[-9,-9]]  | false
+            inside                 | [[1,1],[3,1],[2,1.5],[1,1]]      | true
+            all on the outer ring  | [[0,0],[4,0],[2,2],[0,0]]        | true
+            poking out             | [[-0.001,1],[1,1],[1,2],[-0.001,1]] | true
+            """)
+    void aHoleMustLieInItsOuterRing(String what, String hole, boolean valid) {
+        String area = "{'type':'Polygon','coordinates':[[[0,0],[4,0],[4,4],[2,2],[0,4],[0,0]]," + hole + "]}";
+        if (valid) {
+            assertThat(within(area).getWithin().getPolygons(0).getRingsCount()).isEqualTo(2);
+        } else {
+            assertThatThrownBy(() -> within(area)).hasMessageContainingAll("ring 1 of polygon 0", "MultiPolygon");
+        }
+    }
+
+    @Test
+    void rangesAreCheckedAfterRounding() {
+        String area = "{'type':'Polygon','coordinates':[[[0,0],[%s,0],[0,-90.00000004],[0,0]]]}";
+        assertThat(within(area.formatted("180.00000000000006")).hasWithin()).isTrue();
+        assertThatThrownBy(() -> within(area.formatted("180.0000001"))).hasMessageContaining("from -180 to 180");
+        assertThatThrownBy(() -> within(area.formatted("609.4967296"))).hasMessageContaining("from -180 to 180");
+    }
+
+    @Test
+    void aNullSpeedOrHeadingIsAbsent() {
+        String update = "{'op':'update','id':'a','seq':1,'lon':1,'lat':2";
+        byte[] with = bytes(update + ",'speed':null,'heading':null}");
+        byte[] without = bytes(update + "}");
+        assertThat(Lines.parse(with, 0, with.length)).isEqualTo(Lines.parse(without, 0, without.length));
     }
 
     @Test
