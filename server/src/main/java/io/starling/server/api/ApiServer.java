@@ -6,18 +6,15 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Loops;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
@@ -38,9 +35,9 @@ public final class ApiServer implements AutoCloseable {
     private final Server server;
     private final SharedPort port;
     private final Loops loops;
-    private final ExecutorService workers;
+    private final Workers workers;
 
-    private ApiServer(Server server, SharedPort port, Loops loops, ExecutorService workers) {
+    private ApiServer(Server server, SharedPort port, Loops loops, Workers workers) {
         this.loops = loops;
         this.server = server;
         this.port = port;
@@ -75,15 +72,7 @@ public final class ApiServer implements AutoCloseable {
             long bufferBytes,
             int mostConnections)
             throws IOException {
-        // A request has one task at a time, so the limit on connections bounds the threads. An idle node has none.
-        ExecutorService workers = new ThreadPoolExecutor(
-                0,
-                Integer.MAX_VALUE,
-                10,
-                TimeUnit.SECONDS,
-                new SynchronousQueue<>(),
-                new DefaultThreadFactory("api", true),
-                new ThreadPoolExecutor.DiscardPolicy());
+        Workers workers = new Workers(threads);
         Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes);
         HttpApi http = new HttpApi(ports, access, memory, workers, metricsText);
         SharedPort port = new SharedPort(tls, mostConnections, http::install);
@@ -122,6 +111,6 @@ public final class ApiServer implements AutoCloseable {
         server.shutdownNow();
         port.hangUp();
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
-        workers.shutdown();
+        workers.close();
     }
 }

@@ -61,6 +61,24 @@ class HttpProtocolTest {
         assertAllApplied(served.raw(rawPost("/v1/write", updates(400_000))), 400_000);
     }
 
+    /** nginx sends no more of a body once the reply has begun. */
+    @Test
+    void theReplyToABodyOfKnownLengthWaitsForItsEnd() throws Exception {
+        String line = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n";
+        byte[] request = Served.rawPost("/v1/write", line.repeat(50_001)).getBytes(UTF_8);
+        try (Socket socket = served.connect()) {
+            socket.getOutputStream().write(request, 0, request.length - line.length());
+            while (cluster.acknowledged.get() < 50_000) {
+                Thread.sleep(1);
+            }
+            assertThat(socket.getInputStream().available()).isZero();
+            socket.getOutputStream().write(line.getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).lines())
+                    .filteredOn(reply -> reply.contains("applied"))
+                    .hasSize(50_001);
+        }
+    }
+
     @Test
     void aClientThatHasShutItsSideDownGetsALargeAnswerWhole() throws Exception {
         Member member = Member.newBuilder().setId("x".repeat(60)).build();

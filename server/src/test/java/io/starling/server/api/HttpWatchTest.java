@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Change;
@@ -10,11 +11,17 @@ import io.starling.api.v1.Result;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.cluster.port.QueryPort;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How frames become lines. The test plays the gateway. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -95,6 +102,45 @@ class HttpWatchTest {
                         "\"snapshot\":3", "\"entered\":[{\"id\":\"enters\"", "\"moved\":[{\"id\":\"moves\"")
                 .endsWith("\"left\":[\"leaves\"]}")
                 .doesNotContain("stays");
+    }
+
+    @Test
+    void newTagsAndMarksAreNewsOfAMemberThatStandsStill() throws Exception {
+        open(",\"changes\":true,\"moves\":true");
+        Member.Builder parked = member(1, "", 1).toBuilder().addTags("free");
+        send(reset(parked.clone().setId("a").build()), false);
+        assertThat(reader.news()).contains("\"tags\":[\"free\"]");
+        send(Change.newBuilder().addMoved(parked.setSeq(2)), false);
+        send(Change.newBuilder().addMoved(parked.clearTags().addMarks("free")), false);
+        assertThat(reader.news()).contains("\"snapshot\":3,", "\"tags\":[],\"marks\":[\"free\"]");
+        send(Change.newBuilder().addMoved(parked.addTags("van")), false);
+        assertThat(reader.news()).contains("\"tags\":[\"van\"]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Content-Length: 47\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n2f\r\n"})
+    void aLaterRequestWaitsForTheOpeningBodyUnlessThatIsKeptOpen(String framing) throws Exception {
+        open("");
+        try (Socket socket = served.connect()) {
+            socket.getOutputStream().write(("POST /v1/watch HTTP/1.1\r\n" + framing).getBytes(UTF_8));
+            String first = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                    .lines()
+                    .filter(line -> line.contains("{\"stream\""))
+                    .findFirst()
+                    .orElseThrow();
+            var later = new FutureTask<>(() ->
+                    served.post("/v1/watch/" + first.split("\"", -1)[3], "{\"op\":\"unwatch\",\"query\":\"later\"}"));
+            new Thread(later).start();
+            boolean keptOpen = framing.contains("chunked");
+            if (keptOpen) {
+                later.get();
+            } else {
+                Thread.sleep(700);
+            }
+            socket.getOutputStream().write("{\"op\":\"unwatch\",\"query\":\"opening\"}            \n".getBytes(UTF_8));
+            assertThat(cluster.watchRequests.take().getOps(0).getUnwatch()).isEqualTo(keptOpen ? "later" : "opening");
+            assertThat(cluster.watchRequests.take().getOps(0).getUnwatch()).isEqualTo(keptOpen ? "opening" : "later");
+        }
     }
 
     @Test

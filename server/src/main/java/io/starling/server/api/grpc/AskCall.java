@@ -3,7 +3,6 @@ package io.starling.server.api.grpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.Query;
@@ -15,7 +14,6 @@ import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.model.QueryRules;
-import io.starling.server.api.guard.Budget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
@@ -26,8 +24,8 @@ final class AskCall extends RepliedCall<Questions> {
 
     private final QueryPort queries;
 
-    AskCall(ServerCall<?, ByteString> call, Budget budget, QueryPort queries) {
-        super(call, budget, MOST_UNANSWERED);
+    AskCall(Start start, QueryPort queries) {
+        super(start, MOST_UNANSWERED);
         this.queries = queries;
     }
 

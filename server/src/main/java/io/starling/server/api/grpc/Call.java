@@ -9,22 +9,26 @@ import io.grpc.StatusRuntimeException;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call. Any thread may send on it; what the client has no window for waits here, and is counted. */
-abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
-    /** What gRPC itself may hold for one call. */
-    private static final int TRANSPORT_BYTES = 512 << 10;
+abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> {
+    /** What gRPC itself may hold for one call, outside the heap, before it is counted. */
+    private static final int TRANSPORT_BYTES = 64 << 10;
+
+    /** A call with less waiting goes on even when others have used up the memory. */
+    private static final int FREE_BYTES = 512 << 10;
 
     /** About what a waiting message costs beyond its bytes. */
     static final int OVERHEAD_BYTES = 64;
 
     final Budget.Account memory;
+    final Workers workers;
     private final ServerCall<?, ByteString> call;
     private final ArrayDeque<ByteString> waiting = new ArrayDeque<>();
     private volatile long waitingBytes;
@@ -32,14 +36,27 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
     private @Nullable Status lastWord;
     private volatile boolean closed;
 
-    Call(ServerCall<?, ByteString> call, Budget budget) {
-        this.call = call;
-        this.memory = budget.open();
+    /** Of the message that filled the transport, until there is room again. */
+    private long stalledBytes;
+
+    private int deferredMessages;
+    private boolean halfClosed;
+
+    /** What every call is made from. */
+    record Start(ServerCall<?, ByteString> call, Metadata headers, Budget budget, Workers workers) {}
+
+    Call(Start start) {
+        call = start.call;
+        memory = start.budget.open();
+        workers = start.workers;
         call.setOnReadyThreshold(TRANSPORT_BYTES);
     }
 
-    /** Handles one message from the client. {@link BadInput} fails the call. */
+    /** Handles one message from the client, on a worker if it is large. {@link BadInput} fails the call. */
     abstract void take(T message);
+
+    /** Called on the event loop once the client's last message has been taken. */
+    void tookAll() {}
 
     /** Called without a lock after waiting messages have left. */
     void drained() {}
@@ -77,13 +94,13 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
             call.sendHeaders(new Metadata());
         }
         if (waiting.isEmpty() && call.isReady()) {
-            call.sendMessage(message);
+            transmit(message);
             return;
         }
         waiting.add(ByteString.copyFrom(message.asReadOnlyByteBuffer()));
         long bytes = message.size() + (long) OVERHEAD_BYTES;
         waitingBytes += bytes;
-        if (!memory.add(bytes) && waitingBytes > TRANSPORT_BYTES) {
+        if (!memory.add(bytes) && waitingBytes > FREE_BYTES) {
             fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
         }
     }
@@ -118,9 +135,39 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
     }
 
     @Override
-    public final void onMessage(Supplier<T> message) {
-        if (!closed) {
-            checked(() -> take(message.get()));
+    public final void onMessage(Guarded.Incoming<T> incoming) {
+        Runnable taking = () -> {
+            if (!closed) {
+                checked(() -> take(incoming.message().get()));
+            }
+        };
+        int bytes = incoming.deferredBytes();
+        if (bytes == 0) {
+            taking.run();
+        } else if (!memory.take(bytes)) {
+            fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
+        } else {
+            // The next message comes only when this one's taking has asked for it, so they stay in order.
+            deferredMessages++;
+            workers.execute(() -> {
+                workers.parse(bytes, taking);
+                memory.give(bytes);
+                connection().post(this::onDeferredTaken);
+            });
+        }
+    }
+
+    @Override
+    public final void onHalfClose() {
+        halfClosed = true;
+        if (deferredMessages == 0) {
+            tookAll();
+        }
+    }
+
+    private void onDeferredTaken() {
+        if (--deferredMessages == 0 && halfClosed) {
+            tookAll();
         }
     }
 
@@ -155,13 +202,25 @@ abstract class Call<T> extends ServerCall.Listener<Supplier<T>> {
         }
     }
 
+    private void transmit(ByteString message) {
+        call.sendMessage(message);
+        if (message.size() > TRANSPORT_BYTES) {
+            stalledBytes += message.size();
+            memory.add(message.size());
+        }
+    }
+
     private synchronized void sendWaiting() {
+        if (stalledBytes > 0 && call.isReady()) {
+            memory.give(stalledBytes);
+            stalledBytes = 0;
+        }
         while (!closed && !waiting.isEmpty() && call.isReady()) {
             ByteString message = waiting.remove();
             long bytes = message.size() + (long) OVERHEAD_BYTES;
             waitingBytes -= bytes;
             memory.give(bytes);
-            call.sendMessage(message);
+            transmit(message);
         }
         if (!closed && waiting.isEmpty() && lastWord != null) {
             closed = true;

@@ -1,26 +1,20 @@
 package io.starling.server.api.grpc;
 
-import com.google.protobuf.ByteString;
-import io.grpc.ServerCall;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
 import io.starling.cluster.port.WritePort;
-import io.starling.server.api.guard.Budget;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** An export, which asks the ledger for a part only when the client has room for it. The last part is empty. */
 final class ExportCall extends SingleCall<ExportRequest> {
     private final WritePort writes;
-    private final Executor workers;
     private final AtomicBoolean wantsPart = new AtomicBoolean();
     private volatile WritePort.@Nullable Export export;
 
-    ExportCall(ServerCall<?, ByteString> call, Budget budget, WritePort writes, Executor workers) {
-        super(call, budget);
+    ExportCall(Start start, WritePort writes) {
+        super(start);
         this.writes = writes;
-        this.workers = workers;
     }
 
     @Override

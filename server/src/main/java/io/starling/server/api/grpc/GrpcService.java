@@ -22,12 +22,11 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** The methods of {@code starling.v1.Starling}, each with the role that it needs. */
 public final class GrpcService {
@@ -40,10 +39,9 @@ public final class GrpcService {
     private final Ports ports;
     private final Authority authority;
     private final Budget memory;
-    private final Executor workers;
+    private final Workers workers;
 
-    /** @param workers for work that would hold up an event loop or an actor */
-    public GrpcService(Ports ports, Authority authority, Budget memory, Executor workers) {
+    public GrpcService(Ports ports, Authority authority, Budget memory, Workers workers) {
         this.ports = ports;
         this.authority = authority;
         this.memory = memory;
@@ -63,25 +61,17 @@ public final class GrpcService {
         return ServerServiceDefinition.builder(StarlingGrpc.SERVICE_NAME)
                 .addMethod(method(
                         StarlingGrpc.getWriteMethod(),
-                        WriteCall::read,
+                        // Writes stay on the event loop, which answers for their time.
+                        new Guarded<>(StarlingGrpc.getWriteMethod(), WriteCall::read, false),
                         Role.WRITE,
-                        (call, headers) -> new WriteCall(call, memory, ports.writes(), rolesOf(headers), headers)))
+                        start -> new WriteCall(start, ports.writes(), rolesOf(start.headers()))))
                 .addMethod(method(
-                        StarlingGrpc.getQueryMethod(),
-                        Role.READ,
-                        (call, headers) -> new QueryCall(call, memory, ports.queries(), workers)))
+                        StarlingGrpc.getQueryMethod(), Role.READ, start -> new QueryCall(start, ports.queries())))
+                .addMethod(method(StarlingGrpc.getAskMethod(), Role.READ, start -> new AskCall(start, ports.queries())))
                 .addMethod(method(
-                        StarlingGrpc.getAskMethod(),
-                        Role.READ,
-                        (call, headers) -> new AskCall(call, memory, ports.queries())))
+                        StarlingGrpc.getWatchMethod(), Role.READ, start -> new WatchCall(start).open(ports.queries())))
                 .addMethod(method(
-                        StarlingGrpc.getWatchMethod(),
-                        Role.READ,
-                        (call, headers) -> new WatchCall(call, memory).open(ports.queries())))
-                .addMethod(method(
-                        StarlingGrpc.getExportMethod(),
-                        Role.ADMIN,
-                        (call, headers) -> new ExportCall(call, memory, ports.writes(), workers)))
+                        StarlingGrpc.getExportMethod(), Role.ADMIN, start -> new ExportCall(start, ports.writes())))
                 .addMethod(unary(StarlingGrpc.getGetMethod(), Role.READ, this::get))
                 .addMethod(unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status))
                 .addMethod(unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain))
@@ -110,9 +100,9 @@ public final class GrpcService {
         call.finish();
     }
 
-    private <T> ServerMethodDefinition<Supplier<T>, ByteString> unary(
+    private <T> ServerMethodDefinition<Guarded.Incoming<T>, ByteString> unary(
             MethodDescriptor<T, ?> method, Role role, BiConsumer<T, Call<?>> answerer) {
-        return method(method, role, (call, headers) -> new SingleCall<>(call, memory) {
+        return method(method, role, start -> new SingleCall<>(start) {
             @Override
             void answer(T request) {
                 answerer.accept(request, this);
@@ -120,20 +110,16 @@ public final class GrpcService {
         });
     }
 
-    private <T> ServerMethodDefinition<Supplier<T>, ByteString> method(
-            MethodDescriptor<T, ?> method, Role role, BiFunction<ServerCall<?, ByteString>, Metadata, Call<T>> start) {
-        return method(method, method::parseRequest, role, start);
+    private <T> ServerMethodDefinition<Guarded.Incoming<T>, ByteString> method(
+            MethodDescriptor<T, ?> method, Role role, Function<Call.Start, Call<T>> maker) {
+        return method(method, new Guarded<>(method, method::parseRequest, true), role, maker);
     }
 
-    private <T> ServerMethodDefinition<Supplier<T>, ByteString> method(
-            MethodDescriptor<?, ?> method,
-            Guarded.Reader<T> reader,
-            Role role,
-            BiFunction<ServerCall<?, ByteString>, Metadata, Call<T>> start) {
+    private <T> ServerMethodDefinition<Guarded.Incoming<T>, ByteString> method(
+            MethodDescriptor<?, ?> method, Guarded<T> parser, Role role, Function<Call.Start, Call<T>> maker) {
         // The type does not show on the wire. gRPC keeps a single request back until the client's side closes, where
         // nothing would count its bytes, so every method is served as a stream.
-        MethodDescriptor<Supplier<T>, ByteString> encoded = method.toBuilder(
-                        new Guarded<>(method, reader), new Encoded())
+        MethodDescriptor<Guarded.Incoming<T>, ByteString> encoded = method.toBuilder(parser, new Encoded())
                 .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
                 .build();
         return ServerMethodDefinition.create(encoded, (call, headers) -> {
@@ -144,7 +130,7 @@ public final class GrpcService {
             }
             Call<T> started;
             try {
-                started = start.apply(call, headers);
+                started = maker.apply(new Call.Start(call, headers, memory, workers));
             } catch (BadInput bad) {
                 return refuse(call, Status.INVALID_ARGUMENT.withDescription(bad.getMessage()));
             }

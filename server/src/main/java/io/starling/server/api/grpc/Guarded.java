@@ -19,10 +19,14 @@ import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
- * Parses a request into a supplier that gives it or throws {@link BadInput}, so that the caller hears the cause. Two
- * bytes on the wire can become a hundred on the heap, so the entries of a large message are counted first.
+ * Parses a request so that its caller hears the cause of a failure. Two bytes on the wire can become a hundred on the
+ * heap, so the entries of a large message are counted first.
  */
-final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
+final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T>> {
+    /** The most that is parsed, checked and prepared on the event loop, which takes about a millisecond. */
+    private static final int SMALL_BYTES = 64 << 10;
+
+    private final boolean mayDefer;
     private final Reader<T> reader;
     private final Descriptor type;
 
@@ -30,7 +34,16 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
         T read(InputStream stream) throws IOException;
     }
 
-    Guarded(MethodDescriptor<?, ?> method, Reader<T> reader) {
+    /**
+     * A request, which gives its message or throws {@link BadInput}.
+     *
+     * @param deferredBytes its size if it is yet to be parsed, which is work for a worker; else 0
+     */
+    record Incoming<T>(Supplier<T> message, int deferredBytes) {}
+
+    /** @param mayDefer whether a large message is left unparsed */
+    Guarded(MethodDescriptor<?, ?> method, Reader<T> reader, boolean mayDefer) {
+        this.mayDefer = mayDefer;
         this.reader = reader;
         Object prototype =
                 ((MethodDescriptor.PrototypeMarshaller<?>) method.getRequestMarshaller()).getMessagePrototype();
@@ -38,36 +51,51 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
     }
 
     @Override
-    public InputStream stream(Supplier<T> message) {
+    public InputStream stream(Incoming<T> message) {
         throw new UnsupportedOperationException("A server sends no requests");
     }
 
     @Override
-    public Supplier<T> parse(InputStream stream) {
+    public Incoming<T> parse(InputStream stream) {
         try {
-            InputStream checked = stream;
             // A compressed message does not know its length, and says that one byte is available.
-            if (stream.available() < 2 || stream.available() > 2 * Limits.MESSAGE_ENTRIES) {
-                byte[] bytes = stream.readAllBytes();
-                if (entries(CodedInputStream.newInstance(bytes), type) > Limits.MESSAGE_ENTRIES) {
-                    return failing("the message is over the limit of " + Limits.MESSAGE_ENTRIES
-                            + " strings and nested messages; send it as several");
-                }
-                checked = new ByteArrayInputStream(bytes);
+            int length = stream.available();
+            if (length > 1 && length <= (mayDefer ? SMALL_BYTES : 2 * Limits.MESSAGE_ENTRIES)) {
+                T message = reader.read(stream);
+                return new Incoming<>(() -> message, 0);
             }
-            T message = reader.read(checked);
-            return () -> message;
+            byte[] bytes = stream.readAllBytes();
+            return new Incoming<>(
+                    () -> countAndParse(bytes), mayDefer && bytes.length > SMALL_BYTES ? bytes.length : 0);
         } catch (IOException | Cursor.Broken | StatusRuntimeException broken) {
-            if (broken instanceof StatusRuntimeException tooLarge
-                    && tooLarge.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
-                // The size of a compressed message shows only while it is read.
-                return () -> {
-                    throw tooLarge;
-                };
-            }
-            Throwable cause = broken.getCause() == null ? broken : broken.getCause();
-            return failing("the message is no valid " + type.getName() + ": " + cause.getMessage());
+            RuntimeException failure = failure(broken);
+            return new Incoming<>(
+                    () -> {
+                        throw failure;
+                    },
+                    0);
         }
+    }
+
+    private T countAndParse(byte[] bytes) {
+        try {
+            if (entries(CodedInputStream.newInstance(bytes), type) > Limits.MESSAGE_ENTRIES) {
+                throw new BadInput("the message is over the limit of " + Limits.MESSAGE_ENTRIES
+                        + " strings and nested messages; send it as several");
+            }
+            return reader.read(new ByteArrayInputStream(bytes));
+        } catch (IOException | Cursor.Broken | StatusRuntimeException broken) {
+            throw failure(broken);
+        }
+    }
+
+    private RuntimeException failure(Exception broken) {
+        if (broken instanceof StatusRuntimeException tooLarge
+                && tooLarge.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+            return tooLarge; // The size of a compressed message shows only while it is read.
+        }
+        Throwable cause = broken.getCause() == null ? broken : broken.getCause();
+        return new BadInput("the message is no valid " + type.getName() + ": " + cause.getMessage());
     }
 
     /** No public message can contain itself, which bounds the depth. */
@@ -90,11 +118,5 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Supplier<T>> {
             }
         }
         return entries;
-    }
-
-    private Supplier<T> failing(String error) {
-        return () -> {
-            throw new BadInput(error);
-        };
     }
 }

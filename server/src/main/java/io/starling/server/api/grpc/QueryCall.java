@@ -1,13 +1,10 @@
 package io.starling.server.api.grpc;
 
-import com.google.protobuf.ByteString;
-import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.model.QueryRules;
-import io.starling.server.api.guard.Budget;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class QueryCall extends SingleCall<Query> {
 
     private final QueryPort queries;
-    private final Executor workers;
     private final AtomicReference<@Nullable Answers> paused = new AtomicReference<>();
 
-    QueryCall(ServerCall<?, ByteString> call, Budget budget, QueryPort queries, Executor workers) {
-        super(call, budget);
+    QueryCall(Start start, QueryPort queries) {
+        super(start);
         this.queries = queries;
-        this.workers = workers;
     }
 
     @Override

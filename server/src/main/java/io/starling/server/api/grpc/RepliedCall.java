@@ -1,8 +1,6 @@
 package io.starling.server.api.grpc;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ServerCall;
-import io.starling.server.api.guard.Budget;
 import java.util.function.Consumer;
 
 /** A stream whose requests each get a reply. It stops reading while too many wait for theirs, or too many replies wait. */
@@ -24,8 +22,8 @@ abstract class RepliedCall<T> extends Call<T> {
     private boolean paused;
     private boolean halfClosed;
 
-    RepliedCall(ServerCall<?, ByteString> call, Budget budget, int mostUnanswered) {
-        super(call, budget);
+    RepliedCall(Start start, int mostUnanswered) {
+        super(start);
         this.mostUnanswered = mostUnanswered;
     }
 
@@ -60,7 +58,7 @@ abstract class RepliedCall<T> extends Call<T> {
     @Override
     final void drained() {
         if (resumes()) {
-            connection().eventLoop().execute(this::resume);
+            connection().post(this::resume);
         }
     }
 
@@ -74,7 +72,7 @@ abstract class RepliedCall<T> extends Call<T> {
     }
 
     @Override
-    public final synchronized void onHalfClose() {
+    final synchronized void tookAll() {
         halfClosed = true;
         finishIfAnswered();
     }

@@ -1,17 +1,14 @@
 package io.starling.server.api.grpc;
 
-import com.google.protobuf.ByteString;
-import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.starling.model.BadInput;
-import io.starling.server.api.guard.Budget;
 
 /** A call in which the client sends one message. */
 abstract class SingleCall<T> extends Call<T> {
     private boolean asked;
 
-    SingleCall(ServerCall<?, ByteString> call, Budget budget) {
-        super(call, budget);
+    SingleCall(Start start) {
+        super(start);
     }
 
     /** Starts on the answer. {@link BadInput} fails the call. */
@@ -28,7 +25,7 @@ abstract class SingleCall<T> extends Call<T> {
     }
 
     @Override
-    public final void onHalfClose() {
+    final void tookAll() {
         if (!asked) {
             fail(Status.INVALID_ARGUMENT, "the call has no request");
         }

@@ -1,11 +1,10 @@
 package io.starling.server.api.grpc;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
-import io.starling.server.api.guard.Budget;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A stream of standing queries. It lasts until the client cancels it, also after the client's last message. */
@@ -14,10 +13,10 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     private static final int MOST_WAITING_BYTES = 32 << 20;
 
     private QueryPort.@Nullable Stream stream;
-    private boolean paused;
+    private final AtomicBoolean paused = new AtomicBoolean();
 
-    WatchCall(ServerCall<?, ByteString> call, Budget budget) {
-        super(call, budget);
+    WatchCall(Start start) {
+        super(start);
     }
 
     WatchCall open(QueryPort queries) {
@@ -30,14 +29,13 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
         if (stream != null) {
             stream.submit(request);
         }
-        paused = true;
+        paused.set(true);
         drained();
     }
 
     @Override
     void drained() {
-        if (paused && waitingBytes() < MOST_WAITING_BYTES) {
-            paused = false;
+        if (waitingBytes() < MOST_WAITING_BYTES && paused.getAndSet(false)) {
             requestNext();
         }
     }

@@ -1,10 +1,8 @@
 package io.starling.server.api.grpc;
 
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import io.grpc.KnownLength;
 import io.grpc.Metadata;
-import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.starling.api.WriteHeaders;
@@ -15,7 +13,6 @@ import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Authority;
-import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
@@ -44,11 +41,11 @@ final class WriteCall extends RepliedCall<Writes> {
     private final Set<Role> roles;
     private final Writer writer;
 
-    WriteCall(ServerCall<?, ByteString> call, Budget budget, WritePort writes, Set<Role> roles, Metadata headers) {
-        super(call, budget, MOST_UNANSWERED);
+    WriteCall(Start start, WritePort writes, Set<Role> roles) {
+        super(start, MOST_UNANSWERED);
         this.writes = writes;
         this.roles = roles;
-        writer = new Writer(connection(), isLive(headers), patienceNanos(headers));
+        writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
     }
 
     private static boolean isLive(Metadata headers) {

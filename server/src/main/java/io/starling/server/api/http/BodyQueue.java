@@ -68,6 +68,10 @@ final class BodyQueue implements Backlog {
         chunks.add(new Chunk(piece, arrival));
     }
 
+    synchronized boolean isEmpty() {
+        return chunks.isEmpty();
+    }
+
     synchronized boolean isFull() {
         return full;
     }
@@ -81,7 +85,7 @@ final class BodyQueue implements Backlog {
             takenLive += isLive(chunk.arrival) ? 1 : 0;
             if (full && bytes < roomBytes) {
                 full = false;
-                connection.eventLoop().execute(onRoom);
+                connection.post(onRoom);
             }
         }
         return chunk;

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
@@ -36,18 +37,19 @@ final class Exchange {
     final HttpRequest request;
     final Response response;
     final Budget.Account memory;
+    final Workers workers;
 
-    private final Executor workers;
     private final Executor lane;
     private final @Nullable Writer writer;
     private final BodyQueue chunks;
     private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
+    private volatile Runnable onRoom = () -> run(() -> {});
     private @Nullable Body body;
     private boolean sent;
     private boolean received;
 
     /** @param changed runs on the event loop when the response has left, or there is room for more of the body */
-    Exchange(Connection channel, HttpRequest request, Budget budget, Executor workers, Runnable changed) {
+    Exchange(Connection channel, HttpRequest request, Budget budget, Workers workers, Runnable changed) {
         this.channel = channel;
         this.request = request;
         this.workers = workers;
@@ -55,7 +57,7 @@ final class Exchange {
         writer = WriteBody.writerOf(channel, request);
         chunks = new BodyQueue(channel, writer, memory, changed);
         lane = MoreExecutors.newSequentialExecutor(workers);
-        response = new Response(channel, request, () -> {
+        response = new Response(channel, request, memory, () -> onRoom.run(), () -> {
             sent = true;
             changed.run();
         });
@@ -69,9 +71,18 @@ final class Exchange {
         });
     }
 
-    /** A second lane, for a response that may wait for the client while the body is still being read. */
-    Executor newLane() {
-        return MoreExecutors.newSequentialExecutor(workers);
+    /** Runs on the event loop when the response has room again. By default the body hears of that, as a lull. */
+    void whenRoom(Runnable task) {
+        onRoom = task;
+    }
+
+    /** Parses an input on the lane, unless the client has gone by the time that a large one has its turn. */
+    void parse(long bytes, Runnable parsing) {
+        workers.parse(bytes, () -> {
+            if (!over.isDone()) {
+                parsing.run();
+            }
+        });
     }
 
     /** Runs when the response has left or the client has gone. */
@@ -83,6 +94,10 @@ final class Exchange {
     void read(Body reader) {
         body = reader;
         response.inviteBody();
+    }
+
+    boolean hasUnreadBody() {
+        return !chunks.isEmpty();
     }
 
     /** A reply that is used on the lane, or that gives status 503. */
@@ -177,11 +192,6 @@ final class Exchange {
         run(() -> {});
     }
 
-    void onWritable() {
-        response.wake();
-        run(() -> {});
-    }
-
     /** What waits behind a response that its client does not read is late by the client's own doing. */
     void onUnwritable() {
         if (writer != null && received) {
@@ -206,7 +216,6 @@ final class Exchange {
             writer.close();
         }
         chunks.abandon();
-        response.wake();
         memory.close();
         over.complete(null);
     }

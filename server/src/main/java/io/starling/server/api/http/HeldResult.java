@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One standing query's {@link ReadyMembers}, and how they differ from what its reader was last told. */
 final class HeldResult {
+    private static final int QUERY_BYTES = 500;
+
+    /** What a member costs beyond its own bytes. */
+    private static final int MEMBER_BYTES = 120;
+
     /**
      * What the reader asked for.
      *
      * @param ranked a nearest query
      * @param measured a query with a centre
-     * @param moves whether a new position is news
+     * @param moves whether a new position, tag or mark is news
      * @param changes whether lines after the first hold only the news
      */
     record Wishes(
@@ -41,6 +46,7 @@ final class HeldResult {
     /** By id, because a reset may give an object another key. */
     private Map<String, Touched> touched = new LinkedHashMap<>();
 
+    private long memberBytes;
     private boolean told;
     private long snapshot;
     private boolean stale;
@@ -49,8 +55,9 @@ final class HeldResult {
         this.wishes = wishes;
     }
 
-    int size() {
-        return byKey.size();
+    /** About what the heap holds for it. */
+    long bytes() {
+        return QUERY_BYTES + memberBytes;
     }
 
     /** Applies the change at which the reader was opened. */
@@ -95,7 +102,7 @@ final class HeldResult {
             } else if (object.told == null) {
                 entered.add(object.now);
             } else if (wishes.moves()
-                    && !ReadyMembers.fieldsOf(object.told).samePlace(ReadyMembers.fieldsOf(object.now))) {
+                    && !ReadyMembers.fieldsOf(object.told).samePlaceAndLabels(ReadyMembers.fieldsOf(object.now))) {
                 moved.add(object.now);
             }
         });
@@ -134,8 +141,13 @@ final class HeldResult {
     }
 
     private void touch(byte[] which, byte @Nullable [] before, byte @Nullable [] after) {
+        memberBytes += bytesOf(after) - bytesOf(before);
         if (told) {
             touched.computeIfAbsent(ReadyMembers.fieldsOf(which).id(), id -> new Touched(before)).now = after;
         }
+    }
+
+    private static int bytesOf(byte @Nullable [] member) {
+        return member == null ? 0 : MEMBER_BYTES + member.length;
     }
 }

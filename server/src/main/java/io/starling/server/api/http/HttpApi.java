@@ -2,7 +2,6 @@ package io.starling.server.api.http;
 
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -11,18 +10,17 @@ import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Sets a connection up for HTTP/1.1. */
 public final class HttpApi {
     private final Routes routes;
     private final Budget memory;
-    private final Executor workers;
+    private final Workers workers;
 
-    /** The workers must run every task at once, because one may wait for a slow client. */
-    public HttpApi(Ports ports, Authority authority, Budget memory, Executor workers, Supplier<String> metricsText) {
+    public HttpApi(Ports ports, Authority authority, Budget memory, Workers workers, Supplier<String> metricsText) {
         this.routes = new Routes(ports, authority, metricsText);
         this.memory = memory;
         this.workers = workers;
@@ -31,9 +29,6 @@ public final class HttpApi {
     public void install(ChannelPipeline pipeline) {
         // A client may shut its side down after the request, and still wait for the answer.
         pipeline.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        pipeline.channel()
-                .config()
-                .setWriteBufferWaterMark(new WriteBufferWaterMark(LineOutput.PIECE_BYTES, 2 * LineOutput.PIECE_BYTES));
         pipeline.addLast(
                 new IdleStateHandler(0, 0, Limits.IDLE_SECONDS),
                 new HttpRequestDecoder(new HttpDecoderConfig()

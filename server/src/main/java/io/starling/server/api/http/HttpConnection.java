@@ -12,9 +12,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Connection channel;
     private final Routes routes;
     private final Budget budget;
-    private final Executor workers;
+    private final Workers workers;
 
     /** What was read of later requests. Reading stops while it holds any. */
     private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
@@ -36,7 +36,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean inputEnded;
     private boolean lingering;
 
-    HttpConnection(Connection channel, Routes routes, Budget budget, Executor workers) {
+    HttpConnection(Connection channel, Routes routes, Budget budget, Workers workers) {
         this.channel = channel;
         this.routes = routes;
         this.budget = budget;
@@ -55,9 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (exchange != null && context.channel().isWritable()) {
-            exchange.onWritable();
-        } else if (exchange != null) {
+        if (exchange != null && !channel.isWritable()) {
             exchange.onUnwritable();
         }
     }

@@ -49,6 +49,12 @@ final class LineOutput {
         }
     }
 
+    /** Hands on the rest, and gives the generator's buffers to the next output on this thread. */
+    void close() throws IOException {
+        push();
+        json.close();
+    }
+
     /** Takes what the sink has not been given. */
     byte[] rest() throws IOException {
         json.flush();

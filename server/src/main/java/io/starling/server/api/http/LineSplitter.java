@@ -44,7 +44,12 @@ final class LineSplitter {
         skipping = false;
     }
 
-    private static int lineEnd(byte[] bytes, int from) {
+    /** The bytes of the line that has begun. */
+    int begunBytes() {
+        return partialLength;
+    }
+
+    static int lineEnd(byte[] bytes, int from) {
         for (int i = from; i < bytes.length; i++) {
             if (bytes[i] == '\n') {
                 return i;

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.starling.server.api.guard.Budget;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.ClosedChannelException;
@@ -24,7 +25,11 @@ final class Response {
     static final String JSON = "application/json";
     static final String JSON_LINES = "application/x-ndjson";
 
+    private static final int MOST_UNSENT_BYTES = 2 * LineOutput.PIECE_BYTES;
+
     private final Channel channel;
+    private final Budget.Account memory;
+    private final Runnable onRoom;
     private final HttpRequest request;
     private final Runnable sent;
     private final HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
@@ -33,9 +38,19 @@ final class Response {
     private volatile boolean ended;
     private boolean awaitsContinue;
     private long withheldBytes;
+    private long unsentBytes;
+    private boolean withinBudget = true;
+    private boolean roomAwaited;
 
-    /** @param sent runs on the event loop once the last byte has left */
-    Response(Channel channel, HttpRequest request, Runnable sent) {
+    /**
+     * Both callbacks run on the event loop.
+     *
+     * @param onRoom runs when there is room again after {@link #hasRoom} has said no
+     * @param sent runs once the last byte has left
+     */
+    Response(Channel channel, HttpRequest request, Budget.Account memory, Runnable onRoom, Runnable sent) {
+        this.memory = memory;
+        this.onRoom = onRoom;
         this.channel = channel;
         this.request = request;
         this.sent = sent;
@@ -86,17 +101,22 @@ final class Response {
         return ended;
     }
 
-    boolean hasRoom() {
-        return channel.isWritable();
+    /** When the node is short of memory, there is room for one piece at a time. */
+    synchronized boolean hasRoom() {
+        boolean room = unsentBytes < (withinBudget ? MOST_UNSENT_BYTES : 1);
+        roomAwaited |= !room;
+        return room;
     }
 
-    /** Sends a piece, and first waits for a slow client. Only a worker may call it. */
+    /** Sends a piece. A worker first waits for a slow client, so the event loop should have little to send. */
     void send(byte[] piece) throws IOException {
-        awaitRoom();
+        if (!channel.eventLoop().inEventLoop()) {
+            awaitRoom();
+        }
         sendNow(piece);
     }
 
-    /** For a caller that must never wait. Netty may take back the room that {@link #hasRoom} has just reported. */
+    /** For a caller that must never wait. */
     void sendNow(byte[] piece) {
         if (isBodiless()) {
             withheldBytes += piece.length;
@@ -107,7 +127,9 @@ final class Response {
             HttpUtil.setTransferEncodingChunked(head, chunked);
             sendHead(chunked);
         }
-        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)));
+        onQueued(piece.length);
+        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)))
+                .addListener(unused -> onLeft(piece.length));
     }
 
     /** Sends the last piece without waiting. The connection's next request waits for it instead. */
@@ -117,27 +139,43 @@ final class Response {
             HttpUtil.setContentLength(head, withheldBytes + piece.length);
             sendHead(true);
         }
+        onQueued(piece.length);
         channel.writeAndFlush(new DefaultLastHttpContent(
                         isBodiless() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(piece)))
                 .addListener(unused -> sent.run());
     }
 
-    /** Called when the channel has room again, or has closed. */
-    synchronized void wake() {
-        notifyAll();
+    /** Until the kernel takes them, the bytes lie outside the heap. */
+    private synchronized void onQueued(int bytes) {
+        unsentBytes += bytes;
+        withinBudget = memory.add(bytes);
+    }
+
+    /** Also called for a piece that failed, so nobody waits on a closed channel. */
+    private void onLeft(int bytes) {
+        memory.give(bytes);
+        synchronized (this) {
+            unsentBytes -= bytes;
+            if (!roomAwaited || !hasRoom()) {
+                return;
+            }
+            roomAwaited = false;
+            notifyAll();
+        }
+        onRoom.run();
     }
 
     private synchronized void awaitRoom() throws IOException {
-        while (!channel.isWritable()) {
-            if (!channel.isActive()) {
-                throw new ClosedChannelException();
-            }
+        while (!hasRoom()) {
             try {
                 wait();
             } catch (InterruptedException interrupted) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();
             }
+        }
+        if (!channel.isActive()) {
+            throw new ClosedChannelException();
         }
     }
 

@@ -45,8 +45,8 @@ final class Routes {
     private final Authority authority;
     private final Supplier<String> metricsText;
     private final Map<String, WatchStream> streams = new ConcurrentHashMap<>();
-    private final Budget spool =
-            new Budget("unread replies on disk; read the reply while you send", Limits.SPOOLED_BYTES);
+    private final Budget spool = new Budget(
+            "unread replies on disk; send less at a time, or in chunks while you read the reply", Limits.SPOOLED_BYTES);
 
     Routes(Ports ports, Authority authority, Supplier<String> metricsText) {
         this.ports = ports;
@@ -155,7 +155,7 @@ final class Routes {
             streams.remove(stream.id);
             stream.close();
         });
-        exchange.read(new WatchBody(exchange, stream, lines -> {}));
+        exchange.read(WatchBody.opening(exchange, stream));
         stream.start();
     }
 
@@ -166,14 +166,7 @@ final class Routes {
                     HttpResponseStatus.NOT_FOUND,
                     "this node has no such stream; post to the node that opened it, or open a new one at /v1/watch");
         }
-        exchange.read(new WatchBody(
-                exchange,
-                stream,
-                lines -> exchange.answer(output -> {
-                    output.json.writeStartObject();
-                    output.json.writeNumberField("lines", lines);
-                    output.results.endLine();
-                })));
+        exchange.read(WatchBody.later(exchange, stream));
     }
 
     private void object(Exchange exchange, String encodedId) {

@@ -24,15 +24,25 @@ final class Spool {
     private long readAt;
     private long writeAt;
     private boolean overBudget;
+    private boolean held;
 
     Spool(Response response, Budget budget) {
         this.response = response;
         this.disk = budget.open();
     }
 
+    /** While it is held, all goes to the file. */
+    void setHeld(boolean held) {
+        this.held = held;
+    }
+
+    boolean isHeld() {
+        return held;
+    }
+
     void add(byte[] piece) throws IOException {
         pump();
-        if (isEmpty() && response.hasRoom()) {
+        if (isEmpty() && hasRoom()) {
             response.sendNow(piece);
             return;
         }
@@ -56,7 +66,7 @@ final class Spool {
 
     /** Sends as much of the file as the socket has room for. */
     void pump() throws IOException {
-        while (file != null && !isEmpty() && response.hasRoom()) {
+        while (file != null && !isEmpty() && hasRoom()) {
             ByteBuffer piece = ByteBuffer.allocate((int) Math.min(LineOutput.PIECE_BYTES, writeAt - readAt));
             while (piece.hasRemaining()) {
                 if (file.read(piece, readAt + piece.position()) < 0) {
@@ -72,6 +82,10 @@ final class Spool {
                 writeAt = 0;
             }
         }
+    }
+
+    private boolean hasRoom() {
+        return !held && response.hasRoom();
     }
 
     boolean isEmpty() {

@@ -1,44 +1,98 @@
 package io.starling.server.api.http;
 
+import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
 import io.starling.server.api.json.Line;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
-/** Passes a body's lines to a stream, whether the request opened the stream or came later. */
+/** Passes a body's lines to a stream. Those of a later request wait for the opening body's. */
 final class WatchBody implements Body {
+    /** A chunked opening body that brings less than this in a period is being kept open, and holds nobody up. */
+    private static final int TRICKLE_BYTES = 16 << 10;
+
+    private static final int TRICKLE_MS = 500;
+
+    private final Exchange exchange;
     private final WatchStream stream;
-    private final Exchange.Use<Long> taken;
+    private final boolean opening;
     private final LineSplitter splitter;
     private final List<Line> lines = new ArrayList<>();
     private long count;
+    private long recentBytes;
 
-    /** @param taken gets the number of lines once the stream has them all */
-    WatchBody(Exchange exchange, WatchStream stream, Exchange.Use<Long> taken) {
+    private WatchBody(Exchange exchange, WatchStream stream, boolean opening) {
+        this.exchange = exchange;
         this.stream = stream;
-        this.taken = taken;
+        this.opening = opening;
         splitter = new LineSplitter(Limits.MESSAGE_BYTES, exchange.memory, lines::add);
+    }
+
+    static WatchBody opening(Exchange exchange, WatchStream stream) {
+        var body = new WatchBody(exchange, stream, true);
+        if (!HttpUtil.isContentLengthSet(exchange.request)) {
+            body.awaitTrickle();
+        }
+        return body;
+    }
+
+    /** Its reply counts the lines, once the stream has them all. */
+    static WatchBody later(Exchange exchange, WatchStream stream) {
+        if (!stream.opened.isDone()) {
+            var unused = stream.opened.thenRun(() -> exchange.run(() -> {}));
+        }
+        return new WatchBody(exchange, stream, false);
+    }
+
+    @Override
+    public boolean hungry() {
+        return opening || stream.opened.isDone();
     }
 
     @Override
     public void chunk(byte[] bytes) {
-        splitter.chunk(bytes);
-        submit();
+        recentBytes += bytes.length;
+        boolean endsLine = LineSplitter.lineEnd(bytes, 0) >= 0;
+        submit(endsLine ? splitter.begunBytes() : 0, () -> splitter.chunk(bytes));
     }
 
     @Override
     public void end() throws IOException {
-        splitter.endLine();
-        submit();
-        taken.accept(count);
+        submit(splitter.begunBytes(), splitter::endLine);
+        if (opening) {
+            stream.opened.complete(null);
+            return;
+        }
+        exchange.answer(output -> {
+            output.json.writeStartObject();
+            output.json.writeNumberField("lines", count);
+            output.results.endLine();
+        });
     }
 
-    private void submit() {
-        if (!lines.isEmpty()) {
-            stream.submit(lines);
-            count += lines.size();
-            lines.clear();
-        }
+    private void submit(int bytes, Runnable splitting) {
+        exchange.parse(bytes, () -> {
+            splitting.run();
+            if (!lines.isEmpty()) {
+                stream.submit(lines);
+                count += lines.size();
+                lines.clear();
+            }
+        });
+    }
+
+    private void awaitTrickle() {
+        recentBytes = 0;
+        Exchange.Task check = () -> {
+            if (recentBytes < TRICKLE_BYTES && !exchange.hasUnreadBody()) {
+                stream.opened.complete(null);
+            } else if (!stream.opened.isDone()) {
+                awaitTrickle();
+            }
+        };
+        var unused =
+                exchange.channel.eventLoop().schedule(() -> exchange.run(check), TRICKLE_MS, TimeUnit.MILLISECONDS);
     }
 }

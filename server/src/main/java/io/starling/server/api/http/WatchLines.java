@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one stream's frames into lines. Frames that have queued up are merged, so a reader gets the newest state. */
 final class WatchLines {
-    /** About what the heap holds for a member, a query, and an operation that waits for its turn. */
-    private static final long MEMBER_BYTES = 350;
-
-    private static final long QUERY_BYTES = 500;
+    /** About what the heap holds for an operation that waits for its turn. */
     private static final long STEP_BYTES = 300;
+
+    /** A stream with results this small goes on even when others have used up the memory. */
+    private static final long FREE_BYTES = 4 << 10;
 
     /** What the reader asked for, in its order. The gateway answers only watches, and the rest wait behind them. */
     sealed interface Step {}
@@ -36,7 +36,6 @@ final class WatchLines {
     record Failed(Line.Bad line) implements Step {}
 
     final Pings pings = new Pings();
-    private final LineOutput output;
     private final Budget.Account memory;
     private final ChangeReader change = new ChangeReader();
     private final ReadyMembers ready = new ReadyMembers();
@@ -47,9 +46,15 @@ final class WatchLines {
     /** Results that are whole, and may hold news. */
     private Set<HeldResult> untold = new LinkedHashSet<>();
 
-    WatchLines(LineOutput output, Budget.Account memory) {
-        this.output = output;
+    private long heldBytes;
+
+    WatchLines(Budget.Account memory) {
         this.memory = memory;
+    }
+
+    /** Of all the results. No round of lines repeats more than that. */
+    long heldBytes() {
+        return heldBytes;
     }
 
     /** Notes a step before the gateway hears of it, from any thread. Returns false when the node has no room. */
@@ -59,8 +64,8 @@ final class WatchLines {
     }
 
     /** Writes what the frames say. Throws a {@link Refusal}, between two lines, when the results do not fit. */
-    void write(List<Frame> frames) throws IOException {
-        takeUnanswerableSteps();
+    void write(List<Frame> frames, LineOutput output) throws IOException {
+        takeUnanswerableSteps(output);
         int lastProgress = frames.size() - 1;
         while (lastProgress >= 0 && frames.get(lastProgress).progress == null) {
             lastProgress--;
@@ -68,21 +73,21 @@ final class WatchLines {
         for (int i = 0; i < frames.size(); i++) {
             Frame frame = frames.get(i);
             for (Receipt receipt : frame.receipts) {
-                onReceipt(receipt);
+                onReceipt(output, receipt);
             }
             for (Frame.Item result : frame.results) {
-                onResult(result, frame);
+                onResult(output, result, frame);
             }
             if (i == lastProgress) {
-                tellResults();
-                tellProgress(Objects.requireNonNull(frame.progress));
+                tellResults(output);
+                tellProgress(output, Objects.requireNonNull(frame.progress));
             }
         }
-        tellResults();
+        tellResults(output);
     }
 
-    private void onReceipt(Receipt receipt) throws IOException {
-        takeUnanswerableSteps();
+    private void onReceipt(LineOutput output, Receipt receipt) throws IOException {
+        takeUnanswerableSteps(output);
         if (!(nextStep() instanceof Watched watched)) {
             throw new IllegalStateException("The gateway sent a receipt for no watch");
         }
@@ -90,24 +95,26 @@ final class WatchLines {
         if (receipt.getError().isEmpty()) {
             drop(wishes.name());
             numbers.put(wishes.name(), receipt.getNumber());
-            results.put(receipt.getNumber(), new HeldResult(wishes));
-            hold(QUERY_BYTES);
+            HeldResult held = new HeldResult(wishes);
+            results.put(receipt.getNumber(), held);
+            hold(held.bytes());
             output.results.startQueryLine(wishes.name(), wishes.version());
             output.json.writeBooleanField("accepted", true);
             output.results.endLine();
         } else {
-            tellError(wishes.name(), wishes.version(), receipt.getError());
+            tellError(output, wishes.name(), wishes.version(), receipt.getError());
         }
-        takeUnanswerableSteps();
+        takeUnanswerableSteps(output);
     }
 
-    private void takeUnanswerableSteps() throws IOException {
+    private void takeUnanswerableSteps(LineOutput output) throws IOException {
         for (Step step = steps.peek(); step != null && !(step instanceof Watched); step = steps.peek()) {
             nextStep();
             if (step instanceof Dropped dropped) {
                 drop(dropped.name());
             } else if (step instanceof Failed failed) {
                 tellError(
+                        output,
                         failed.line().query(),
                         failed.line().version(),
                         failed.line().error());
@@ -125,11 +132,11 @@ final class WatchLines {
         HeldResult dropped = number == null ? null : results.remove(number);
         if (dropped != null) {
             untold.remove(dropped);
-            memory.give(QUERY_BYTES + MEMBER_BYTES * dropped.size());
+            hold(-dropped.bytes());
         }
     }
 
-    private void onResult(Frame.Item result, Frame frame) throws IOException {
+    private void onResult(LineOutput output, Frame.Item result, Frame frame) throws IOException {
         HeldResult held = results.get(result.number());
         if (held == null) {
             return; // The reader has dropped it, and the gateway had not heard yet.
@@ -139,27 +146,28 @@ final class WatchLines {
         } else if (untold.remove(held)) {
             held.tell(output.results); // It will not be whole again for a while.
         }
-        int before = held.size();
+        long before = held.bytes();
         change.open(
                 result.change().array(), result.change().from(), result.change().to());
         held.apply(change, ready, frame.snapshot, frame.stale);
-        hold(MEMBER_BYTES * (held.size() - before));
+        hold(held.bytes() - before);
     }
 
     private void hold(long bytes) {
-        if (!memory.add(bytes)) {
+        heldBytes += bytes;
+        if (!memory.add(bytes) && heldBytes > FREE_BYTES) {
             throw Refusal.unavailable(memory.refusal());
         }
     }
 
-    private void tellResults() throws IOException {
+    private void tellResults(LineOutput output) throws IOException {
         for (HeldResult held : untold) {
             held.tell(output.results);
         }
         untold = new LinkedHashSet<>();
     }
 
-    private void tellProgress(Progress progress) throws IOException {
+    private void tellProgress(LineOutput output, Progress progress) throws IOException {
         List<String> late = new ArrayList<>();
         for (int number : progress.getExceptList()) {
             HeldResult held = results.get(number);
@@ -178,7 +186,8 @@ final class WatchLines {
         output.results.endLine();
     }
 
-    private void tellError(@Nullable String name, @Nullable Long version, String error) throws IOException {
+    private static void tellError(LineOutput output, @Nullable String name, @Nullable Long version, String error)
+            throws IOException {
         output.results.startQueryLine(name, version);
         output.json.writeStringField("error", error);
         output.results.endLine();

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,8 +24,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One reader of {@code /v1/watch}, as a subscriber of the gateway. Lines are written on a lane of their own. When that
- * waits for the reader, frames queue up, and the gateway sees the backlog and merges changes instead.
+ * One reader of {@code /v1/watch}, as a subscriber of the gateway. Lines are written in rounds, one at a time and only
+ * while the reader keeps up. Otherwise frames queue up, and the gateway sees the backlog and merges changes instead.
+ *
+ * <p>A small round runs on the event loop, since with thousands of streams a change of threads costs more than it does.
  */
 final class WatchStream implements QueryPort.Subscriber {
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -32,12 +35,19 @@ final class WatchStream implements QueryPort.Subscriber {
     /** Left alone, the kernel would hold megabytes of old lines for a slow reader. */
     private static final int SOCKET_BYTES = 128 << 10;
 
+    /** The most bytes of frames and of held results with which a round is small. */
+    private static final int SMALL_BYTES = 64 << 10;
+
+    /** About what a waiting frame costs beyond its bytes. */
+    private static final int FRAME_BYTES = 48;
+
     /** Whoever knows it can steer the stream, so it cannot be guessed. */
     final String id;
 
+    /** Completes once lines from other requests no longer have to wait for the opening body's. */
+    final CompletableFuture<@Nullable Void> opened = new CompletableFuture<>();
+
     private final Exchange exchange;
-    private final Executor lane;
-    private final LineOutput output;
     private final WatchLines lines;
     private final QueryPort.Stream gateway;
     private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
@@ -48,14 +58,12 @@ final class WatchStream implements QueryPort.Subscriber {
 
     private volatile @Nullable String lastWord;
 
-    WatchStream(Exchange exchange, QueryPort queries) throws IOException {
+    WatchStream(Exchange exchange, QueryPort queries) {
         byte[] secret = new byte[18];
         RANDOM.nextBytes(secret);
         id = Base64.getUrlEncoder().encodeToString(secret);
         this.exchange = exchange;
-        lane = exchange.newLane();
-        output = new LineOutput(exchange.response::send);
-        lines = new WatchLines(output, exchange.memory);
+        lines = new WatchLines(exchange.memory);
         gateway = queries.open(this);
     }
 
@@ -63,10 +71,13 @@ final class WatchStream implements QueryPort.Subscriber {
         exchange.channel.config().setOption(ChannelOption.SO_SNDBUF, SOCKET_BYTES);
         // Asks a proxy in front not to hold lines back.
         exchange.response.type(Response.JSON_LINES).headers().set("x-accel-buffering", "no");
+        LineOutput output = new LineOutput(exchange.response::sendNow);
         output.json.writeStartObject();
         output.json.writeStringField("stream", id);
         output.results.endLine();
-        lane.execute(() -> exchange.guarded(this::write));
+        output.close();
+        exchange.whenRoom(this::schedule);
+        endRound();
     }
 
     /** Takes lines from any request. The lock keeps the steps in the order in which the gateway gets them. */
@@ -120,12 +131,19 @@ final class WatchStream implements QueryPort.Subscriber {
 
     void close() {
         gateway.close();
+        opened.complete(null);
     }
 
     @Override
     public void frame(ByteString frame) {
-        backlogBytes.addAndGet(frame.size());
+        if (lastWord != null) {
+            return;
+        }
+        boolean fits = exchange.memory.add((long) frame.size() + FRAME_BYTES);
         frames.add(frame.toByteArray());
+        if (backlogBytes.getAndAdd(frame.size()) > SMALL_BYTES && !fits) {
+            lastWord = exchange.memory.refusal();
+        }
         schedule();
     }
 
@@ -147,27 +165,55 @@ final class WatchStream implements QueryPort.Subscriber {
 
     private void schedule() {
         if (!scheduled.getAndSet(true)) {
-            lane.execute(() -> exchange.guarded(this::write));
+            exchange.channel.post(this::startRound);
         }
     }
 
-    private void write() throws IOException {
-        scheduled.set(false);
+    private void startRound() {
+        if (!exchange.response.hasRoom()) {
+            scheduled.set(false); // Room is made on this thread, and schedules the next.
+            return;
+        }
         String reason = lastWord;
-        List<Frame> parsed = new ArrayList<>();
+        List<byte[]> taken = new ArrayList<>();
         long bytes = 0;
         for (byte[] frame = frames.poll(); frame != null; frame = frames.poll()) {
-            parsed.add(new Frame(frame));
+            taken.add(frame);
             bytes += frame.length;
         }
+        long takenBytes = bytes;
+        Executor writer = bytes + lines.heldBytes() <= SMALL_BYTES ? Runnable::run : exchange.workers;
+        writer.execute(() -> {
+            exchange.guarded(() -> write(taken, reason));
+            backlogBytes.addAndGet(-takenBytes);
+            exchange.memory.give(takenBytes + (long) FRAME_BYTES * taken.size());
+            if (reason == null) {
+                endRound();
+            }
+        });
+    }
+
+    private void endRound() {
+        scheduled.set(false);
+        if (!frames.isEmpty() || lastWord != null) {
+            schedule();
+        }
+    }
+
+    private void write(List<byte[]> taken, @Nullable String lastWord) throws IOException {
+        List<Frame> parsed = new ArrayList<>(taken.size());
+        for (byte[] frame : taken) {
+            parsed.add(new Frame(frame));
+        }
+        LineOutput output = new LineOutput(exchange.response::send);
+        String reason = lastWord;
         try {
-            lines.write(parsed);
+            lines.write(parsed, output);
         } catch (Refusal refusal) {
             reason = refusal.reason;
         }
         if (reason == null) {
-            output.push();
-            backlogBytes.addAndGet(-bytes);
+            output.close();
         } else {
             close();
             output.results.error(reason);

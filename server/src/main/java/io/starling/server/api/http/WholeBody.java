@@ -38,7 +38,7 @@ final class WholeBody implements Body {
     public void end() {
         byte[] whole = gathered.toByteArray();
         gathered = new ByteArrayOutputStream();
-        reader.accept(whole);
+        exchange.parse(whole.length, () -> reader.accept(whole));
     }
 
     private static void checkLength(long bytes) {

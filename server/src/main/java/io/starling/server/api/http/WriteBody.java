@@ -2,6 +2,7 @@ package io.starling.server.api.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
@@ -66,6 +67,8 @@ final class WriteBody implements Body {
         oldest = arriving;
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this::take);
         spool = new Spool(exchange.response.type(Response.JSON_LINES), disk);
+        // A proxy such as nginx has the whole body, gives its length, and sends no more once the reply has begun.
+        spool.setHeld(HttpUtil.isContentLengthSet(exchange.request));
         output = new LineOutput(spool::add);
         exchange.whenOver(spool::close);
     }
@@ -112,11 +115,15 @@ final class WriteBody implements Body {
             splitter.endLine();
         }
         ended = true;
+        spool.setHeld(false);
     }
 
     @Override
     public void lull() throws IOException {
         submit();
+        if (spool.isHeld()) {
+            return;
+        }
         spool.pump();
         if (!ended || !unanswered.isEmpty()) {
             output.push();

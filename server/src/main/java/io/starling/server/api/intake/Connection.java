@@ -7,10 +7,11 @@ import java.nio.channels.SocketChannel;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A caller's socket, which knows how long its bytes may have waited. The methods that it adds are for its loop alone.
+ * A caller's socket, which knows how long its bytes may have waited. Only its loop may call what it adds.
  *
  * <p>A backlog in it holds the intake's time back for as long as the most patient of its live writers waits. After that
  * the connection is <i>passed over</i>, and the live writes in that backlog are refused.
@@ -51,6 +52,15 @@ public final class Connection extends NioSocketChannel implements Backlog {
         }
         track(this);
         config().setAutoRead(wanted);
+    }
+
+    /** Runs a task on its loop, unless the port has closed. Any thread may call. */
+    public void post(Runnable task) {
+        try {
+            eventLoop().execute(task);
+        } catch (RejectedExecutionException closed) {
+            // The caller may be an actor, which outlives the port.
+        }
     }
 
     /** Has the loop ask this backlog after each poll, until it is empty. */

@@ -70,8 +70,11 @@ public final class MemberFields {
     }
 
     /** With look-ahead, a new speed or heading changes the distance, and so perhaps the order, in the same place. */
-    public boolean samePlace(MemberFields other) {
-        return lonE7 == other.lonE7 && latE7 == other.latE7 && meters == other.meters;
+    public boolean samePlaceAndLabels(MemberFields other) {
+        return lonE7 == other.lonE7
+                && latE7 == other.latE7
+                && meters == other.meters
+                && Arrays.equals(bytes(), labelsStart, labelsEnd, other.bytes(), other.labelsStart, other.labelsEnd);
     }
 
     /** The array that was read. */

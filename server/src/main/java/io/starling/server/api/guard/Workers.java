@@ -1,0 +1,56 @@
+package io.starling.server.api.guard;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Threads for work that would hold up an event loop or an actor. Each task starts at once, since one may wait long. */
+public final class Workers implements Executor, AutoCloseable {
+    /** Parsing and preparing this much takes some 20 ms, and several times its size on the heap. */
+    private static final int HEAVY_BYTES = 1 << 20;
+
+    // A request has one task at a time, so the limit on connections bounds the threads. An idle node has none.
+    private final ExecutorService threads = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            10,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("api", true),
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    private final Semaphore heavyTurns;
+
+    /** @param heavyAtOnce how many large inputs may be parsed at a time */
+    public Workers(int heavyAtOnce) {
+        heavyTurns = new Semaphore(heavyAtOnce, true);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        threads.execute(task);
+    }
+
+    /** Runs the parsing of an input on the calling worker. A large one waits its turn, which bounds cores and heap. */
+    public void parse(long bytes, Runnable parsing) {
+        if (bytes < HEAVY_BYTES) {
+            parsing.run();
+            return;
+        }
+        heavyTurns.acquireUninterruptibly();
+        try {
+            parsing.run();
+        } finally {
+            heavyTurns.release();
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdown();
+    }
+}
