@@ -79,16 +79,13 @@ public final class ApiServer implements AutoCloseable {
         Loops loops = new Loops(threads, ports.writes()::nanos);
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
-                .channelFactory(loops.listeners())
+                .channelFactory(loops.listeners(port::setUp))
                 .bossEventLoopGroup(loops.acceptor())
                 .workerEventLoopGroup(loops)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 // gRPC's own pool frees a chunk whenever it is empty, and would map a new one for nearly every large
                 // frame.
                 .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
-                .protocolNegotiator(port)
-                // To gRPC, an HTTP connection is one whose handshake never ends. The shared port times out silence.
-                .handshakeTimeout(Long.MAX_VALUE, TimeUnit.MILLISECONDS)
                 .directExecutor()
                 .flowControlWindow(WINDOW_BYTES)
                 .maxInboundMessageSize(Limits.MESSAGE_BYTES)

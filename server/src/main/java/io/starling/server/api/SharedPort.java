@@ -1,21 +1,16 @@
 package io.starling.server.api;
 
 import io.grpc.Attributes;
-import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiationEvent;
-import io.grpc.netty.InternalProtocolNegotiator;
-import io.grpc.netty.InternalProtocolNegotiators;
-import io.grpc.netty.InternalWriteBufferingAndExceptionHandlerUtils;
+import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.AsciiString;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.intake.Connection;
@@ -27,17 +22,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each new connection to gRPC or to HTTP/1.1, by its first bytes, and then leaves its pipeline. It plugs in where
- * gRPC negotiates a protocol, so neither side pays for a copy or a change of threads.
+ * Gives each new connection to gRPC or to HTTP/1.1, by its first bytes, and then leaves its pipeline. gRPC owns the
+ * listener, but sees only its own connections, so neither side pays for a copy, a change of threads or the other's state.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close or last write leaves nothing to do.
-final class SharedPort implements InternalProtocolNegotiator.ProtocolNegotiator {
+final class SharedPort {
     /** How the preface of HTTP/2 starts. No method of HTTP/1.1 has this name. */
     private static final int PRI = 0x50524920;
 
     private static final int SILENT_SECONDS = 30;
 
-    private final InternalProtocolNegotiator.ProtocolNegotiator grpc = InternalProtocolNegotiators.serverPlaintext();
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final @Nullable SslContext tls;
     private final int mostConnections;
@@ -49,19 +43,9 @@ final class SharedPort implements InternalProtocolNegotiator.ProtocolNegotiator 
         this.http = http;
     }
 
-    @Override
-    public AsciiString scheme() {
-        return grpc.scheme();
-    }
-
-    @Override
-    public ChannelHandler newHandler(GrpcHttp2ConnectionHandler grpcHandler) {
-        return new FirstBytes(grpcHandler);
-    }
-
-    @Override
-    public void close() {
-        grpc.close();
+    void setUp(Connection connection) {
+        connection.config().setKeepAlive(true);
+        connection.pipeline().addLast(new FirstBytes(connection));
     }
 
     void hangUp() {
@@ -69,13 +53,13 @@ final class SharedPort implements InternalProtocolNegotiator.ProtocolNegotiator 
     }
 
     private final class FirstBytes extends ByteToMessageDecoder {
-        private final GrpcHttp2ConnectionHandler grpcHandler;
+        private final Connection connection;
         private @Nullable Future<?> timeout;
         private boolean surplus;
         private boolean refused;
 
-        FirstBytes(GrpcHttp2ConnectionHandler grpcHandler) {
-            this.grpcHandler = grpcHandler;
+        FirstBytes(Connection connection) {
+            this.connection = connection;
         }
 
         @Override
@@ -96,6 +80,19 @@ final class SharedPort implements InternalProtocolNegotiator.ProtocolNegotiator 
             }
         }
 
+        /** gRPC starts with an event whose attributes reach its calls. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+            Attributes own = Attributes.newBuilder()
+                    .set(GrpcService.CONNECTION, connection)
+                    .build();
+            super.userEventTriggered(
+                    context,
+                    event instanceof ProtocolNegotiationEvent start
+                            ? InternalProtocolNegotiationEvent.withAttributes(start, own)
+                            : event);
+        }
+
         /** A port scan or a failed TLS handshake is not worth the stack trace that gRPC would log. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -103,7 +100,7 @@ final class SharedPort implements InternalProtocolNegotiator.ProtocolNegotiator 
         }
 
         @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
             if (in.readableBytes() < Integer.BYTES) {
                 return;
             }
@@ -115,14 +112,8 @@ final class SharedPort implements InternalProtocolNegotiator.ProtocolNegotiator 
             }
             ChannelPipeline pipeline = context.pipeline();
             if (isGrpc) {
-                pipeline.addAfter(context.name(), null, grpc.newHandler(grpcHandler));
-                context.fireUserEventTriggered(InternalProtocolNegotiationEvent.withAttributes(
-                        InternalProtocolNegotiationEvent.getDefault(),
-                        Attributes.newBuilder()
-                                .set(GrpcService.CONNECTION, (Connection) context.channel())
-                                .build()));
+                connection.giveToBootstrap();
             } else {
-                InternalWriteBufferingAndExceptionHandlerUtils.writeBufferingAndRemove(context.channel());
                 http.accept(pipeline);
             }
             pipeline.remove(this);

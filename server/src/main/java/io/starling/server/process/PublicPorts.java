@@ -35,7 +35,7 @@ final class PublicPorts {
         this.tls = tls == null ? null : tls.fromClients();
         Optional<Path> tokens = config.security().tokensFile();
         access = tokens.isPresent() ? Access.fromFile(tokens.get()) : Access.open();
-        apiThreads = Math.max(1, Math.min(MOST_THREADS, config.cores() / CORES_PER_THREAD));
+        apiThreads = Math.min(MOST_THREADS, Math.max(Math.min(2, config.cores()), config.cores() / CORES_PER_THREAD));
     }
 
     Meters metersOf(String actor) {

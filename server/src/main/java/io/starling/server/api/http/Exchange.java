@@ -1,6 +1,8 @@
 package io.starling.server.api.http;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.cluster.port.Reply;
@@ -178,13 +180,13 @@ final class Exchange {
 
     // The rest is for the event loop.
 
-    void onContent(byte[] bytes, boolean last) {
+    void onContent(ByteBuf bytes, boolean last) {
         received = last;
         if (response.isEnded()) {
             return;
         }
-        if (bytes.length > 0) {
-            chunks.add(bytes);
+        if (bytes.isReadable()) {
+            chunks.add(ByteBufUtil.getBytes(bytes));
         }
         if (last) {
             chunks.add(END);

@@ -41,6 +41,17 @@ final class Frame {
         }
     }
 
+    /** Whether an encoded frame has neither receipts nor results, so that the next such one supersedes it. */
+    static boolean isOnlyProgress(byte[] bytes) {
+        for (Fields field = new Fields(bytes, 0, bytes.length); field.next(); ) {
+            if (field.number() == WatchFrame.RECEIPTS_FIELD_NUMBER
+                    || field.number() == WatchFrame.RESULTS_FIELD_NUMBER) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static Item item(Fields field) {
         int number = 0;
         Bytes change = new Bytes(field.bytes(), 0, 0);

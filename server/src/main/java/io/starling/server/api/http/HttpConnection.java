@@ -1,6 +1,5 @@
 package io.starling.server.api.http;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -142,7 +141,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         if (content.decoderResult().isSuccess() || part instanceof HttpRequest) {
-            exchange.onContent(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent);
+            exchange.onContent(content.content(), content instanceof LastHttpContent);
         } else {
             refuseBody(exchange, "the body is cut off, or its chunked encoding is broken");
         }

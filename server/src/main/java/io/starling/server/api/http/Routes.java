@@ -28,9 +28,7 @@ import io.starling.server.api.json.QueryReader;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +42,7 @@ final class Routes {
     private final Ports ports;
     private final Authority authority;
     private final Supplier<String> metricsText;
-    private final Map<String, WatchStream> streams = new ConcurrentHashMap<>();
+    private final Streams streams = new Streams();
     private final Budget spool = new Budget(
             "unread replies on disk; send less at a time, or in chunks while you read the reply", Limits.SPOOLED_BYTES);
 
@@ -147,20 +145,16 @@ final class Routes {
         }));
     }
 
-    private void watch(Exchange exchange) throws IOException {
+    private void watch(Exchange exchange) {
         checkReady();
-        WatchStream stream = new WatchStream(exchange, ports.queries());
-        streams.put(stream.id, stream);
-        exchange.whenOver(() -> {
-            streams.remove(stream.id);
-            stream.close();
-        });
+        WatchStream stream = new WatchStream(exchange, ports.queries(), streams);
+        exchange.whenOver(stream::close);
         exchange.read(WatchBody.opening(exchange, stream));
-        stream.start();
+        streams.add(stream);
     }
 
     private void steer(Exchange exchange, String id) {
-        WatchStream stream = streams.get(id);
+        WatchStream stream = streams.find(id);
         if (stream == null) {
             throw new Refusal(
                     HttpResponseStatus.NOT_FOUND,

@@ -48,7 +48,7 @@ final class WatchBody implements Body {
 
     @Override
     public boolean hungry() {
-        return opening || stream.opened.isDone();
+        return stream.isStarted() && (opening || stream.opened.isDone());
     }
 
     @Override
@@ -86,7 +86,7 @@ final class WatchBody implements Body {
     private void awaitTrickle() {
         recentBytes = 0;
         Exchange.Task check = () -> {
-            if (recentBytes < TRICKLE_BYTES && !exchange.hasUnreadBody()) {
+            if (stream.isStarted() && recentBytes < TRICKLE_BYTES && !exchange.hasUnreadBody()) {
                 stream.opened.complete(null);
             } else if (!stream.opened.isDone()) {
                 awaitTrickle();

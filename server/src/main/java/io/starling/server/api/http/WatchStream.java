@@ -15,31 +15,19 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One reader of {@code /v1/watch}, as a subscriber of the gateway. Lines are written in rounds, one at a time and only
- * while the reader keeps up. Otherwise frames queue up, and the gateway sees the backlog and merges changes instead.
- *
- * <p>A small round runs on the event loop, since with thousands of streams a change of threads costs more than it does.
+ * One reader of {@code /v1/watch}, as a subscriber of the gateway. While the reader is behind, frames queue up, and the
+ * gateway sees the backlog and merges changes instead.
  */
 final class WatchStream implements QueryPort.Subscriber {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Left alone, the kernel would hold megabytes of old lines for a slow reader. */
     private static final int SOCKET_BYTES = 128 << 10;
-
-    /** The most bytes of frames and of held results with which a round is small. */
-    private static final int SMALL_BYTES = 64 << 10;
-
-    /** About what a waiting frame costs beyond its bytes. */
-    private static final int FRAME_BYTES = 48;
 
     /** Whoever knows it can steer the stream, so it cannot be guessed. */
     final String id;
@@ -49,25 +37,34 @@ final class WatchStream implements QueryPort.Subscriber {
 
     private final Exchange exchange;
     private final WatchLines lines;
-    private final QueryPort.Stream gateway;
-    private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
-    private final AtomicLong backlogBytes = new AtomicLong();
+    private final QueryPort queries;
+    private final Streams streams;
+    private final Rounds rounds;
+    private volatile QueryPort.@Nullable Stream gateway;
+    private boolean heard;
 
-    /** Set from the start, so that nothing is written before the first line. */
-    private final AtomicBoolean scheduled = new AtomicBoolean(true);
-
-    private volatile @Nullable String lastWord;
-
-    WatchStream(Exchange exchange, QueryPort queries) {
+    WatchStream(Exchange exchange, QueryPort queries, Streams streams) {
         byte[] secret = new byte[18];
         RANDOM.nextBytes(secret);
         id = Base64.getUrlEncoder().encodeToString(secret);
         this.exchange = exchange;
         lines = new WatchLines(exchange.memory);
-        gateway = queries.open(this);
+        rounds = new Rounds(exchange, lines::heldBytes, this::write);
+        this.queries = queries;
+        this.streams = streams;
     }
 
-    void start() throws IOException {
+    void startSoon() {
+        exchange.run(this::start);
+    }
+
+    /** Whether it takes lines. */
+    boolean isStarted() {
+        return gateway != null;
+    }
+
+    private void start() throws IOException {
+        gateway = queries.open(this);
         exchange.channel.config().setOption(ChannelOption.SO_SNDBUF, SOCKET_BYTES);
         // Asks a proxy in front not to hold lines back.
         exchange.response.type(Response.JSON_LINES).headers().set("x-accel-buffering", "no");
@@ -76,21 +73,20 @@ final class WatchStream implements QueryPort.Subscriber {
         output.json.writeStringField("stream", id);
         output.results.endLine();
         output.close();
-        exchange.whenRoom(this::schedule);
-        endRound();
+        rounds.start();
     }
 
     /** Takes lines from any request. The lock keeps the steps in the order in which the gateway gets them. */
     synchronized void submit(List<Line> batch) {
         WatchRequest.Builder request = WatchRequest.newBuilder();
-        for (int i = 0; i < batch.size() && lastWord == null; i++) {
+        for (int i = 0; i < batch.size() && !rounds.isEnding(); i++) {
             WatchLines.Step step = step(batch.get(i), request);
             if (step != null && !lines.expect(step)) {
                 ended(exchange.memory.refusal());
             }
         }
         if (request.getOpsCount() > 0) {
-            gateway.submit(request.build());
+            Objects.requireNonNull(gateway).submit(request.build());
         }
     }
 
@@ -130,26 +126,22 @@ final class WatchStream implements QueryPort.Subscriber {
     }
 
     void close() {
-        gateway.close();
+        streams.remove(this);
+        QueryPort.Stream open = gateway;
+        if (open != null) {
+            open.close();
+        }
         opened.complete(null);
     }
 
     @Override
     public void frame(ByteString frame) {
-        if (lastWord != null) {
-            return;
-        }
-        boolean fits = exchange.memory.add((long) frame.size() + FRAME_BYTES);
-        frames.add(frame.toByteArray());
-        if (backlogBytes.getAndAdd(frame.size()) > SMALL_BYTES && !fits) {
-            lastWord = exchange.memory.refusal();
-        }
-        schedule();
+        rounds.add(frame.toByteArray());
     }
 
     @Override
     public long backlogBytes() {
-        return backlogBytes.get();
+        return rounds.backlogBytes();
     }
 
     @Override
@@ -159,48 +151,14 @@ final class WatchStream implements QueryPort.Subscriber {
 
     @Override
     public void ended(String reason) {
-        lastWord = reason;
-        schedule();
-    }
-
-    private void schedule() {
-        if (!scheduled.getAndSet(true)) {
-            exchange.channel.post(this::startRound);
-        }
-    }
-
-    private void startRound() {
-        if (!exchange.response.hasRoom()) {
-            scheduled.set(false); // Room is made on this thread, and schedules the next.
-            return;
-        }
-        String reason = lastWord;
-        List<byte[]> taken = new ArrayList<>();
-        long bytes = 0;
-        for (byte[] frame = frames.poll(); frame != null; frame = frames.poll()) {
-            taken.add(frame);
-            bytes += frame.length;
-        }
-        long takenBytes = bytes;
-        Executor writer = bytes + lines.heldBytes() <= SMALL_BYTES ? Runnable::run : exchange.workers;
-        writer.execute(() -> {
-            exchange.guarded(() -> write(taken, reason));
-            backlogBytes.addAndGet(-takenBytes);
-            exchange.memory.give(takenBytes + (long) FRAME_BYTES * taken.size());
-            if (reason == null) {
-                endRound();
-            }
-        });
-    }
-
-    private void endRound() {
-        scheduled.set(false);
-        if (!frames.isEmpty() || lastWord != null) {
-            schedule();
-        }
+        rounds.end(reason);
     }
 
     private void write(List<byte[]> taken, @Nullable String lastWord) throws IOException {
+        if (!heard) {
+            heard = true;
+            streams.onStarted(this);
+        }
         List<Frame> parsed = new ArrayList<>(taken.size());
         for (byte[] frame : taken) {
             parsed.add(new Frame(frame));

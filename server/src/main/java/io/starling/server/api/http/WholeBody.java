@@ -21,7 +21,15 @@ final class WholeBody implements Body {
     WholeBody(Exchange exchange, Consumer<byte[]> reader) {
         this.exchange = exchange;
         this.reader = reader;
-        checkLength(HttpUtil.getContentLength(exchange.request, 0L));
+        long length = HttpUtil.getContentLength(exchange.request, 0L);
+        checkLength(length);
+        // One that cannot fit is refused before any of it is gathered.
+        if (length > FREE_BYTES) {
+            if (!exchange.memory.take(COPIES * length)) {
+                throw Refusal.unavailable(exchange.memory.refusal());
+            }
+            exchange.memory.give(COPIES * length);
+        }
     }
 
     @Override

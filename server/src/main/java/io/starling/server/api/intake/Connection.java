@@ -2,6 +2,8 @@ package io.starling.server.api.intake;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.HashSet;
@@ -54,6 +56,12 @@ public final class Connection extends NioSocketChannel implements Backlog {
         config().setAutoRead(wanted);
     }
 
+    /** Has the listener's bootstrap add its handlers now, as it would have done at the accept. */
+    public void giveToBootstrap() throws Exception {
+        ChannelHandlerContext bootstrap = parent().pipeline().lastContext();
+        ((ChannelInboundHandler) bootstrap.handler()).channelRead(bootstrap, this);
+    }
+
     /** Runs a task on its loop, unless the port has closed. Any thread may call. */
     public void post(Runnable task) {
         try {
@@ -61,6 +69,11 @@ public final class Connection extends NioSocketChannel implements Backlog {
         } catch (RejectedExecutionException closed) {
             // The caller may be an actor, which outlives the port.
         }
+    }
+
+    /** The same for a task of which there may be thousands at once. Other work does not queue behind it. */
+    public void postChore(Runnable chore) {
+        loop().addChore(chore);
     }
 
     /** Has the loop ask this backlog after each poll, until it is empty. */

@@ -1,26 +1,28 @@
 package io.starling.server.api.intake;
 
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import com.google.common.collect.Iterators;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** Accepts connections, and answers for them while they wait in the kernel or for their loop. */
 final class Listener extends NioServerSocketChannel implements Backlog {
-    /** With Netty's 16, a busy loop would take seconds over the callers of a gateway that has failed. */
-    private static final int ACCEPTS_PER_TURN = 256;
-
     private final Loop loop;
     private final KernelQueue queue;
     private final ArrayDeque<Connection> handingOver = new ArrayDeque<>();
+    private final Iterator<Loop> turns;
+    private final Consumer<Connection> setUp;
 
-    Listener(Loop loop) {
+    Listener(Loop loop, List<Loop> readers, Consumer<Connection> setUp) {
+        this.turns = Iterators.cycle(readers);
+        this.setUp = setUp;
         this.loop = loop;
         queue = new KernelQueue(loop, loop.clock.getAsLong());
-        config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
     }
 
     @Override
@@ -30,7 +32,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
     }
 
     @Override
-    protected int doReadMessages(List<Object> accepted) throws IOException {
+    protected int doReadMessages(List<Object> forBootstrap) throws IOException {
         queue.doubt();
         loop.track(this);
         long nowNanos = loop.clock.getAsLong();
@@ -41,7 +43,8 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         }
         var connection = new Connection(this, socket, queue.emptyNanos());
         handingOver.add(connection);
-        accepted.add(connection);
+        setUp.accept(connection);
+        var unused = turns.next().register(connection); // A failure closes it.
         return 1;
     }
 

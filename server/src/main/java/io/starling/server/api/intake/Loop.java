@@ -7,6 +7,7 @@ import io.netty.util.internal.PlatformDependent;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -20,11 +21,15 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Netty would run tasks for a second before it looked at the sockets again. */
     private static final long MOST_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** Chores give way to the sockets and the tasks after this long. */
+    private static final long MOST_CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     /** An answer that is younger than this is not worth a wake-up. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     final LongSupplier clock;
     private final Set<Backlog> backlogs = new LinkedHashSet<>();
+    private final Queue<Runnable> chores = PlatformDependent.newMpscQueue();
     private long turn;
     private long polledNanos;
     private volatile long handedNanos;
@@ -71,6 +76,12 @@ final class Loop extends SingleThreadIoEventLoop {
         return turn;
     }
 
+    /** Any thread may call. */
+    void addChore(Runnable chore) {
+        chores.add(chore);
+        wakeup(inEventLoop());
+    }
+
     void track(Backlog backlog) {
         backlogs.add(backlog);
     }
@@ -95,12 +106,19 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Netty lets a poll sleep only when this is false. */
     @Override
     protected boolean hasTasks() {
-        return pollWanted || super.hasTasks();
+        return pollWanted || !chores.isEmpty() || super.hasTasks();
     }
 
     @Override
     protected boolean runAllTasks(long timeoutNanos) {
-        return super.runAllTasks(Math.min(timeoutNanos, MOST_TASK_NANOS));
+        boolean ran = super.runAllTasks(Math.min(timeoutNanos, MOST_TASK_NANOS));
+        long endNanos = System.nanoTime() + MOST_CHORE_NANOS;
+        for (Runnable chore = chores.poll();
+                chore != null;
+                chore = System.nanoTime() < endNanos ? chores.poll() : null) {
+            safeExecute(chore);
+        }
+        return ran;
     }
 
     private long oldestWait(long startNanos) {

@@ -1,6 +1,8 @@
 package io.starling.server.api.intake;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -12,31 +14,43 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** The public port's event loops. Every connection that {@link #listeners} accept is a {@link Connection}. */
+/**
+ * The public port's event loops. The first only accepts, so that the kernel's queue does not overflow while the others
+ * are busy. It answers for a new connection until that one's own loop does, and so it is asked first.
+ */
 public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     private final LongSupplier clock;
     private final List<Loop> loops = new ArrayList<>();
     private final AtomicLong handedNanos;
 
+    /** @param threads how many loops share the connections */
     public Loops(int threads, LongSupplier clock) {
-        super(threads, new DefaultThreadFactory("public", true), NioIoHandler.newFactory(), clock);
+        super(threads + 1, new DefaultThreadFactory("public", true), NioIoHandler.newFactory(), clock);
         this.clock = clock;
         handedNanos = new AtomicLong(clock.getAsLong());
         forEach(loop -> loops.add((Loop) loop));
         loops.forEach(loop -> loop.execute(() -> {})); // Starts its thread.
     }
 
-    /**
-     * The loop on which to listen. It answers for a new connection until that one's own loop does, so it is asked first.
-     */
     public IoEventLoop acceptor() {
         return loops.get(0);
     }
 
-    public ChannelFactory<ServerChannel> listeners() {
-        return () -> new Listener(loops.get(0));
+    /**
+     * Makes listeners for a bootstrap that has {@link #acceptor} and this group. Their connections get their pipelines
+     * from {@code setUp}, and reach the bootstrap only through {@link Connection#giveToBootstrap}.
+     */
+    public ChannelFactory<ServerChannel> listeners(Consumer<Connection> setUp) {
+        return () -> new Listener(loops.get(0), loops.subList(1, loops.size()), setUp);
+    }
+
+    /** The bootstrap gets connections that have their loop already. */
+    @Override
+    public ChannelFuture register(Channel channel) {
+        return channel.isRegistered() ? channel.newSucceededFuture() : super.register(channel);
     }
 
     @Override
