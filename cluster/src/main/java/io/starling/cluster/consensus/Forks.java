@@ -3,7 +3,6 @@ package io.starling.cluster.consensus;
 import io.starling.cluster.wire.Claim;
 import io.starling.cluster.wire.Roster;
 import io.starling.cluster.wire.Standing;
-import java.util.List;
 
 /**
  * Recognises a second history. Only a node that once was the whole cluster can start one: by founding again on an empty
@@ -33,6 +32,6 @@ final class Forks {
     }
 
     static boolean isAlone(String node, Roster roster) {
-        return Rosters.voterNames(roster).equals(List.of(node));
+        return roster.getVotersCount() == 1 && roster.getVoters(0).getNode().equals(node);
     }
 }

@@ -112,7 +112,7 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public List<String> voters() {
-        return member != null ? member.voters() : Rosters.voterNames(claim().getRoster());
+        return Rosters.voterNames(member != null ? file.roster() : claim().getRoster());
     }
 
     @Override
@@ -129,13 +129,16 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public void handOver(String toNode) {
-        if (member != null) {
-            member.handOver(toNode);
-        }
+        env.execute(() -> {
+            if (member != null) {
+                member.handOver(toNode);
+            }
+        });
     }
 
     private void onPacket(String from, RaftPacket packet) {
         if (member != null && packet.getGroup() == group() && packet.getToSeat() == seat().getId()) {
+            noteGrowth(member); // Before any answer can commit an entry among more voters.
             Seat sender = Rosters.seat(from, packet.getFromSeat());
             if (!member.isAlone() || Rosters.seats(file.roster(), sender)) {
                 member.onPacket(sender, packet);
@@ -181,7 +184,7 @@ public final class RaftConsensus implements Consensus {
             tryToResume(recovery);
         }
         if (member != null && (heard.getProbe() != 0 || !isSeated(from, heard))) {
-            member.doubt(from);
+            member.doubt(from, isSeated(from, heard) ? heard.getProbe() : 0);
         }
         if (member != null && heard.getOffer() != 0) {
             member.onOffer(Rosters.seatFor(from, heard.getOffer(), env.random().nextLong()), heard.getOfferRoster());
@@ -347,11 +350,7 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void doChores() {
-        if (member != null) {
-            member.steer();
-            announce();
-            noteGrowth(member);
-        }
+        announce();
         if (recovery != null) {
             Set<String> asked = new TreeSet<>(seeds);
             asked.addAll(Rosters.voterNames(recovery.newest().getRoster()));
@@ -434,7 +433,7 @@ public final class RaftConsensus implements Consensus {
             growth.onAlone();
         } else if (!growth.isCurrent()
                 && Forks.isAlone(self, file.identity().getFounders())
-                && seated.voters().size() > 1) {
+                && file.roster().getVotersCount() > 1) {
             growth.write(group(), file.roster());
         }
     }

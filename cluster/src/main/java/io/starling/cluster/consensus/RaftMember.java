@@ -108,9 +108,8 @@ final class RaftMember {
             replication.tick();
             if (replication.isCutOff()) {
                 stepDown();
-            } else if (alarm.keepsRingingLate()) {
-                yieldToPromptVoter(replication);
             }
+            steer();
         }
         setAlarm();
     }
@@ -191,7 +190,7 @@ final class RaftMember {
                 env.execute(announce);
                 env.execute(this::steer);
             } else if (ofThisTerm && replication != null) {
-                steering = new Steering(self, voters(), replication);
+                steering = new Steering(self, file, replication);
                 machine.onLeading(true);
             }
         }
@@ -237,7 +236,7 @@ final class RaftMember {
 
     private void commit() {
         if (replication != null) {
-            applyUpTo(replication.committed());
+            applyUpTo(replication.advanceCommit());
         }
     }
 
@@ -248,24 +247,31 @@ final class RaftMember {
         }
     }
 
-    /** An offer that answers an older roster says nothing of the seat that its node may have taken since. */
     void onOffer(Seat offer, long rosterIndex) {
-        if (steering != null && rosterIndex == file.roster().getIndex()) {
-            steering.onOffer(offer);
+        if (steering != null) {
+            steering.onOffer(offer, rosterIndex);
             steer();
         }
     }
 
-    /** Takes the next step towards the wanted voters. Rosters that differ by one voter have no two separate majorities. */
-    void steer() {
-        if (replication == null || steering == null || !isSettled()) {
+    private void steer() {
+        if (replication == null || steering == null) {
             return;
         }
-        Optional<Seat> heir = steering.successor(file.roster());
-        Optional<Roster.Builder> next = steering.next(file.roster());
+        // A leader that is short of CPU may never be silent for long enough to be replaced, yet delay every commit.
+        boolean late = alarm.keepsRingingLate();
+        Optional<Seat> heir = steering.heir(late);
         if (heir.isPresent()) {
-            handOver(replication, heir.get());
-        } else if (next.isPresent()) {
+            if (late) {
+                restedNanos = env.nanos() + restNanos;
+                restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
+            }
+            replication.handOver(heir.get());
+            stepDown();
+            return;
+        }
+        Optional<Roster.Builder> next = steering.next();
+        if (next.isPresent()) {
             Roster.Builder roster = next.get().setIndex(file.lastIndex() + 1);
             replication.append(
                     RaftEntry.newBuilder().setChange(RosterChange.newBuilder().setRoster(roster)));
@@ -273,41 +279,20 @@ final class RaftMember {
         }
     }
 
+    /** Must be a step of its own, since it calls the machine. */
     void handOver(String node) {
-        env.execute(() -> {
-            for (Seat voter : file.roster().getVotersList()) {
-                if (replication != null && voter.getNode().equals(node) && mayInherit(replication, voter)) {
-                    handOver(replication, voter);
-                }
-            }
-        });
-    }
-
-    /** A leader that is short of CPU is never silent for long enough to be replaced, but makes every commit late. */
-    private void yieldToPromptVoter(Replication leading) {
         for (Seat voter : file.roster().getVotersList()) {
-            if (leading.isPrompt(voter) && mayInherit(leading, voter) && wants(voter.getNode())) {
-                restedNanos = env.nanos() + restNanos;
-                restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
-                handOver(leading, voter);
-                return;
+            if (replication != null && steering != null && voter.getNode().equals(node) && steering.mayInherit(voter)) {
+                replication.handOver(voter);
+                stepDown();
             }
         }
     }
 
-    private boolean mayInherit(Replication leading, Seat voter) {
-        return isSettled() && !voter.equals(self) && leading.health(voter) == Health.CURRENT;
-    }
-
-    private void handOver(Replication leading, Seat heir) {
-        leading.handOver(heir);
-        stepDown();
-    }
-
     /** The node has restarted or lost its seat, so what it once acknowledged may be gone. */
-    void doubt(String node) {
+    void doubt(String node, long probe) {
         if (replication != null) {
-            replication.doubt(node);
+            replication.doubt(node, probe);
         }
     }
 
@@ -325,10 +310,6 @@ final class RaftMember {
         return leader == null ? null : leader.getNode();
     }
 
-    List<String> voters() {
-        return Rosters.voterNames(file.roster());
-    }
-
     /** Whether this seat is the only voter, so that it needs nothing from a node without a seat. */
     boolean isAlone() {
         return file.roster().getVotersCount() == 1 && file.roster().getVoters(0).equals(self);
@@ -338,31 +319,15 @@ final class RaftMember {
         return steering != null && steering.wanted().contains(node);
     }
 
-    /** Whether this seat leads, has committed in its own term, and has no change of roster under way. */
-    private boolean isSettled() {
-        return steering != null && file.roster().getIndex() <= applied;
-    }
-
-    /** The newest committed entry, from a leader that is settled. */
+    /** The newest committed entry, if this seat has committed in its own term and no change of roster is under way. */
     Optional<Claim> settled() {
-        return isSettled()
+        return steering != null && steering.isSettled()
                 ? Optional.of(file.last().toBuilder().setIndex(applied).build())
                 : Optional.empty();
     }
 
     List<String> laggingVoters() {
-        if (replication == null || steering == null) {
-            return List.of();
-        }
-        Set<String> lagging = new TreeSet<>(steering.wanted());
-        lagging.addAll(voters());
-        List<Seat> committedVoters = file.rosterAt(applied).getVotersList();
-        for (Seat voter : file.roster().getVotersList()) {
-            if (committedVoters.contains(voter) && replication.health(voter) == Health.CURRENT) {
-                lagging.remove(voter.getNode());
-            }
-        }
-        return List.copyOf(lagging);
+        return steering == null ? List.of() : steering.lagging();
     }
 
     /** The seeds, members and wanted nodes that do not follow this node. */

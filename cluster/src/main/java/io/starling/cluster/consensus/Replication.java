@@ -86,13 +86,17 @@ final class Replication {
             follower.sent = Math.max(follower.sent, follower.stored);
             follower.waiting = follower.stored < follower.sent;
         }
-        if (!follower.waiting && follower.sent < file.lastIndex()) {
+        if (!follower.waiting && follower.sent < lastIndexFor(follower)) {
             send(follower, false);
         }
     }
 
-    /** The last committed entry. One of an earlier term is committed only by a later one of this term. */
     long committed() {
+        return committed;
+    }
+
+    /** Returns the last committed entry. One of an earlier term is committed only by a later one of this term. */
+    long advanceCommit() {
         List<Seat> voters = file.roster().getVotersList();
         long[] stored = new long[voters.size()];
         for (int i = 0; i < stored.length; i++) {
@@ -114,10 +118,15 @@ final class Replication {
         }
     }
 
-    /** The node has restarted or lost its seat, so what it once acknowledged may be gone. */
-    void doubt(String node) {
+    /**
+     * Forgets what the node has acknowledged, but only once for each restart: a voter goes on probing beside Raft.
+     *
+     * @param probe the restarted process's number, or 0 for a node that has lost its seat
+     */
+    void doubt(String node, long probe) {
         for (Follower follower : followers) {
-            if (follower.seat.getNode().equals(node)) {
+            if (follower.seat.getNode().equals(node) && (probe == 0 || probe != follower.probe)) {
+                follower.probe = probe;
                 forgetAcknowledgements(follower);
             }
         }
@@ -171,7 +180,7 @@ final class Replication {
             if (previous > follower.sent) {
                 packet.setSnapshot(file.snapshot());
             }
-            long last = Math.min(file.lastIndex(), previous + BATCH_ENTRIES);
+            long last = Math.max(previous, Math.min(lastIndexFor(follower), previous + BATCH_ENTRIES));
             for (long index = previous + 1; index <= last; index++) {
                 packet.addEntries(file.entry(index));
             }
@@ -179,6 +188,14 @@ final class Replication {
             follower.sent = last;
         }
         link.ask(follower.seat, packet);
+    }
+
+    /**
+     * A learner gets only committed entries. It cannot stand, yet an earlier leader may count it as a voter. With a log
+     * that no voter's matches, it would refuse them all.
+     */
+    private long lastIndexFor(Follower follower) {
+        return file.roster().getLearnersList().contains(follower.seat) ? committed : file.lastIndex();
     }
 
     /** When a majority was last heard, counted from the start of the term. */
@@ -234,13 +251,16 @@ final class Replication {
         /** Changes when its acknowledgements are forgotten, so that answers to earlier appends do not count. */
         long attempt;
 
-        /** The last entry that it has acknowledged, the last that it was sent, and the last that it may have lost. */
+        /** The last entry that it has acknowledged. */
         long stored;
 
-        long sent;
+        /** It is not current before it has stored this entry, which it may have acknowledged and lost. */
         long owed;
+
+        long sent;
         boolean waiting;
         long heardNanos;
+        long probe;
         boolean prompt;
 
         Follower(Seat seat, long sent, long nowNanos) {

@@ -5,11 +5,13 @@ import io.starling.cluster.wire.Seat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses a leader's next step towards the wanted voters. It lasts for one term.
+ * Chooses a leader's next step towards the wanted voters, and its heir. It lasts for one term, from the first commit on.
  *
  * <p>While there is no step to take it runs no lambda, since linking one holds up a new leader for milliseconds.
  */
@@ -24,13 +26,15 @@ final class Steering {
     }
 
     private final Seat self;
+    private final RaftFile file;
     private final Replication replication;
     private final Map<String, Seat> offers = new TreeMap<>();
     private List<String> wanted;
 
-    Steering(Seat self, List<String> wanted, Replication replication) {
-        this.wanted = wanted;
+    Steering(Seat self, RaftFile file, Replication replication) {
+        this.wanted = Rosters.voterNames(file.roster());
         this.self = self;
+        this.file = file;
         this.replication = replication;
     }
 
@@ -48,26 +52,52 @@ final class Steering {
         return wanted;
     }
 
-    /** A node that had no seat when it heard of the present roster offers to take this one. */
-    void onOffer(Seat offer) {
-        if (wanted.contains(offer.getNode())) {
+    /** Whether no change of roster is under way. */
+    boolean isSettled() {
+        return file.roster().getIndex() <= replication.committed();
+    }
+
+    /** The voters that are not up to date, and the wanted nodes whose vote is not committed. */
+    List<String> lagging() {
+        Set<String> lagging = new TreeSet<>(wanted);
+        lagging.addAll(Rosters.voterNames(file.roster()));
+        List<Seat> committedVoters = file.rosterAt(replication.committed()).getVotersList();
+        for (Seat voter : file.roster().getVotersList()) {
+            if (committedVoters.contains(voter) && replication.health(voter) == Health.CURRENT) {
+                lagging.remove(voter.getNode());
+            }
+        }
+        return List.copyOf(lagging);
+    }
+
+    /** An offer that answers an older roster says nothing of the seat that its node may have taken since. */
+    void onOffer(Seat offer, long rosterIndex) {
+        if (isWanted(offer) && rosterIndex == file.roster().getIndex()) {
             offers.put(offer.getNode(), offer);
         }
     }
 
-    /** The voter to which an unwanted leader can hand over. */
-    Optional<Seat> successor(Roster roster) {
-        for (Seat voter : roster.getVotersList()) {
-            if (!isWanted(self) && isWanted(voter) && replication.health(voter) == Health.CURRENT) {
+    /** The voter that should lead in place of a leader that is unwanted, or late with its timers. */
+    Optional<Seat> heir(boolean late) {
+        for (Seat voter : file.roster().getVotersList()) {
+            if (isWanted(voter) && mayInherit(voter) && (!isWanted(self) || (late && replication.isPrompt(voter)))) {
                 return Optional.of(voter);
             }
         }
         return Optional.empty();
     }
 
-    /** The roster after the next step, which adds, promotes or removes one seat. */
-    Optional<Roster.Builder> next(Roster roster) {
-        if (wanted.isEmpty()) {
+    boolean mayInherit(Seat voter) {
+        return isSettled() && !voter.equals(self) && replication.health(voter) == Health.CURRENT;
+    }
+
+    /**
+     * The roster after the next step, which adds, promotes or removes one seat. Any majority of it overlaps any of the
+     * present roster, so the next step waits until this one is committed.
+     */
+    Optional<Roster.Builder> next() {
+        Roster roster = file.roster();
+        if (wanted.isEmpty() || !isSettled()) {
             return Optional.empty();
         }
         Seat ready = null;

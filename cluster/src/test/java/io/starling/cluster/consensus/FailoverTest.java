@@ -96,6 +96,24 @@ class FailoverTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    void restartsWhileOneOfFiveIsAwayCostNothing(long seed) {
+        Group group = steady(2 * seed + 1);
+        group.world.node("e").crash();
+        for (String name : List.of("b", "c", "d")) {
+            group.world.node(name).crash();
+            group.start(name);
+            group.world.runFor(millis(500));
+        }
+        Consensus leader = group.replicas.get("a").consensus;
+
+        assertThat(group.world.runUntil(() -> !leader.laggingVoters().equals(List.of("e")), millis(1_000)))
+                .isFalse();
+        assertThat(group.longestGapMillis()).isLessThan(30);
+        assertThat(group.elections).isOne();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
     void aBrokenLinkToOneVoterChangesNothing(long seed) {
         Group group = steady(seed);
         group.periodNanos = millis(seed % 4 < 2 ? 20 : 10_000); // With no entries, that voter's log stays the newest.

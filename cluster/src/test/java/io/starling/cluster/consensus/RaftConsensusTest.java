@@ -192,6 +192,23 @@ class RaftConsensusTest {
         assertThat(group.settlesWithin(3_000)).isTrue();
     }
 
+    @Test
+    void aSoleVoterNotesItsGrowthBeforeTwoVotersCommitAnything() {
+        Group group = running(1, 1);
+        Runnable rollBack = group.world.node("a").backUp();
+        group.wanted = List.of("a", "b");
+        Consensus first = group.replicas.get("a").consensus;
+        group.world.runUntil(
+                () -> first.voters().size() == 2 && first.laggingVoters().isEmpty(), millis(1_000));
+        rollBack.run();
+        group.world.network().isolate(List.of("a"));
+        group.start("a");
+
+        group.world.runFor(millis(2_000));
+
+        assertThat(group.replicas.get("a").leading).isFalse();
+    }
+
     /** With its note lost too, nothing can keep it from leading alone. It must not then take the others with it. */
     @ParameterizedTest
     @MethodSource("seeds")

@@ -12,7 +12,7 @@ import java.util.function.BiPredicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Orders of events that random faults do not find. Each needs one rule, without which {@link Group} fails the run. */
+/** Orders of events that random faults do not find. Each needs one rule, and fails without it. */
 class RareOrdersTest {
     private Group group;
 
@@ -83,6 +83,24 @@ class RareOrdersTest {
         group.start("b");
 
         assertThat(group.commitsWithin(2_000)).isFalse();
+        settle();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aLearnerDoesNotBlockEveryElectionWithAnEntryThatOnlyAWipedLeaderHad(long seed) {
+        start(seed, 3, 10);
+        group.wanted = List.of("a", "b", "d");
+        Consensus first = group.replicas.get("a").consensus;
+        pass((link, message) -> first.voters().size() < 4
+                || link.matches("cd|dc")
+                || (link.matches("bc|cb") && !is(message, Kind.APPEND) && !isCanvassBy("b", link, message)));
+        group.world.runUntil(() -> "c".equals(group.replicas.get("d").consensus.leader()), millis(1_000));
+        group.world.runFor(millis(10));
+
+        group.world.node("c").wipe();
+        group.start("c");
+
         settle();
     }
 
