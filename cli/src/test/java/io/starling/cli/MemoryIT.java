@@ -68,10 +68,11 @@ class MemoryIT extends EndToEnd {
         return Writes.update("car", seq, 50, 50).setTags(Writes.tags("free")).build();
     }
 
+    /** Short tags of its own cost a region far more than the ledger, so both must count. */
     private Write fat() {
         int first = 64 * objects++;
         String[] tags =
-                IntStream.range(first, first + 64).mapToObj("%0128d"::formatted).toArray(String[]::new);
+                IntStream.range(first, first + 64).mapToObj(Integer::toString).toArray(String[]::new);
         return Writes.update("fat-" + first, 1, 1, 2).setTags(Writes.tags(tags)).build();
     }
 }

@@ -70,6 +70,7 @@ public final class RegionMeter {
                 .setReady(ready && !lost)
                 .setLost(lost)
                 .setObjects(index.objects())
+                .setBytes(index.bytes())
                 .setQueries(index.queries())
                 .setGuestQueries(index.guestQueries());
         if (ready) {
