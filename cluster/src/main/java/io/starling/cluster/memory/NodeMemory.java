@@ -4,6 +4,7 @@ import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.RegionReport;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one member has last said of its memory.
@@ -45,10 +46,32 @@ public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport
                 copies.stream().mapToLong(copy -> copy.getSize().getSpare()).sum();
     }
 
-    double regionBytes() {
-        return (double) reports.stream()
-                .flatMap(host -> host.getRegionsList().stream())
+    /** With room for one more region, since a split, a move or a repair builds the new before it drops the old. */
+    double regionBytes(double oneMore) {
+        return hosts == 0 ? 0 : bytesOfRegions(true) + Math.max(oneMore, bytesOfRegions(false));
+    }
+
+    double largestRegionBytes() {
+        return (double) regions().mapToLong(RegionReport::getBytes).max().orElse(0);
+    }
+
+    /** The snapshot up to which its regions' bytes count every write. */
+    long snapshot() {
+        return reports.stream()
+                .mapToLong(HostReport::getSnapshot)
+                .filter(snapshot -> snapshot != 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private double bytesOfRegions(boolean ready) {
+        return (double) regions()
+                .filter(region -> region.getReady() == ready)
                 .mapToLong(RegionReport::getBytes)
                 .sum();
+    }
+
+    private Stream<RegionReport> regions() {
+        return reports.stream().flatMap(host -> host.getRegionsList().stream());
     }
 }

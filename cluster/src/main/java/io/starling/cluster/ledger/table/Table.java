@@ -68,6 +68,7 @@ public final class Table implements ShardWatcher.Contents {
                 .setSpare(spare)
                 .setIndexed((long) ids * IndexBytes.OBJECT + labelSets.indexedBytes())
                 .setWeight(weight())
+                .setSnapshot(snapshot)
                 .build();
     }
 

@@ -13,53 +13,68 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each node has 1,000 MB, and so a budget of 400. */
-class FullnessTest {
+class MemoryGaugeTest {
     private static final long MB = 1 << 20;
+
+    private final MemoryGauge gauge = new MemoryGauge();
 
     @Test
     void itWarnsAndThenRefusesIdsAndThenAllThatAdds() {
-        assertThat(Fullness.of(List.of(ledger(256, 0))).problems()).isEmpty();
-        Fullness filling = Fullness.of(List.of(ledger(320, 0)));
+        assertThat(gauge.review(List.of(ledger(256, 0))).problems()).isEmpty();
+        Fullness filling = gauge.review(List.of(ledger(320, 0)));
         assertThat(filling.problems()).singleElement().asString().contains("80%", "memory", "will be refused");
         assertThat(Room.allowsNewIds(filling.room())).isTrue();
-        Fullness full = Fullness.of(List.of(ledger(416, 0)));
+        Fullness full = gauge.review(List.of(ledger(416, 0)));
         assertThat(Room.allowsNewIds(full.room())).isFalse();
-        assertThat(64 * Room.ceilingBytes(full.room()) / MB).isEqualTo(480);
+        assertThat(64 * Room.ceilingBytes(full.room()) / MB).isEqualTo(560);
     }
 
     @Test
     void expiredObjectsCountForTheRegionsAndMoreNodesMakeRoom() {
         List<NodeMemory> nodes = new ArrayList<>(List.of(ledger(64, 640), host("a", 0), host("b", 0), host("c", 0)));
-        assertThat(Fullness.of(nodes).share()).isBetween(1.06, 1.07);
+        assertThat(gauge.review(nodes).share()).isBetween(1.06, 1.07);
         nodes.add(NodeMemory.unheard("d", 1));
-        assertThat(Fullness.of(nodes).share()).isEqualTo(0.8);
+        assertThat(gauge.review(nodes).share()).isEqualTo(0.8);
     }
 
     @Test
-    void oneFullHostAmongManyIsEnoughButATinyGatewayIsNot() {
+    void oneHostWithNoRoomToRebuildARegionIsEnoughButATinyGatewayIsNot() {
         List<NodeMemory> nodes =
                 new ArrayList<>(List.of(ledger(64, 640), new NodeMemory("g", 0, MB, List.of(), List.of())));
         IntStream.range(0, 100).forEach(i -> nodes.add(host("h" + i, 10)));
-        assertThat(64 * Room.ceilingBytes(Fullness.of(nodes).room()) / MB).isEqualTo(480);
-        nodes.add(host("crowded", 400));
-        assertThat(Fullness.of(nodes).problems()).singleElement().asString().contains("crowded", "are refused");
+        assertThat(64 * Room.ceilingBytes(gauge.review(nodes).room()) / MB).isEqualTo(560);
+        nodes.add(host("crowded", 200));
+        assertThat(gauge.review(nodes).problems()).singleElement().asString().contains("crowded", "are refused");
+    }
+
+    @Test
+    void theCeilingWaitsForAHostThatHasNotCountedWhatWasWritten() {
+        for (long weightMb : List.of(64, 128, 256)) {
+            NodeMemory ledger = ledger(weightMb, 0);
+            var roomy = new NodeMemory("ledger", 0, 100_000 * MB, ledger.copies(), List.of());
+            int room = gauge.review(List.of(roomy, host("late", 0))).room();
+            assertThat(64 * Room.ceilingBytes(room) / MB).isEqualTo(64 + 560);
+        }
     }
 
     @Test
     void aShardThatOutgrowsTheOthersIsNamedAsTheCause() {
         var heavy = CopyReport.newBuilder()
-                .setSize(TableSize.newBuilder().setWeight(7 * MB))
+                .setSize(TableSize.newBuilder().setWeight(8 * MB))
                 .build();
-        assertThat(Fullness.of(List.of(ledger(64, 0), new NodeMemory("other", 0, 1000 * MB, List.of(heavy), List.of())))
+        assertThat(gauge.review(List.of(
+                                ledger(64, 0), new NodeMemory("other", 0, 1000 * MB, List.of(heavy), List.of())))
                         .problems())
                 .singleElement()
                 .asString()
                 .contains("One shard");
     }
 
+    /** It gains a megabyte at each snapshot. */
     private static NodeMemory ledger(long heldMb, long indexedMb) {
         var size = TableSize.newBuilder()
                 .setHeld(heldMb * MB / 64)
+                .setSnapshot(heldMb)
                 .setWeight(heldMb * MB / 64)
                 .setIndexed(indexedMb * MB / 64);
         List<CopyReport> copies = IntStream.range(0, 64)
@@ -70,8 +85,9 @@ class FullnessTest {
     }
 
     private static NodeMemory host(String name, long regionMb) {
-        var report =
-                HostReport.newBuilder().addRegions(RegionReport.newBuilder().setBytes(regionMb * MB));
+        var report = HostReport.newBuilder()
+                .addRegions(RegionReport.newBuilder().setReady(true).setBytes(regionMb * MB))
+                .setSnapshot(64);
         return new NodeMemory(name, 1, 1000 * MB, List.of(), List.of(report.build()));
     }
 }

@@ -1,0 +1,104 @@
+package io.starling.cluster.memory;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.wire.CopyReport;
+import io.starling.cluster.wire.TableSize;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Turns what the members say of their memory into the cluster's {@link Fullness}, several times a second. */
+public final class MemoryGauge {
+    private static final double WARNING_SHARE = 0.75;
+
+    /** Up to this, the fleet that is there can change its tags and be claimed, even in a full cluster that lost a node. */
+    private static final double CEILING_SHARE = 1.4;
+
+    private static final int REGION_COPIES = 2;
+    private static final String LOPSIDED = "One shard has far more data than the others, and is at or near its share of"
+            + " the memory. Look for one object that gets very many marks.";
+
+    private static final int KEPT_WEIGHTS = 300;
+
+    /** The tables' mean weight, by snapshot. */
+    private final TreeMap<Long, Double> weights = new TreeMap<>();
+
+    /** Takes every member. */
+    public Fullness review(List<NodeMemory> members) {
+        List<TableSize> tables = largestCopies(members);
+        if (tables.isEmpty()) {
+            return Fullness.UNKNOWN;
+        }
+        double indexedBytes = Shards.COUNT
+                * tables.stream().mapToLong(TableSize::getIndexed).average().orElse(0);
+        int hosts = Math.max(1, members.stream().mapToInt(NodeMemory::hosts).sum());
+        double largestRegionBytes = members.stream()
+                .mapToDouble(NodeMemory::largestRegionBytes)
+                .max()
+                .orElse(0);
+        double weight = noteWeight(tables);
+        double share = 0;
+        String fullest = "";
+        double ceiling = Double.MAX_VALUE;
+        for (NodeMemory node : members) {
+            if (node.takesData()) {
+                // Expired objects may all report again, and after a restart the regions are yet to come.
+                double fairBytes = indexedBytes * Math.min(1, (double) REGION_COPIES * node.hosts() / hosts);
+                double bytes = node.ledgerBytes() + Math.max(fairBytes, node.regionBytes(largestRegionBytes));
+                double own = (bytes - node.spareBytes()) / node.budgetBytes();
+                fullest = own > share ? node.name() : fullest;
+                share = Math.max(share, own);
+                // Even if all that the tables gain after its regions' snapshot goes to this node, it fits.
+                double freeBytes = CEILING_SHARE * node.budgetBytes() - bytes;
+                ceiling = Math.min(ceiling, Math.min(weight, weightAt(node.snapshot())) + freeBytes / Shards.COUNT);
+            }
+        }
+        int room = Room.of((long) ceiling, share < 1);
+        if (share >= WARNING_SHARE) {
+            return new Fullness(share, room, List.of(describe(fullest, share)));
+        }
+        double heaviest =
+                (double) tables.stream().mapToLong(TableSize::getWeight).max().orElse(0);
+        return heaviest > 2 * weight && heaviest >= WARNING_SHARE * ceiling
+                ? new Fullness(Math.min(1, heaviest / Math.max(1, ceiling)), room, List.of(LOPSIDED))
+                : new Fullness(share, room, List.of());
+    }
+
+    private double noteWeight(List<TableSize> tables) {
+        double weight =
+                tables.stream().mapToLong(TableSize::getWeight).average().orElse(0);
+        weights.put(tables.stream().mapToLong(TableSize::getSnapshot).max().orElse(0), weight);
+        if (weights.size() > KEPT_WEIGHTS) {
+            weights.pollFirstEntry();
+        }
+        return weight;
+    }
+
+    private double weightAt(long snapshot) {
+        return Objects.requireNonNullElse(weights.floorEntry(snapshot), weights.firstEntry())
+                .getValue();
+    }
+
+    /** Of each shard that has reported. A copy that is catching up is smaller than it will be. */
+    private static List<TableSize> largestCopies(List<NodeMemory> members) {
+        TableSize[] byShard = new TableSize[Shards.COUNT];
+        for (NodeMemory node : members) {
+            for (CopyReport copy : node.copies()) {
+                TableSize known = byShard[copy.getShard()];
+                if (known == null || copy.getSize().getWeight() > known.getWeight()) {
+                    byShard[copy.getShard()] = copy.getSize();
+                }
+            }
+        }
+        return Arrays.stream(byShard).filter(Objects::nonNull).toList();
+    }
+
+    private static String describe(String node, double share) {
+        return "Node " + node + " has used " + (int) (100 * share) + "% of its memory for objects, tags and keys. "
+                + (share < 1 ? "New ids will be refused at 100%" : "New ids are refused")
+                + ", and new tags and keys at "
+                + Math.round(100 * CEILING_SHARE) + "%. Add nodes or memory, or run `starling forget`.";
+    }
+}
