@@ -56,7 +56,7 @@ class MemoryIT extends EndToEnd {
                         .filter(MemoryIT::lacksMemory)
                         .count()
                 == 0) {
-            assertThat(objects).isLessThan(10_000);
+            assertThat(objects).isLessThan(30_000);
         }
     }
 

@@ -33,7 +33,7 @@ public final class MemoryGauge {
         }
         double indexedBytes = Shards.COUNT
                 * tables.stream().mapToLong(TableSize::getIndexed).average().orElse(0);
-        int hosts = Math.max(1, members.stream().mapToInt(NodeMemory::hosts).sum());
+        int hosts = members.stream().mapToInt(NodeMemory::hosts).sum();
         double largestRegionBytes = members.stream()
                 .mapToDouble(NodeMemory::largestRegionBytes)
                 .max()
@@ -44,8 +44,9 @@ public final class MemoryGauge {
         double ceiling = Double.MAX_VALUE;
         for (NodeMemory node : members) {
             if (node.takesData()) {
-                // Expired objects may all report again, and after a restart the regions are yet to come.
-                double fairBytes = indexedBytes * Math.min(1, (double) REGION_COPIES * node.hosts() / hosts);
+                // Its share if a node like it fails. Reports miss expired objects, and regions that are yet to load.
+                double fairBytes = indexedBytes
+                        * Math.min(1, (double) REGION_COPIES * node.hosts() / Math.max(1, hosts - node.hosts()));
                 double bytes = node.ledgerBytes() + Math.max(fairBytes, node.regionBytes(largestRegionBytes));
                 double own = (bytes - node.spareBytes()) / node.budgetBytes();
                 fullest = own > share ? node.name() : fullest;

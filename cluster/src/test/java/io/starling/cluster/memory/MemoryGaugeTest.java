@@ -31,9 +31,10 @@ class MemoryGaugeTest {
 
     @Test
     void expiredObjectsCountForTheRegionsAndMoreNodesMakeRoom() {
-        List<NodeMemory> nodes = new ArrayList<>(List.of(ledger(64, 640), host("a", 0), host("b", 0), host("c", 0)));
+        List<NodeMemory> nodes =
+                new ArrayList<>(List.of(ledger(64, 640), host("a", 0), host("b", 0), host("c", 0), host("d", 0)));
         assertThat(gauge.review(nodes).share()).isBetween(1.06, 1.07);
-        nodes.add(NodeMemory.unheard("d", 1));
+        nodes.add(NodeMemory.unheard("e", 1));
         assertThat(gauge.review(nodes).share()).isEqualTo(0.8);
     }
 

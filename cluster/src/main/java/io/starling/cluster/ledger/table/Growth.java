@@ -26,7 +26,7 @@ final class Growth {
 
     /** As if no other set had any of its labels. */
     static int weightOfSet(int encodedBytes, int labels) {
-        return 220 + 3 * encodedBytes + 210 * labels;
+        return 160 + 2 * encodedBytes + 100 * labels;
     }
 
     static boolean allowsId(Row row) {

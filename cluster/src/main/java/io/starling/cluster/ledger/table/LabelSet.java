@@ -72,6 +72,11 @@ final class LabelSet {
         return UnsafeByteOperations.unsafeWrap(bytes, HEAD, head(MARKS_END) - HEAD);
     }
 
+    /** Has the reader step through the tags and marks. */
+    void openShown(Fields reader) {
+        reader.open(bytes, HEAD, head(MARKS_END));
+    }
+
     boolean showsTheSameAs(LabelSet other) {
         return Arrays.equals(bytes, HEAD, head(MARKS_END), other.bytes, HEAD, other.head(MARKS_END));
     }
@@ -89,10 +94,9 @@ final class LabelSet {
         return OVERHEAD_BYTES + bytes.length;
     }
 
-    /** What it takes in a region, if it has about one label that no other set has. */
+    /** What it takes in a region, besides its labels' own bytes. */
     int indexedBytes() {
-        int shown = head(MARKS_END) - HEAD;
-        return (int) (IndexBytes.ofSets(1, head(COUNT)) + IndexBytes.ofLabels(shown, Math.min(1, head(COUNT))));
+        return (int) IndexBytes.ofSets(1, head(COUNT));
     }
 
     int weight() {

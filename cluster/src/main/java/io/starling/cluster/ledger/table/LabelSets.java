@@ -9,6 +9,7 @@ final class LabelSets implements IdIndex.Names {
     static final int EMPTY = 0;
 
     private final IdIndex index;
+    private final DistinctLabels distinctLabels;
     private final BitSet unused = new BitSet();
     private byte[][] sets = {LabelSet.EMPTY.bytes};
     private int[] holders = new int[1];
@@ -21,6 +22,7 @@ final class LabelSets implements IdIndex.Names {
     LabelSets(long hashSeed) {
         index = new IdIndex(this, hashSeed);
         index.add(EMPTY);
+        distinctLabels = new DistinctLabels(hashSeed);
     }
 
     LabelSet get(int number) {
@@ -71,7 +73,7 @@ final class LabelSets implements IdIndex.Names {
     }
 
     long indexedBytes() {
-        return indexedBytes;
+        return indexedBytes + distinctLabels.indexedBytes();
     }
 
     long weight() {
@@ -119,9 +121,10 @@ final class LabelSets implements IdIndex.Names {
         return number;
     }
 
-    private void count(LabelSet set, long sign) {
-        heldBytes += sign * set.heldBytes();
-        indexedBytes += sign * set.indexedBytes();
-        weight += sign * set.weight();
+    private void count(LabelSet set, int sign) {
+        distinctLabels.count(set, sign);
+        heldBytes += (long) sign * set.heldBytes();
+        indexedBytes += (long) sign * set.indexedBytes();
+        weight += (long) sign * set.weight();
     }
 }

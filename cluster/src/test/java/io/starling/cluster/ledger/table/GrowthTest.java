@@ -5,12 +5,14 @@ import static io.starling.api.v1.Outcome.CONFLICT;
 import static io.starling.api.v1.Outcome.REFUSED;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.Room;
 import io.starling.cluster.wire.RowResult;
+import io.starling.model.IndexBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -41,7 +43,7 @@ class GrowthTest {
         table.write(
                 CAR + "seq:1 tags{values:['free','van']}",
                 "id:'car' op:MARK mark{add:'claimed' drop:'x' key:'k'} ttl_seconds:9");
-        assertThat(table.table.weight()).isEqualTo(1321);
+        assertThat(table.table.weight()).isEqualTo(899);
     }
 
     @Test
@@ -102,6 +104,21 @@ class GrowthTest {
             table.reload();
         }
         assertThat(all).extracting(RowResult::getOutcome).contains(APPLIED, REFUSED);
+    }
+
+    @Test
+    void theEstimateForRegionsTellsSharedTagsFromAnObjectsOwn() {
+        String report = "id:'%d' seq:%d lon:1 lat:2 tags{values:['a%d','b%d','c%d']}";
+        table.write(IntStream.range(0, 8000)
+                .mapToObj(i -> report.formatted(i, 1, i, i, i))
+                .toArray(String[]::new));
+        long shared = IndexBytes.OBJECT + IndexBytes.ofSets(1, 3);
+        assertThat(table.table.size().getIndexed() / 8000 - shared)
+                .isCloseTo(IndexBytes.ofLabels(15, 3), withinPercentage(10));
+        table.write(IntStream.range(0, 8000)
+                .mapToObj(i -> report.formatted(i, 2, i % 20, i / 20 % 20, i / 400))
+                .toArray(String[]::new));
+        assertThat(table.table.size().getIndexed() / 8000).isCloseTo(shared, withinPercentage(2));
     }
 
     @Test
