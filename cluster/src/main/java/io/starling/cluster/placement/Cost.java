@@ -22,6 +22,9 @@ final class Cost {
     /** What each copy pays. */
     double ofObjects;
 
+    /** What a copy pays on top once it has any queries, for keeping its objects ready to be searched. */
+    double ofServing;
+
     /** What the copies pay between them, by their shares. */
     double ofQueries;
 
@@ -39,7 +42,12 @@ final class Cost {
     }
 
     double size() {
-        return ofObjects + ofOwnQueries();
+        return ofObjects + ofServing + ofOwnQueries();
+    }
+
+    /** What a copy pays that has this part of the queries. */
+    double ofCopy(double queryPart) {
+        return ofObjects + (queryPart > 0 ? ofServing + queryPart * ofQueries : 0);
     }
 
     /** Takes on a part of another box's objects and a part of its queries. */
@@ -48,6 +56,7 @@ final class Cost {
         objects += objectPart * whole.objects;
         rowsBusy += objectPart * whole.rowsBusy;
         ofObjects += objectPart * whole.ofObjects;
+        ofServing += objectPart * whole.ofServing;
         queries += queryPart * whole.queries;
         queriesBusy += queryPart * whole.queriesBusy;
         ofQueries += queryPart * whole.ofQueries;

@@ -3,6 +3,8 @@ package io.starling.cluster.placement;
 import io.starling.cluster.wire.RegionReport;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Works out from the reports what each box costs and how fast each host is.
@@ -20,6 +22,9 @@ final class Costs {
     /** A host's speed shows only in times well above this share of a thread. */
     private static final double LEAST_ROWS_BUSY = 0.02;
 
+    /** Twins differ by this much for other reasons than their hosts' speed. */
+    private static final double USUAL_SLOWNESS = 1.25;
+
     /** A host that counts as no slower keeps a standing-by copy, by which its recovery shows. */
     private static final double MOST_SLOWNESS = 4;
 
@@ -31,12 +36,16 @@ final class Costs {
     private double hosts;
     private double noise;
 
+    /** How many times longer rows take in a copy that has queries. */
+    private double servingFactor = 1;
+
     Costs(Draft draft) {
         this.draft = draft;
     }
 
     void measure(double seconds) {
         double pull = 1 - Math.exp(-seconds / MEMORY_SECONDS);
+        measureServing();
         draft.workers.forEach(worker -> measureSpeed(worker, pull));
         for (Tile tile : draft.tiles.values()) {
             measure(tile, pull, isTakingOver(tile));
@@ -83,35 +92,63 @@ final class Costs {
         return tile.redraws != null;
     }
 
-    /** Twins apply the same rows, so their times for that compare the hosts, whatever the boxes hold. */
-    private static void measureSpeed(Worker worker, double pull) {
-        double own = LEAST_ROWS_BUSY;
-        double best = LEAST_ROWS_BUSY;
-        for (Copy copy : worker.copies) {
-            if (copy.report != null && isTimed(copy)) {
-                own += copy.report.getRowsBusy();
-                best += leastRowsBusy(copy.tile);
+    private void measureServing() {
+        double active = LEAST_ROWS_BUSY;
+        double standing = LEAST_ROWS_BUSY;
+        for (Tile tile : draft.tiles.values()) {
+            double with = meanRowsBusy(tile, Costs::hasQueries, RegionReport::getRowsBusy);
+            double without = meanRowsBusy(tile, copy -> !hasQueries(copy), RegionReport::getRowsBusy);
+            if (with > 0 && without > 0) {
+                active += with;
+                standing += without;
             }
         }
-        worker.slowness += pull * (Math.min(MOST_SLOWNESS, own / best) - worker.slowness);
+        servingFactor = Math.max(1, active / standing);
+    }
+
+    /** Twins apply the same rows, so their times for that compare the hosts, whatever the boxes hold. */
+    private void measureSpeed(Worker worker, double pull) {
+        double own = LEAST_ROWS_BUSY;
+        double others = LEAST_ROWS_BUSY;
+        for (Copy copy : worker.copies) {
+            double twins = meanRowsBusy(copy.tile, twin -> !twin.equals(copy), this::standingBusy);
+            if (copy.report != null && isTimed(copy) && twins > 0) {
+                own += standingBusy(copy.report);
+                others += twins;
+            }
+        }
+        worker.beside += pull * (own / others - worker.beside);
+        worker.slowness = Math.max(1, Math.min(MOST_SLOWNESS, worker.beside / USUAL_SLOWNESS));
     }
 
     private static boolean isTimed(Copy copy) {
         return copy.isReady() && !copy.builds() && copy.seconds > Lifecycle.NOTICE_SECONDS;
     }
 
-    private static double leastRowsBusy(Tile tile) {
-        double least = Double.POSITIVE_INFINITY;
+    private static boolean hasQueries(Copy copy) {
+        return copy.report != null && copy.report.getQueries() > 0;
+    }
+
+    /** What the region's rows would take if it stood by. */
+    private double standingBusy(RegionReport report) {
+        return report.getRowsBusy() / (report.getQueries() > 0 ? servingFactor : 1);
+    }
+
+    /** At the usual speed. Returns -1 if no such copy has been timed. */
+    private static double meanRowsBusy(Tile tile, Predicate<Copy> which, ToDoubleFunction<RegionReport> busy) {
+        double sum = 0;
+        int count = 0;
         for (Copy copy : tile.copies) {
-            if (copy.report != null && isTimed(copy)) {
-                least = Math.min(least, copy.report.getRowsBusy());
+            if (copy.report != null && copy.worker != null && isTimed(copy) && which.test(copy)) {
+                sum += busy.applyAsDouble(copy.report) / copy.worker.slowness;
+                count++;
             }
         }
-        return least;
+        return count == 0 ? -1 : sum / count;
     }
 
     /** While some of a box's queries may be out of sight, its cost only rises. */
-    private static void measure(Tile tile, double pull, boolean takingOver) {
+    private void measure(Tile tile, double pull, boolean takingOver) {
         double objects = -1;
         double queries = 0;
         double guests = 0;
@@ -140,8 +177,8 @@ final class Costs {
         cost.objects = follow(cost.objects, objects, 1, fall);
         cost.queries = follow(cost.queries, queries, 1, fall);
         cost.guests = follow(cost.guests, guests, 1, fall);
-        double rowsBusy = leastRowsBusy(tile);
-        if (rowsBusy < Double.POSITIVE_INFINITY) {
+        double rowsBusy = meanRowsBusy(tile, copy -> true, this::standingBusy);
+        if (rowsBusy >= 0) {
             double rise = cost.timed ? pull : 1;
             cost.rowsBusy = follow(cost.rowsBusy, rowsBusy, rise, partly ? 0 : rise);
             cost.queriesBusy = follow(cost.queriesBusy, Math.max(0, queriesBusy), rise, partly ? 0 : rise);
@@ -175,9 +212,12 @@ final class Costs {
             Cost from = cost.known ? cost : average;
             cost.ofObjects = from.rowsBusy + perObject * (from.objects + 1);
             cost.ofQueries = from.queriesBusy + perObject * OBJECTS_PER_QUERY * from.queries;
-            load += Math.max(Math.min(2, tile.copies.size()), tile.lasting().size()) * cost.ofObjects + cost.ofQueries;
+            cost.ofServing = (servingFactor - 1) * from.rowsBusy;
             size += cost.size();
             tile.reweigh();
+            for (Copy copy : tile.copies) {
+                load += copy.load;
+            }
         }
     }
 

@@ -34,7 +34,7 @@ final class Drawing {
      */
     private record Place(int lonE7, int latE7, double reachMeters, boolean query, Cost of, double part) {
         double size() {
-            return part * (query ? of.ofOwnQueries() : of.ofObjects);
+            return part * (query ? of.ofOwnQueries() : of.ofObjects + of.ofServing);
         }
 
         int at(boolean byLongitude) {
@@ -99,7 +99,7 @@ final class Drawing {
         }
         Line line = size < 1.5 * boxSize || byLon.size() < 2 * LEAST_PLACES ? null : bestLine(byLon, byLat, size);
         // Without the line, each further host that the box needs would keep all of its objects.
-        double saved = cost.ofObjects * Math.max(0.5, size / (boxSize * boxesPerHost) - 1);
+        double saved = (cost.ofObjects + cost.ofServing) * Math.max(0.5, size / (boxSize * boxesPerHost) - 1);
         if (line == null || CROSSING_COST * line.crossed > saved) {
             parts.add(new Part(path, box, cost));
             return;

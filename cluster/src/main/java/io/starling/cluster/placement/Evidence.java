@@ -9,14 +9,17 @@ final class Evidence {
     private static final double PROOF = 0.75;
 
     private double sum;
+    private boolean suspected;
 
     /** Takes the excess in fair amounts, which is negative within the bound. */
     void add(double excess, double seconds) {
         sum = Math.max(0, Math.min(2 * PROOF, sum + excess * seconds));
+        suspected = sum > (suspected ? 0 : PROOF / 2);
     }
 
+    /** It turns true half way to the proof, and false only when nothing is left. */
     boolean suspected() {
-        return sum > 0;
+        return suspected;
     }
 
     boolean proven() {
@@ -25,5 +28,6 @@ final class Evidence {
 
     void clear() {
         sum = 0;
+        suspected = false;
     }
 }

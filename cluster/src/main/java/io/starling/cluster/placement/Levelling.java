@@ -79,9 +79,10 @@ final class Levelling {
     }
 
     private boolean relieve(Worker giver) {
+        double leastGap = costs.fairLevel() * (tolerance() + (giver.heavy.proven() ? 0 : TOLERANCE));
         Predicate<Worker> takes = taker -> isJudged(taker)
                 && (giver.heavy.proven() || taker.light.proven())
-                && giver.level() - taker.level() > tolerance() * costs.fairLevel()
+                && giver.level() - taker.level() > leastGap
                 && budget.allows(taker);
         Step best = null;
         for (Copy copy : giver.copies) {
@@ -109,17 +110,25 @@ final class Levelling {
         return one == null || (other != null && other.gain > one.gain) ? other : one;
     }
 
-    /** As much of the share as evens the two out, but no crumbs are made or left. */
+    /** All of the share, or as much as evens the two out if that is clearly better. */
     private @Nullable Step shift(Copy from, Worker giver, Copy to, Worker taker) {
-        Tile tile = from.tile;
-        double held = tile.fraction(from);
-        double crumb = LEAST_FRACTION * (held + tile.fraction(to));
-        double even = (giver.level() - taker.level()) / (1 / giver.speed() + 1 / taker.speed());
-        double part = even >= (held - crumb) * tile.cost.ofQueries ? held : even / tile.cost.ofQueries;
-        double gain = gain(giver, taker, part * tile.cost.ofQueries);
-        return part + tile.fraction(to) >= crumb && isWorth(gain, Budget.shiftSeconds(tile.cost, part))
-                ? new Step(from, taker, to, part, gain)
+        Cost cost = from.tile.cost;
+        double held = from.tile.fraction(from);
+        double opened = taker.levelWith(to.share() == 0 ? cost.ofServing : 0);
+        double even = (giver.level() - opened) / (1 / giver.speed() + 1 / taker.speed()) / cost.ofQueries;
+        Step all = shift(from, giver, to, taker, held);
+        Step some = even > LEAST_FRACTION * held && even < (1 - LEAST_FRACTION) * held
+                ? shift(from, giver, to, taker, even)
                 : null;
+        return all == null || (some != null && some.gain > 2 * all.gain) ? some : all;
+    }
+
+    private @Nullable Step shift(Copy from, Worker giver, Copy to, Worker taker, double part) {
+        Tile tile = from.tile;
+        double given = from.load - tile.cost.ofCopy(tile.fraction(from) - part);
+        double taken = tile.cost.ofCopy(tile.fraction(to) + part) - to.load;
+        double gain = gain(giver, given, taker, taken);
+        return isWorth(gain, Budget.shiftSeconds(tile.cost, part)) ? new Step(from, taker, to, part, gain) : null;
     }
 
     private @Nullable Step move(Copy copy, Worker giver, Predicate<Worker> takes) {
@@ -134,13 +143,13 @@ final class Levelling {
                 tile,
                 others,
                 copy.load,
-                worker -> takes.test(worker) && isWorth(gain(giver, worker, copy.load), seconds));
-        return taker == null ? null : new Step(copy, taker, null, part, gain(giver, taker, copy.load));
+                worker -> takes.test(worker) && isWorth(gain(giver, copy.load, worker, copy.load), seconds));
+        return taker == null ? null : new Step(copy, taker, null, part, gain(giver, copy.load, taker, copy.load));
     }
 
     /** How much lower the higher of the two levels would be. */
-    private static double gain(Worker giver, Worker taker, double load) {
-        return giver.level() - Math.max(giver.levelWith(-load), taker.levelWith(load));
+    private static double gain(Worker giver, double given, Worker taker, double taken) {
+        return giver.level() - Math.max(giver.levelWith(-given), taker.levelWith(taken));
     }
 
     private boolean isWorth(double gain, double seconds) {

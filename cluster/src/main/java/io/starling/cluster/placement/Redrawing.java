@@ -22,7 +22,7 @@ final class Redrawing {
     private static final double BOXES_PER_HOST = 2;
 
     /** A box may be this many times too large, and a branch have this many times too many. */
-    private static final double SLACK = 1.6;
+    private static final double SLACK = 1.8;
 
     private static final int SAMPLES_PER_BOX = 64;
     private static final int MOST_SAMPLES = 1 << 15;
@@ -128,7 +128,8 @@ final class Redrawing {
 
     /** How many hosts its queries would fill. A copy is worth having only if it takes on a fair part of its own cost. */
     private double copiesFor(Cost cost) {
-        return cost.ofQueries / Math.max(costs.fairLevel() - cost.ofObjects, cost.ofObjects / 2);
+        double own = cost.ofObjects + cost.ofServing;
+        return cost.ofQueries / Math.max(costs.fairLevel() - own, own / 2);
     }
 
     /** A new leader assumes that the copies which it finds were needed. */

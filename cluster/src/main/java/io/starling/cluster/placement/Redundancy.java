@@ -36,7 +36,7 @@ final class Redundancy {
         }
         List<Tile> holes = draft.tiles.values().stream()
                 .filter(tile -> !tile.any(copy -> !Lifecycle.hasFailed(copy)))
-                .sorted(Comparator.comparingDouble(tile -> -tile.cost.ofObjects - tile.cost.ofQueries))
+                .sorted(Comparator.comparingDouble(tile -> -tile.cost.ofCopy(1)))
                 .toList();
         long lost = holes.stream().filter(tile -> !tile.copies.isEmpty()).count();
         if (lost > 0) {
@@ -167,7 +167,7 @@ final class Redundancy {
     /** If the best host must rest, the copy waits for it. */
     private boolean add(Tile tile, int share, Predicate<Worker> allowed, boolean budgeted) {
         double queryPart = share == 0 ? 0 : 1 / Math.max(1, Math.ceil(tile.cost.copiesNeeded));
-        double load = tile.cost.ofObjects + queryPart * tile.cost.ofQueries;
+        double load = tile.cost.ofCopy(queryPart);
         Worker worker = siting.choose(tile, keepers(tile), load, allowed);
         if (worker == null || (budgeted && !budget.allows(worker))) {
             return false;

@@ -86,9 +86,7 @@ final class Tile {
         double shares = Math.max(1, shares());
         for (Copy copy : copies) {
             if (copy.worker != null) {
-                double load = outgoing || copy.successor != null
-                        ? 0
-                        : cost.ofObjects + cost.ofQueries * copy.futureShare() / shares;
+                double load = outgoing || copy.successor != null ? 0 : cost.ofCopy(copy.futureShare() / shares);
                 copy.worker.load += load - copy.load;
                 copy.load = load;
             }

@@ -20,7 +20,10 @@ final class Worker {
     /** In threads of the usual speed. */
     double load;
 
-    /** How many times longer it takes than its twins for the same rows. */
+    /** How many times longer it has lately taken than its twins for the same rows. */
+    double beside = 1;
+
+    /** What follows from that for its speed. */
     double slowness = 1;
 
     /** The time that its regions have lately taken, as a share of the thread. */
