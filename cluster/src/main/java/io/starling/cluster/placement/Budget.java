@@ -1,11 +1,13 @@
 package io.starling.cluster.placement;
 
+import java.util.List;
+
 /**
  * Keeps the work of all steps within a tenth of every thread. The steps of one round share a pass over the ledger's
  * tables, and each thread then rests for nine times as long as they took it.
  */
 final class Budget {
-    private static final double THREAD_SHARE = 0.1;
+    static final double THREAD_SHARE = 0.1;
 
     /** The work that one round gives a thread. Its first step may be larger. */
     private static final double ROUND_SECONDS = 0.05;
@@ -21,6 +23,7 @@ final class Budget {
     private static final double HOST_PER_OBJECT = 1e-6;
     private static final double HOST_PER_QUERY = 20e-6;
     private static final double LEDGER_PER_ROUND = 0.01;
+    private static final double LEDGER_PER_BOX = 40e-6;
     private static final double LEDGER_PER_SLOT = 20e-9;
     private static final double LEDGER_PER_OBJECT = 250e-9;
 
@@ -57,18 +60,20 @@ final class Budget {
 
     private final Account ledger;
     private int ledgerThreads;
-    private double fleet;
+    private double passSeconds;
     private long nowNanos;
+    private boolean loaded;
 
     Budget(long nowNanos) {
         ledger = new Account(nowNanos);
     }
 
-    void begin(int ledgerThreads, double fleet, long nowNanos) {
+    void begin(int ledgerThreads, double fleet, int boxes, long nowNanos) {
         this.ledgerThreads = Math.max(1, ledgerThreads);
-        this.fleet = fleet;
+        passSeconds = LEDGER_PER_ROUND + LEDGER_PER_BOX * boxes + LEDGER_PER_SLOT * fleet / this.ledgerThreads;
         this.nowNanos = nowNanos;
         ledger.at(nowNanos);
+        loaded = false;
     }
 
     /** What it takes a host to load a box and to start this part of its queries. */
@@ -89,20 +94,30 @@ final class Budget {
         return ledger.isOpen();
     }
 
-    boolean allowsHotSpot() {
-        return ledger.owedSeconds < OVERDRAFT_SECONDS;
+    /** Where most hosts are overloaded, no place is a hot spot. */
+    boolean allowsHotSpot(List<Worker> workers) {
+        long spare = workers.stream()
+                .filter(Worker::takes)
+                .mapToInt(w -> w.hasTime() ? 1 : -1)
+                .sum();
+        return ledger.owedSeconds < OVERDRAFT_SECONDS && spare > 0;
     }
 
     boolean allows(Worker worker) {
-        return worker.account.at(nowNanos).isOpen();
+        return worker.hasTime() && worker.account.at(nowNanos).isOpen();
     }
 
     void chargeLoading(Worker worker, Cost cost, double queryPart) {
-        if (ledger.spentSeconds == 0) {
-            ledger.spend(LEDGER_PER_ROUND + LEDGER_PER_SLOT * fleet / ledgerThreads);
-        }
+        loaded = true;
         ledger.spend(LEDGER_PER_OBJECT * cost.objects / ledgerThreads);
         worker.account.at(nowNanos).spend(seconds(cost, queryPart));
+    }
+
+    /** Charges once for the pass over the tables and for the new views, which the round's steps share. */
+    void end() {
+        if (loaded) {
+            ledger.spend(passSeconds);
+        }
     }
 
     void chargeShift(Worker worker, Cost cost, double queryPart) {

@@ -36,6 +36,10 @@ final class Cost {
     /** The last sample from which no line could be drawn. */
     PlaceSample indivisible = PlaceSample.getDefaultInstance();
 
+    boolean isIndivisible() {
+        return indivisible.hasStamp();
+    }
+
     /** What its own queries cost. Guests count for nothing in a box's size, since a cut only makes more of them. */
     double ofOwnQueries() {
         return guests == 0 ? ofQueries : ofQueries * queries / (queries + guests);

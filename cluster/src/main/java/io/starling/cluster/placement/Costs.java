@@ -18,12 +18,11 @@ final class Costs {
 
     private static final double OBJECTS_PER_QUERY = 10;
     private static final double MEMORY_SECONDS = 3;
+    private static final double LEAST_TOLERANCE = 0.2;
+    private static final double NOISES_TOLERATED = 3;
 
     /** A host's speed shows only in times well above this share of a thread. */
     private static final double LEAST_ROWS_BUSY = 0.02;
-
-    /** Twins differ by this much for other reasons than their hosts' speed. */
-    private static final double USUAL_SLOWNESS = 1.25;
 
     /** A host that counts as no slower keeps a standing-by copy, by which its recovery shows. */
     private static final double MOST_SLOWNESS = 4;
@@ -34,6 +33,8 @@ final class Costs {
     private double size;
     private double speed;
     private double hosts;
+
+    /** How far a host's time usually is from its recent mean, in fair levels. */
     private double noise;
 
     /** How many times longer rows take in a copy that has queries. */
@@ -57,6 +58,7 @@ final class Costs {
             hosts += worker.stays() ? worker.host.capacity() : 0;
         }
         price();
+        total();
         noise += pull * (scatter(pull) / fairLevel() - noise);
     }
 
@@ -74,9 +76,9 @@ final class Costs {
         return Math.max(size, COUNTED_BUSY / 2) / Math.max(1, hosts);
     }
 
-    /** How far a host's time usually is from its recent mean, in fair levels. */
-    double noise() {
-        return noise;
+    /** In fair levels, how far a host may be above the mean. It widens with the noise in the measurements. */
+    double tolerance() {
+        return Math.max(LEAST_TOLERANCE, NOISES_TOLERATED * noise);
     }
 
     /** Whether queries of its place may still be in the boxes that it replaces. */
@@ -118,7 +120,7 @@ final class Costs {
             }
         }
         worker.beside += pull * (own / others - worker.beside);
-        worker.slowness = Math.max(1, Math.min(MOST_SLOWNESS, worker.beside / USUAL_SLOWNESS));
+        worker.slowness = Math.max(1, Math.min(MOST_SLOWNESS, worker.beside / (1 + tolerance())));
     }
 
     private static boolean isTimed(Copy copy) {
@@ -149,6 +151,7 @@ final class Costs {
 
     /** While some of a box's queries may be out of sight, its cost only rises. */
     private void measure(Tile tile, double pull, boolean takingOver) {
+        tile.cost.timed &= tile.isServed();
         double objects = -1;
         double queries = 0;
         double guests = 0;
@@ -205,20 +208,32 @@ final class Costs {
         objects = average.objects * draft.tiles.size();
         double counted = (2 * (average.objects + 1) + OBJECTS_PER_QUERY * average.queries) * draft.tiles.size();
         double perObject = COUNTED_BUSY * Math.max(1, hosts) / counted;
-        load = 0;
-        size = 0;
         for (Tile tile : draft.tiles.values()) {
             Cost cost = tile.cost;
             Cost from = cost.known ? cost : average;
             cost.ofObjects = from.rowsBusy + perObject * (from.objects + 1);
-            cost.ofQueries = from.queriesBusy + perObject * OBJECTS_PER_QUERY * from.queries;
             cost.ofServing = (servingFactor - 1) * from.rowsBusy;
-            size += cost.size();
+            cost.ofQueries = from.queriesBusy + perObject * OBJECTS_PER_QUERY * from.queries;
             tile.reweigh();
+        }
+    }
+
+    private void total() {
+        double timedSize = 0;
+        int timed = 0;
+        load = 0;
+        size = 0;
+        for (Tile tile : draft.tiles.values()) {
+            Cost cost = tile.cost;
+            size += cost.size();
+            timedSize += cost.timed ? cost.size() : 0;
+            timed += cost.timed ? 1 : 0;
             for (Copy copy : tile.copies) {
                 load += copy.load;
             }
         }
+        // Boxes that are still loading may have grown unseen, and the others must not look large beside them.
+        size = Math.max(size, timedSize / Math.max(1, timed) * draft.tiles.size());
     }
 
     /** The median over the hosts, so that trouble at a few does not count as noise. */

@@ -18,7 +18,8 @@ final class Drawing {
     /** On each axis, lines are tried at this many even steps of the cost. */
     private static final int STEPS = 24;
 
-    /** In box sizes. */
+    // In box sizes.
+    static final double LARGEST_PART = 1.5;
     private static final double LEAST_PART = 0.6;
 
     /** A query that spans a line is worked out on both sides, and then merged. */
@@ -32,9 +33,16 @@ final class Drawing {
     /**
      * @param part how much it stands for of the objects, or else of the queries, of the box that it was sampled in
      */
-    private record Place(int lonE7, int latE7, double reachMeters, boolean query, Cost of, double part) {
-        double size() {
-            return part * (query ? of.ofOwnQueries() : of.ofObjects + of.ofServing);
+    private record Place(int lonE7, int latE7, double reachMeters, boolean query, Cost of, double part, double size) {
+        Place(int lonE7, int latE7, double reachMeters, boolean query, Cost of, double part) {
+            this(
+                    lonE7,
+                    latE7,
+                    reachMeters,
+                    query,
+                    of,
+                    part,
+                    part * (query ? of.ofOwnQueries() : of.ofObjects + of.ofServing));
         }
 
         int at(boolean byLongitude) {
@@ -97,7 +105,8 @@ final class Drawing {
             cost.add(place.of, place.query ? 0 : place.part, place.query ? place.part : 0);
             size += place.size();
         }
-        Line line = size < 1.5 * boxSize || byLon.size() < 2 * LEAST_PLACES ? null : bestLine(byLon, byLat, size);
+        Line line =
+                size < LARGEST_PART * boxSize || byLon.size() < 2 * LEAST_PLACES ? null : bestLine(byLon, byLat, size);
         // Without the line, each further host that the box needs would keep all of its objects.
         double saved = (cost.ofObjects + cost.ofServing) * Math.max(0.5, size / (boxSize * boxesPerHost) - 1);
         if (line == null || CROSSING_COST * line.crossed > saved) {

@@ -5,13 +5,13 @@ package io.starling.cluster.placement;
  * is proven at once, a small one in seconds, and one that comes and goes never.
  */
 final class Evidence {
-    /** An excess of the whole fair amount for this many seconds, or of a tenth for ten times as long. */
-    private static final double PROOF = 0.75;
+    /** An excess of one tolerance for this many seconds, or of four for a quarter as long. */
+    private static final double PROOF = 4;
 
     private double sum;
     private boolean suspected;
 
-    /** Takes the excess in fair amounts, which is negative within the bound. */
+    /** Takes the excess in tolerances, which is negative within the bound. */
     void add(double excess, double seconds) {
         sum = Math.max(0, Math.min(2 * PROOF, sum + excess * seconds));
         suspected = sum > (suspected ? 0 : PROOF / 2);
@@ -24,10 +24,5 @@ final class Evidence {
 
     boolean proven() {
         return sum >= PROOF;
-    }
-
-    void clear() {
-        sum = 0;
-        suspected = false;
     }
 }

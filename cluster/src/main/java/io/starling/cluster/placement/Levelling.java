@@ -11,12 +11,6 @@ import org.slf4j.LoggerFactory;
 final class Levelling {
     private static final Logger LOG = LoggerFactory.getLogger(Levelling.class);
 
-    /** In fair levels, beyond the noise: how far a host may be above the mean, and half of how far below. */
-    private static final double TOLERANCE = 0.15;
-
-    /** In fair levels. */
-    private static final double LEAST_GAIN = 0.04;
-
     /** Each copy with queries matches every update against them, so a share smaller than this is not worth having. */
     private static final double LEAST_FRACTION = 0.2;
 
@@ -38,9 +32,9 @@ final class Levelling {
     void level(double seconds) {
         for (Worker worker : draft.workers) {
             if (isJudged(worker)) {
-                double above = worker.level() / costs.fairLevel() - 1;
-                worker.heavy.add(above - tolerance(), seconds);
-                worker.light.add(-above - 2 * TOLERANCE, seconds);
+                double level = worker.level() / costs.fairLevel();
+                worker.heavy.add((level - 1) / costs.tolerance() - 1, seconds);
+                worker.light.add((1 / (1 + 2 * costs.tolerance()) - level) / costs.tolerance(), seconds);
             }
         }
         if (draft.workers.stream().noneMatch(worker -> worker.heavy.proven() || worker.light.proven())) {
@@ -50,19 +44,9 @@ final class Levelling {
                 .filter(Levelling::isJudged)
                 .sorted(Comparator.comparingDouble(worker -> -worker.level()))
                 .toList();
-        boolean couldLoad = budget.allowsLoading();
-        List<Worker> rested = heaviestFirst.stream().filter(budget::allows).toList();
-        boolean stepped = false;
+        List<Worker> light = heaviestFirst.stream().filter(this::isLight).toList();
         for (Worker giver : heaviestFirst) {
-            while ((giver.heavy.proven() || rested.stream().anyMatch(this::wantsMore)) && relieve(giver)) {
-                stepped = true;
-            }
-        }
-        // Where nothing helps, as with a pile, the search is not repeated until the case has been proven again.
-        if (!stepped && couldLoad && rested.size() == heaviestFirst.size()) {
-            heaviestFirst.forEach(worker -> List.of(worker.heavy, worker.light).stream()
-                    .filter(Evidence::proven)
-                    .forEach(Evidence::clear));
+            while (relieve(giver, isHeavy(giver) ? draft.workers : light)) {}
         }
     }
 
@@ -70,20 +54,24 @@ final class Levelling {
         return worker.takes() && worker.host.report() != null;
     }
 
-    private double tolerance() {
-        return TOLERANCE + costs.noise();
+    /** The steps go on until the host is well within its bound, so that it does not come back for more. */
+    private boolean isHeavy(Worker worker) {
+        return worker.heavy.proven() && worker.level() > costs.fairLevel() * (1 + costs.tolerance() / 2);
     }
 
-    private boolean wantsMore(Worker worker) {
-        return worker.light.proven() && worker.level() < costs.fairLevel() && budget.allows(worker);
+    private boolean isLight(Worker worker) {
+        return worker.light.proven() && worker.level() < costs.fairLevel() / (1 + costs.tolerance() / 2);
     }
 
-    private boolean relieve(Worker giver) {
-        double leastGap = costs.fairLevel() * (tolerance() + (giver.heavy.proven() ? 0 : TOLERANCE));
-        Predicate<Worker> takes = taker -> isJudged(taker)
-                && (giver.heavy.proven() || taker.light.proven())
-                && giver.level() - taker.level() > leastGap
-                && budget.allows(taker);
+    /** Takes the best step from the giver to one of the candidates, and returns false if none is worth it. */
+    private boolean relieve(Worker giver, List<Worker> candidates) {
+        boolean heavy = isHeavy(giver);
+        double highest = giver.level() - costs.fairLevel() * costs.tolerance() * (heavy ? 1 : 2);
+        Predicate<Worker> takes = taker ->
+                taker.level() < highest && (heavy || isLight(taker)) && isJudged(taker) && budget.allows(taker);
+        if (candidates.stream().noneMatch(takes)) {
+            return false;
+        }
         Step best = null;
         for (Copy copy : giver.copies) {
             for (Copy twin : copy.share() > 0 && copy.tile.isSteady() ? copy.tile.copies : List.<Copy>of()) {
@@ -95,7 +83,7 @@ final class Levelling {
         if (best == null && budget.allowsLoading()) {
             for (Copy copy : giver.copies) {
                 // A box that is about to be divided would be loaded for nothing.
-                if (copy.tile.isSteady() && (copy.tile.sample == 0 || copy.tile.cost.indivisible.hasStamp())) {
+                if (copy.tile.isSteady() && (copy.tile.sample == 0 || copy.tile.cost.isIndivisible())) {
                     best = better(best, move(copy, giver, takes));
                 }
             }
@@ -153,7 +141,7 @@ final class Levelling {
     }
 
     private boolean isWorth(double gain, double seconds) {
-        return gain > (LEAST_GAIN + costs.noise() / 2) * costs.fairLevel() && Budget.paysOff(gain, seconds);
+        return gain > costs.fairLevel() * costs.tolerance() / 3 && Budget.paysOff(gain, seconds);
     }
 
     private void take(Step step) {

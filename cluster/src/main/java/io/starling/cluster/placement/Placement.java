@@ -1,7 +1,6 @@
 package io.starling.cluster.placement;
 
 import io.starling.cluster.wire.RegionRecord;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -47,7 +46,7 @@ public final class Placement {
             lifecycle.advance();
             costs.measure(seconds);
             siting.survey();
-            budget.begin(ledgerThreads, costs.objects(), nowNanos);
+            budget.begin(ledgerThreads, costs.objects(), draft.tiles.size(), nowNanos);
             redundancy.fillHoles();
             boolean whole = redundancy.restore();
             redrawing.divide(seconds, whole);
@@ -57,9 +56,9 @@ public final class Placement {
                 redrawing.join(seconds);
             }
             redrawing.askForSamples();
+            budget.end();
             draft.check();
         }
-        List<String> problems = new ArrayList<>(redundancy.problems());
-        return new Round(draft.edits(), lifecycle.hasHoles(), problems, redundancy.undrained());
+        return new Round(draft.edits(), lifecycle.hasHoles(), redundancy.problems(), redundancy.undrained());
     }
 }

@@ -21,10 +21,7 @@ final class Redrawing {
     /** With one, a lost host's twin would get all its queries. More only make more borders. */
     private static final double BOXES_PER_HOST = 2;
 
-    /** A box may be this many times too large, and a branch have this many times too many. */
-    private static final double SLACK = 1.8;
-
-    private static final int SAMPLES_PER_BOX = 64;
+    private static final int SAMPLES_PER_BOX = 256;
     private static final int MOST_SAMPLES = 1 << 15;
 
     /** Fewer boxes are never urgent, so a branch waits this many times as long as loading it would take. */
@@ -63,8 +60,8 @@ final class Redrawing {
             double remembered = cost.copiesNeeded * Math.exp(-seconds / CROWD_MEMORY_SECONDS);
             cost.copiesNeeded = Math.max(copiesFor(cost), cost.copiesNeeded < 0 ? spareCopies(tile) : remembered);
             double boxes = cost.size() / boxSize();
-            double excess = Math.max(boxes / SLACK, copiesFor(cost) / tile.copies.size()) - 1 - costs.noise();
-            cost.tooLarge.add(cost.known ? SLACK * excess : -1, seconds);
+            double excess = Math.max(boxes - slack(), copiesFor(cost) / tile.copies.size() - 1);
+            cost.tooLarge.add(cost.known ? excess / costs.tolerance() : -1, seconds);
             if (cost.tooLarge.suspected() && tile.redraws == null) {
                 tile.sample = samplesFor(boxes);
                 hot.add(tile);
@@ -72,9 +69,10 @@ final class Redrawing {
                 cost.indivisible = PlaceSample.getDefaultInstance();
             }
         }
+        boolean affordable = budget.allowsHotSpot(draft.workers);
         hot.sort(Comparator.comparingDouble(tile -> -tile.cost.size()));
         for (Tile tile : hot) {
-            if (tile.cost.tooLarge.proven() && (!tile.isServed() || (whole && budget.allowsHotSpot()))) {
+            if (tile.cost.tooLarge.proven() && (!tile.isServed() || (whole && affordable))) {
                 divide(tile);
             }
         }
@@ -122,6 +120,11 @@ final class Redrawing {
         }
     }
 
+    /** A box may be this many times too large, and a branch have this many times too many. */
+    private double slack() {
+        return Drawing.LARGEST_PART * (1 + costs.tolerance());
+    }
+
     private double boxSize() {
         return costs.sizePerHost() / BOXES_PER_HOST;
     }
@@ -129,7 +132,7 @@ final class Redrawing {
     /** How many hosts its queries would fill. A copy is worth having only if it takes on a fair part of its own cost. */
     private double copiesFor(Cost cost) {
         double own = cost.ofObjects + cost.ofServing;
-        return cost.ofQueries / Math.max(costs.fairLevel() - own, own / 2);
+        return cost.ofQueries / Math.max(costs.fairLevel() * (1 + costs.tolerance() / 2) - own, own / 2);
     }
 
     /** A new leader assumes that the copies which it finds were needed. */
@@ -139,7 +142,7 @@ final class Redrawing {
     }
 
     private static int samplesFor(double boxes) {
-        return (int) Math.min(MOST_SAMPLES, SAMPLES_PER_BOX * (boxes + 4));
+        return (int) Math.min(MOST_SAMPLES, SAMPLES_PER_BOX * (boxes + 1));
     }
 
     private static @Nullable PlaceSample sampleOf(Tile tile) {
@@ -235,7 +238,7 @@ final class Redrawing {
         sum.add(high, 1, 1);
         sum.known = low.known && high.known;
         double wanted = Math.min(sum.size() / boxSize(), (sum.objects + sum.queries) / Drawing.LEAST_PLACES);
-        if (sum.known && tiles.size() > SLACK * Math.max(1, wanted * (1 + costs.noise()))) {
+        if (sum.known && tiles.size() > slack() * wanted) {
             double waited = before.getOrDefault(path, 0.0) + seconds;
             tooFine.put(path, waited);
             boolean one = Math.round(wanted) <= 1;

@@ -19,6 +19,9 @@ final class Redundancy {
     private static final List<Predicate<Worker>> RESORTS =
             List.of(Worker::takes, worker -> !worker.host.silent(), worker -> true);
 
+    /** A crowd may keep this many times the copies that it needs. */
+    private static final double SPARE_COPIES = 1.4;
+
     private final Draft draft;
     private final Siting siting;
     private final Budget budget;
@@ -50,7 +53,10 @@ final class Redundancy {
             while (tile.copies.size() < tile.cost.copiesNeeded && add(tile, Copy.WHOLE_SHARE, Worker::takes, false)) {}
         }
         // The standing-by copies are the small ones, and even out what the others have left.
-        for (Tile tile : holes) {
+        // They go host by host, so that the last still finds others with which it has nothing in common.
+        for (Tile tile : holes.stream()
+                .sorted(Comparator.comparingInt(Redundancy::firstHost))
+                .toList()) {
             if (!isSafe(tile)) {
                 add(tile, 0, Worker::takes, false);
             }
@@ -75,14 +81,17 @@ final class Redundancy {
 
     /** Gives a crowd's queries as many copies as they need. */
     void reinforce(Tile tile) {
-        int share = Math.max(1, tile.shares() / Math.max(1, tile.lasting().size()));
-        while (tile.lasting().size() < tile.cost.copiesNeeded && add(tile, share, Worker::takes, false)) {}
+        int before = tile.copies.size();
+        while (tile.copies.size() < tile.cost.copiesNeeded && add(tile, Copy.WHOLE_SHARE, Worker::takes, false)) {}
+        if (tile.copies.size() > before) {
+            tile.copies.stream().filter(Copy::stays).forEach(copy -> draft.setShare(copy, Copy.WHOLE_SHARE));
+        }
     }
 
     /** Retires the copies that a box can do without. */
     void trim() {
         for (Tile tile : draft.tiles.values()) {
-            double needed = Math.max(siting.leastCopies(), Math.ceil(1.5 * tile.cost.copiesNeeded - 0.5));
+            double needed = Math.max(siting.leastCopies(), Math.ceil(SPARE_COPIES * tile.cost.copiesNeeded));
             if ((tile.copies.size() > needed || tile.any(copy -> !copy.keeps())) && tile.isSteady()) {
                 tile.copies.stream()
                         .filter(copy -> (tile.copies.size() > needed || !copy.keeps()) && isSafeWithout(copy))
@@ -175,6 +184,10 @@ final class Redundancy {
         draft.add(tile, worker, share);
         budget.chargeLoading(worker, tile.cost, queryPart);
         return true;
+    }
+
+    private static int firstHost(Tile tile) {
+        return Objects.requireNonNull(tile.copies.get(0).worker).number;
     }
 
     private static List<Worker> keepers(Tile tile) {

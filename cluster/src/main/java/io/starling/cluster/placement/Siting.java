@@ -40,6 +40,7 @@ final class Siting {
         stuck = new boolean[hosts];
         for (Worker worker : draft.workers) {
             threads[worker.node]++;
+            stuck[worker.number] = !worker.hasTime();
             for (Copy copy : worker.copies) {
                 stuck[worker.number] |= copy.builds() && !copy.isReady() && copy.seconds > Lifecycle.LATE_SECONDS;
             }
@@ -109,11 +110,11 @@ final class Siting {
         Worker twin = others.get(0);
         for (Worker sibling : draft.workers) {
             for (Copy own : sibling.node == twin.node ? sibling.copies : List.<Copy>of()) {
-                double cost = own.tile.cost.size() / own.tile.copies.size();
+                double cost = own.tile.cost.size() / Math.max(1, own.tile.copies.size() - 1);
                 for (Copy copy : own.tile.copies) {
                     if (copy.worker != null && copy.successor == null && copy.worker.node != twin.node) {
-                        withHost[copy.worker.number] += sibling.equals(twin) ? cost / 2 : 0;
-                        withNode[copy.worker.node] += cost / 2;
+                        withHost[copy.worker.number] += sibling.equals(twin) ? cost : 0;
+                        withNode[copy.worker.node] += cost;
                     }
                 }
             }

@@ -57,6 +57,11 @@ final class Worker {
         return stays() && !host.silent();
     }
 
+    /** Whether it has time left for a step. */
+    boolean hasTime() {
+        return host.report() == null || host.report().getBusy() < 1 - Budget.THREAD_SHARE;
+    }
+
     /** A host that should have nothing may still be all that is left. */
     double speed() {
         return (host.capacity() > 0 ? host.capacity() : 1) / slowness;

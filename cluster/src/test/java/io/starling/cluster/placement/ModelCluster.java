@@ -1,0 +1,339 @@
+package io.starling.cluster.placement;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.env.BoxTree;
+import io.starling.cluster.env.Boxes;
+import io.starling.cluster.wire.HostReport;
+import io.starling.cluster.wire.NodeRecord.Drain;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.PlaceSample;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.RegionReport;
+import io.starling.model.geo.Box;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** Placement over hosts that take time to load regions, follow the shares with a lag, and report with noise. */
+final class ModelCluster {
+    static final double ROUND_SECONDS = 0.25;
+
+    /** One node, with one incarnation. */
+    static final class Member {
+        final Peer process;
+        final String machine;
+        final String zone;
+        final double[] busy;
+        final double[] noise;
+        double capacity = 1;
+        double slowness = 1;
+        Drain drain = Drain.NONE;
+        boolean silent;
+        boolean heard;
+        double objectsLoaded;
+        private final HostReport[] reports;
+
+        Member(Peer process, String machine, String zone, int threads) {
+            this.process = process;
+            this.machine = machine;
+            this.zone = zone;
+            busy = new double[threads];
+            noise = new double[threads];
+            reports = new HostReport[threads];
+        }
+    }
+
+    /** What a host has of one region. */
+    private static final class Held {
+        double seconds;
+        boolean ready;
+        double queryPart;
+        double noise;
+        PlaceSample sample;
+    }
+
+    final Traffic traffic;
+    final Map<String, Member> members = new LinkedHashMap<>();
+    final Map<Long, RegionRecord> regions = new TreeMap<>();
+
+    /** How far a time strays, as the deviation of its logarithm. It drifts within about a second. */
+    double noise = 0.15;
+
+    /** A region of more objects never finishes loading. */
+    double mostObjects = Double.POSITIVE_INFINITY;
+
+    /** How many times dearer rows are for a copy that has queries. */
+    private static final double ACTIVE_ROWS = 2;
+
+    long lastRegion;
+    double seconds;
+    double editedSeconds;
+    int edits;
+    Round round;
+
+    private final SplittableRandom random;
+    private final Map<Long, Held> held = new HashMap<>();
+    private final int threads;
+    private Placement placement = new Placement(0);
+    private int incarnations;
+    private boolean voided;
+
+    ModelCluster(long seed, int nodes, int threads) {
+        this(seed, nodes, threads, 1, 1);
+    }
+
+    ModelCluster(long seed, int nodes, int threads, int nodesPerMachine, int zones) {
+        random = new SplittableRandom(seed);
+        traffic = new Traffic(seed, Math.max(4_000, 40 * nodes * threads));
+        this.threads = threads;
+        for (int node = 0; node < nodes; node++) {
+            int machine = node / nodesPerMachine;
+            start("n" + node, "m" + machine, "z" + machine % zones);
+        }
+    }
+
+    Member start(String node, String machine, String zone) {
+        Peer process =
+                Peer.newBuilder().setNode(node).setIncarnation(++incarnations).build();
+        members.put(node, new Member(process, machine, zone, threads));
+        return members.get(node);
+    }
+
+    void restart(Member member) {
+        start(member.process.getNode(), member.machine, member.zone);
+    }
+
+    List<Member> lose(Predicate<Member> which) {
+        List<Member> lost = members.values().stream().filter(which).toList();
+        members.values().removeAll(lost);
+        return lost;
+    }
+
+    void elect() {
+        placement = new Placement(nanos());
+        members.values().forEach(member -> member.heard = false);
+    }
+
+    /** The next edits are lost, as when another entry comes first. */
+    void voidNextRound() {
+        voided = true;
+    }
+
+    void run(double duration) {
+        for (double end = seconds + duration; seconds < end; ) {
+            step();
+        }
+    }
+
+    /** Returns how long it took. */
+    double await(double mostSeconds, BooleanSupplier test) {
+        double start = seconds;
+        do {
+            assertThat(seconds - start).as("seconds waited").isLessThan(mostSeconds);
+            step();
+        } while (!test.getAsBoolean());
+        return seconds - start;
+    }
+
+    /** Runs until nothing has been edited for 20 s, and returns how long the edits went on. */
+    double settle() {
+        double start = seconds;
+        await(240, () -> seconds - Math.max(start, editedSeconds) >= 20);
+        return Math.max(0, editedSeconds - start);
+    }
+
+    boolean isWhole() {
+        return round.problems().isEmpty() && !round.holes();
+    }
+
+    /** The true time of the busiest thread over the mean. */
+    double imbalance() {
+        var busy = members.values().stream()
+                .filter(member -> member.drain == Drain.NONE)
+                .flatMapToDouble(member -> Arrays.stream(member.busy))
+                .summaryStatistics();
+        return busy.getMax() / busy.getAverage();
+    }
+
+    double busyOf(Member member) {
+        return Arrays.stream(member.busy).average().orElseThrow();
+    }
+
+    Map<Box, List<Region>> boxes() {
+        return serving().stream().collect(groupingBy(region -> Boxes.of(region.getBounds())));
+    }
+
+    List<Region> regionsOf(Member member) {
+        return regions.values().stream()
+                .map(RegionRecord::getRegion)
+                .filter(region -> region.getOwner().equals(member.process))
+                .toList();
+    }
+
+    Member ownerOf(Region region) {
+        Member member = members.get(region.getOwner().getNode());
+        return member != null && member.process.equals(region.getOwner()) ? member : null;
+    }
+
+    List<Host> hosts() {
+        List<Host> hosts = new ArrayList<>();
+        for (Member m : members.values()) {
+            for (int thread = 0; thread < m.busy.length; thread++) {
+                HostReport report = m.heard ? m.reports[thread] : null;
+                hosts.add(new Host(m.process, thread, m.machine, m.zone, m.capacity, m.drain, m.silent, report));
+            }
+        }
+        return hosts;
+    }
+
+    private long nanos() {
+        return (long) (seconds * 1e9);
+    }
+
+    private List<Region> serving() {
+        return regions.values().stream()
+                .map(RegionRecord::getRegion)
+                .filter(region -> region.getPhase() == Region.Phase.SERVING && ownerOf(region) != null)
+                .toList();
+    }
+
+    void step() {
+        seconds += ROUND_SECONDS;
+        boolean served = !regions.isEmpty() && area(boxes()) == area(Map.of(Box.GLOBE, List.of()));
+        round = placement.plan(regions.values(), lastRegion, hosts(), Math.min(6, members.size()), nanos());
+        if (round.edits().getSerializedSize() > 0) {
+            if (!voided) {
+                apply();
+                check(served);
+            }
+            voided = false;
+        }
+        work();
+    }
+
+    private void apply() {
+        edits++;
+        editedSeconds = seconds;
+        round.edits().getDroppedRegionsList().forEach(regions::remove);
+        for (RegionRecord record : round.edits().getRegionsList()) {
+            Region region = record.getRegion();
+            RegionRecord before = regions.put(region.getId(), record);
+            if (before == null) {
+                assertThat(region.getId()).isGreaterThan(lastRegion);
+                assertThat(region.getPhase()).isEqualTo(Region.Phase.BUILDING);
+                ownerOf(region).objectsLoaded +=
+                        traffic.in(Boxes.of(region.getBounds())).objects();
+            } else {
+                assertThat(region.getPhaseValue())
+                        .isGreaterThanOrEqualTo(before.getRegion().getPhaseValue());
+                assertThat(region.getPhase() != Region.Phase.SERVING || isReady(region))
+                        .isTrue();
+            }
+        }
+        lastRegion = Math.max(lastRegion, round.edits().getLastRegion());
+        held.keySet().retainAll(regions.keySet());
+    }
+
+    /** Serving boxes never overlap, and no edit leaves a place without one. */
+    private void check(boolean served) {
+        Map<Box, List<Region>> boxes = boxes();
+        var tree = new BoxTree<>(List.copyOf(boxes.keySet()), box -> box);
+        assertThat(tree.allMatch(cell -> true, leaf -> leaf.items().size() <= 1))
+                .isTrue();
+        boolean holes = area(boxes) < area(Map.of(Box.GLOBE, List.of()));
+        assertThat(round.holes()).isEqualTo(holes);
+        assertThat(served && holes).as("an edit made a hole").isFalse();
+    }
+
+    private static long area(Map<Box, List<Region>> boxes) {
+        return boxes.keySet().stream()
+                .mapToLong(box -> ((long) box.east() - box.west() + 1) * ((long) box.north() - box.south() + 1))
+                .sum();
+    }
+
+    private boolean isReady(Region region) {
+        Held has = held.get(region.getId());
+        double objects = traffic.in(Boxes.of(region.getBounds())).objects();
+        return has != null && (has.ready || (objects <= mostObjects && has.seconds > 0.3 + 2e-6 * objects));
+    }
+
+    private void work() {
+        Map<Box, List<Region>> boxes = boxes();
+        Map<Member, List<Region>> byOwner = new HashMap<>();
+        regions.values()
+                .forEach(record -> byOwner.computeIfAbsent(ownerOf(record.getRegion()), m -> new ArrayList<>())
+                        .add(record.getRegion()));
+        for (Member member : members.values()) {
+            for (int thread = 0; thread < member.busy.length && !member.silent; thread++) {
+                member.noise[thread] = drift(member.noise[thread]);
+                member.busy[thread] = 0;
+                HostReport.Builder report = HostReport.newBuilder();
+                for (Region region : byOwner.getOrDefault(member, List.of())) {
+                    if (region.getHost() == thread) {
+                        report.addRegions(work(region, member, boxes));
+                    }
+                }
+                // A thread that is asked for more than it has falls behind, and reports only what it did.
+                float done = (float) Math.min(1, 1 / member.busy[thread]);
+                report.getRegionsBuilderList()
+                        .forEach(r -> r.setBusy(done * r.getBusy()).setRowsBusy(done * r.getRowsBusy()));
+                member.reports[thread] =
+                        report.setBusy((float) (done * member.busy[thread])).build();
+                member.heard = true;
+            }
+        }
+    }
+
+    private RegionReport.Builder work(Region region, Member member, Map<Box, List<Region>> boxes) {
+        Box box = Boxes.of(region.getBounds());
+        Traffic.Contents contents = traffic.in(box);
+        Held has = held.computeIfAbsent(region.getId(), id -> new Held());
+        has.seconds += ROUND_SECONDS / member.slowness;
+        RegionReport.Builder report = RegionReport.newBuilder().setId(region.getId());
+        if (region.getSample() > 0) {
+            if (has.sample == null || nanos() - has.sample.getStamp() > 1e9 || has.sample.getObjectsCount() == 0) {
+                has.sample = traffic.sample(box, region.getSample(), nanos());
+            }
+            report.setSample(has.sample);
+        }
+        if (!isReady(region)) {
+            return report.setExpectedObjects((int) contents.objects());
+        }
+        has.ready = true;
+        has.noise = drift(has.noise);
+        double wanted = region.getPhase() == Region.Phase.SERVING ? partOf(region, boxes.get(box)) : 0;
+        has.queryPart += Math.max(-0.2, Math.min(0.2, wanted - has.queryPart));
+        double rows =
+                member.slowness * contents.rowsBusy() * (has.queryPart > 0 && contents.queries() > 0 ? ACTIVE_ROWS : 1);
+        double busy = rows + member.slowness * has.queryPart * contents.queriesBusy();
+        member.busy[region.getHost()] += busy;
+        double stray = Math.exp(noise * (has.noise + member.noise[region.getHost()]) / Math.sqrt(2));
+        return report.setReady(true)
+                .setObjects((int) Math.round(contents.objects()))
+                .setQueries((int) (has.queryPart * (contents.queries() + contents.guests())))
+                .setGuestQueries((int) (has.queryPart * contents.guests()))
+                .setRowsBusy((float) (stray * rows))
+                .setBusy((float) (stray * busy));
+    }
+
+    private double partOf(Region region, List<Region> twins) {
+        List<Region> answering =
+                twins.stream().filter(twin -> !ownerOf(twin).silent).toList();
+        double shares = answering.stream().mapToInt(Region::getShare).sum();
+        return shares == 0 ? 1.0 / answering.size() : region.getShare() / shares;
+    }
+
+    private double drift(double value) {
+        return 0.8 * value + 0.6 * random.nextGaussian();
+    }
+}

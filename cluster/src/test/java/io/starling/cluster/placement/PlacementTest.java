@@ -1,0 +1,360 @@
+package io.starling.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.env.Boxes;
+import io.starling.cluster.placement.ModelCluster.Member;
+import io.starling.cluster.wire.NodeRecord.Drain;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.model.geo.Box;
+import io.starling.model.geo.Sphere;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The reconciler alone. {@code -Dplacement.seed=N} gives every test other traffic and other noise. */
+class PlacementTest {
+    private static final long SEED = Long.getLong("placement.seed", 1);
+
+    @ParameterizedTest(name = "{0} nodes of {1} threads")
+    @CsvSource({"1, 4, 1.35", "3, 1, 1.35", "5, 1, 1.35", "5, 4, 1.35", "24, 2, 1.6", "200, 1, 2", "1000, 1, 2"})
+    void theWholeLoadAtOnceIsSpreadInOneStep(int nodes, int threads, double mostOverMean) {
+        var cluster = new ModelCluster(SEED, nodes, threads, 1 + nodes / 250, 3);
+        int hosts = nodes * threads;
+        double scale = Math.min(1, hosts / 20.0);
+        cluster.run(2);
+        cluster.traffic.city(0, scale * 400_000, 0);
+        cluster.run(0.5);
+        cluster.traffic.city(0, scale * 3_600_000, 0);
+        cluster.run(1.5);
+        assertThat(cluster.boxes()).hasSizeBetween(hosts * 3 / 2, hosts * 5 / 2);
+
+        cluster.traffic.city(0, 0, scale * 300_000);
+        cluster.run(15);
+        assertThat(cluster.imbalance()).isLessThan(mostOverMean);
+        assertThat(cluster.members.values()).allMatch(m -> Arrays.stream(m.busy).allMatch(busy -> busy > 0));
+        assertThat(cluster.lastRegion).as("regions built").isLessThan(5L * hosts + 6);
+        cluster.await(5, cluster::isWhole);
+        assertApart(cluster, Math.min(2, nodes), member -> member.zone);
+    }
+
+    @ParameterizedTest(name = "noise {0}, {1} piles")
+    @CsvSource({"0.15, 0", "0.15, 6", "0.4, 0"})
+    void inSteadyTrafficNothingMoves(double noise, int piles) {
+        var cluster = new ModelCluster(SEED, 5, 4);
+        cluster.noise = noise;
+        cluster.traffic.city(0, 4e6 - piles * 2e5, 3e5);
+        for (int pile = 0; pile < piles; pile++) {
+            cluster.traffic.crowd(4_000 * pile, 0, 2e5, 0, 0, 0);
+        }
+        cluster.run(180);
+        long built = cluster.lastRegion;
+        cluster.run(180);
+        // A host that sits just on its bound is relieved at some time, once.
+        assertThat(cluster.lastRegion - built).isLessThanOrEqualTo(2);
+        assertThat(cluster.imbalance()).isLessThan(1.6);
+    }
+
+    @Test
+    void overloadEverywhereMovesNothing() {
+        var cluster = loaded(5, 4);
+        long built = cluster.lastRegion;
+        cluster.traffic.city(0, 20e6, 15e5).crowd(3_000, 2_000, 1e6, 1e5, 10, 1);
+        cluster.run(60);
+        assertThat(cluster.lastRegion).isEqualTo(built);
+    }
+
+    @ParameterizedTest(name = "{0} threads")
+    @CsvSource({"1", "4"})
+    void aLostNodesWorkIsSharedByAllOthersAndRestoredWithinTheBudget(int threads) {
+        var cluster = loaded(5, threads);
+        Member lost = cluster.members.get("n2");
+        Set<Box> boxes = boxesOf(cluster, lost);
+        assertThat(cluster.members.values())
+                .allMatch(member -> boxesOf(cluster, member).stream().anyMatch(boxes::contains));
+
+        cluster.members.values().forEach(member -> member.objectsLoaded = 0);
+        cluster.lose(lost::equals);
+        cluster.step();
+        assertThat(cluster.round.holes()).isFalse();
+        assertThat(cluster.round.problems()).singleElement().asString().contains("no second region");
+        assertThat(cluster.boxes().values()).allMatch(twins -> twins.stream().anyMatch(twin -> twin.getShare() > 0));
+        assertThat(cluster.regions.values().stream().map(RegionRecord::getRegion))
+                .filteredOn(region -> region.getPhase() == Region.Phase.BUILDING)
+                .extracting(region -> region.getOwner().getNode() + region.getHost())
+                .doesNotHaveDuplicates();
+        cluster.await(20, cluster::isWhole);
+        assertApart(cluster, 2, member -> member.machine);
+    }
+
+    @ParameterizedTest(name = "{0} nodes")
+    @CsvSource({"24", "200"})
+    void aZoneIsLostAndReturns(int nodes) {
+        var cluster = new ModelCluster(SEED, nodes, 1, 2, 3);
+        cluster.traffic.city(0, 4e6, 3e5);
+        cluster.run(10);
+        List<Member> zone = cluster.lose(member -> member.zone.equals("z1"));
+        cluster.step();
+        assertThat(cluster.round.holes()).isFalse();
+        cluster.await(20, cluster::isWhole);
+        assertApart(cluster, 2, member -> member.zone);
+
+        zone.forEach(cluster::restart);
+        cluster.run(25);
+        assertThat(cluster.members.values()).allMatch(member -> cluster.busyOf(member) > 0);
+        assertThat(cluster.imbalance()).isLessThan(1.8);
+        assertApart(cluster, 2, member -> member.zone);
+    }
+
+    @Test
+    void aNodeThatJoinsStandsByFirstAndLoadsWithinTheBudget() {
+        var cluster = loaded(5, 1);
+        Member joined = cluster.start("new", "new", "z0");
+        cluster.await(5, () -> !cluster.regionsOf(joined).isEmpty());
+        double start = cluster.seconds;
+        cluster.await(5, () -> cluster.regionsOf(joined).get(0).getPhase() == Region.Phase.SERVING);
+        assertThat(cluster.regionsOf(joined)).allMatch(region -> region.getShare() == 0);
+        double first = joined.objectsLoaded;
+
+        cluster.await(20, () -> cluster.busyOf(joined) > 0.6 * cluster.busyOf(cluster.members.get("n0")));
+        double loadingSeconds = 1e-6 * (joined.objectsLoaded - 1.5 * first);
+        assertThat(loadingSeconds).isLessThan(0.1 * (cluster.seconds - start));
+    }
+
+    @Test
+    void aClusterOfOneGetsTwinsAsItGrows() {
+        var cluster = loaded(1, 2);
+        assertApart(cluster, 1, member -> member.machine);
+        cluster.start("n1", "m0", "z0");
+        cluster.await(20, cluster::isWhole);
+        assertApart(cluster, 2, member -> member.process.getNode());
+        cluster.start("n2", "m1", "z0");
+        cluster.await(20, cluster::isWhole);
+        cluster.settle();
+        assertApart(cluster, 2, member -> member.machine);
+        assertThat(cluster.boxes().values()).allMatch(twins -> twins.size() == 2);
+    }
+
+    @Test
+    void aBriefDrainGivesAwayOnlyShares() {
+        var cluster = loaded(5, 1);
+        Member member = cluster.members.get("n3");
+        Set<Box> boxes = boxesOf(cluster, member);
+        member.drain = Drain.BRIEF;
+        cluster.step();
+        assertThat(cluster.round.undrained()).containsExactly("n3");
+        cluster.await(3, () -> cluster.round.undrained().isEmpty());
+        assertThat(boxesOf(cluster, member)).isEqualTo(boxes);
+        assertThat(cluster.regionsOf(member)).allMatch(region -> region.getShare() == 0);
+    }
+
+    @ParameterizedTest(name = "{0} of {1} nodes")
+    @CsvSource({"1, 5", "3, 5", "1, 2"})
+    void aFullDrainNeverLeavesABoxWithFewerCopiesThanItCanKeep(int drained, int nodes) {
+        var cluster = loaded(nodes, 2);
+        List<Member> leaving = List.copyOf(cluster.members.values()).subList(0, drained);
+        leaving.forEach(member -> member.drain = Drain.FULL);
+        cluster.await(40, () -> {
+            assertApart(cluster, Math.min(2, nodes - drained), member -> member.machine);
+            return cluster.round.undrained().isEmpty();
+        });
+        assertThat(leaving).allMatch(member -> cluster.regionsOf(member).isEmpty());
+    }
+
+    @Test
+    void workFollowsCapacity() {
+        var cluster = loaded(6, 2);
+        cluster.members.get("n0").capacity = 0;
+        cluster.members.get("n1").capacity = 0.4;
+        cluster.run(60);
+        assertThat(cluster.regionsOf(cluster.members.get("n0"))).isEmpty();
+        assertThat(cluster.busyOf(cluster.members.get("n1")) / cluster.busyOf(cluster.members.get("n2")))
+                .isBetween(0.25, 0.6);
+    }
+
+    @Test
+    void aSlowHostLosesWorkForAsLongAsItIsSlow() {
+        var cluster = loaded(8, 1);
+        Member slow = cluster.members.get("n0");
+        double before = cluster.busyOf(slow);
+        slow.slowness = 4;
+        cluster.run(40);
+        assertThat(cluster.imbalance()).isLessThan(1.6);
+        long built = cluster.lastRegion;
+        cluster.run(120);
+        assertThat(cluster.lastRegion - built)
+                .as("regions that went to and fro")
+                .isLessThanOrEqualTo(2);
+        slow.slowness = 1;
+        cluster.await(40, () -> cluster.busyOf(slow) > 0.6 * before);
+    }
+
+    @Test
+    void aSilenceAndANewLeaderMoveNothing() {
+        var cluster = loaded(5, 1);
+        cluster.noise = 0.05;
+        cluster.run(90);
+        var before = Map.copyOf(cluster.regions);
+        cluster.members.get("n1").silent = true;
+        cluster.elect();
+        cluster.run(2);
+        cluster.members.get("n1").silent = false;
+        cluster.run(15);
+        assertThat(cluster.regions).isEqualTo(before);
+    }
+
+    @Test
+    void aCrowdIsSharedOutWithinSecondsAndOldBoxesGoWithTheFleet() {
+        var cluster = loaded(24, 1);
+        int boxes = cluster.boxes().size();
+        cluster.traffic.crowd(3_000, 400, 4e4, 2e4, 10, 3);
+        cluster.run(8);
+        assertThat(cluster.imbalance()).isLessThan(1.8);
+
+        cluster.traffic.clear().city(900_000, 4e6, 3e5);
+        cluster.run(90);
+        assertThat(cluster.boxes()).hasSizeLessThan(boxes * 4 / 3);
+        assertThat(cluster.imbalance()).isLessThan(1.5);
+    }
+
+    @Test
+    void aCrowdWithinItsOwnReachGetsCopiesAndNoNarrowBoxes() {
+        var cluster = loaded(24, 1);
+        cluster.traffic.crowd(3_000, 50, 4e4, 2e4, 100, 8);
+        cluster.run(15);
+        Map.Entry<Box, List<Region>> crowded = cluster.boxes().entrySet().stream()
+                .filter(box -> cluster.traffic.holdsCrowd(box.getKey(), 3_000))
+                .findAny()
+                .orElseThrow();
+        assertThat(crowded.getValue()).filteredOn(twin -> twin.getShare() > 0).hasSizeGreaterThan(3);
+        assertThat(cluster.boxes().keySet())
+                .allMatch(box -> Sphere.METERS_PER_E7
+                                * Math.min((double) box.east() - box.west(), (double) box.north() - box.south())
+                        > 100);
+        assertThat(cluster.imbalance()).isLessThan(1.8);
+
+        cluster.traffic.clear().city(0, 4e6, 3e5);
+        cluster.run(90);
+        assertThat(cluster.boxes().values()).allMatch(twins -> twins.size() == 2);
+    }
+
+    @ParameterizedTest(name = "{0} nodes")
+    @CsvSource({"5", "200"})
+    void aRestartOfAllNodesKeepsTheBoxes(int nodes) {
+        var cluster = new ModelCluster(SEED, nodes, 1);
+        cluster.traffic.city(0, 1e6, 1e5);
+        cluster.run(8);
+        Set<Box> boxes = cluster.boxes().keySet();
+        List.copyOf(cluster.members.values()).forEach(cluster::restart);
+        cluster.elect();
+        cluster.await(2, cluster::isWhole);
+        assertThat(cluster.boxes().keySet()).isEqualTo(boxes);
+    }
+
+    @Test
+    void aMapOfVersion030IsTakenOverAndDividedBeforeItServes() {
+        var cluster = new ModelCluster(SEED, 24, 1);
+        cluster.traffic.city(0, 4e6, 0);
+        cluster.mostObjects = 500_000;
+        Box west = Boxes.below(Box.GLOBE, true, 0);
+        Box east = Boxes.from(Box.GLOBE, true, 0);
+        List.of(
+                        stored(1, "", Box.GLOBE, Region.Phase.RETIRING),
+                        stored(2, "0", west, Region.Phase.SERVING).addReplaces(1),
+                        stored(3, "0", west, Region.Phase.SERVING).addReplaces(1),
+                        stored(4, "1", east, Region.Phase.BUILDING),
+                        stored(5, "00", Boxes.below(west, false, 0), Region.Phase.BUILDING)
+                                .addReplaces(2),
+                        stored(6, "01", Boxes.from(west, false, 0), Region.Phase.BUILDING)
+                                .addReplaces(2))
+                .forEach(record -> cluster.regions.put(record.getRegion().getId(), record.build()));
+        cluster.lastRegion = 6;
+        cluster.await(4, cluster::isWhole);
+        assertThat(cluster.regions.keySet()).allMatch(id -> id > 6);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void anyFaultsAndChangesEndInAWholeMap(long seed) {
+        var random = new SplittableRandom(seed);
+        var cluster = new ModelCluster(seed, random.nextInt(1, 9), random.nextInt(1, 3), random.nextInt(1, 3), 3);
+        List<Member> all = List.copyOf(cluster.members.values());
+        for (int turn = 0; turn < 60; turn++) {
+            Member some = all.get(random.nextInt(all.size()));
+            Member member = cluster.members.getOrDefault(some.process.getNode(), some);
+            switch (random.nextInt(9)) {
+                case 0 -> cluster.lose(member::equals);
+                case 1, 2 -> cluster.restart(member);
+                case 3 -> member.silent = !member.silent;
+                case 4 -> member.drain = Drain.forNumber(random.nextInt(3));
+                case 5 -> cluster.elect();
+                case 6 -> cluster.traffic.clear().city(random.nextInt(3) * 40_000, random.nextInt(3) * 1e5, 1e4);
+                case 7 -> cluster.traffic.crowd(random.nextInt(9_000), random.nextInt(2) * 500, 3e4, 3e3, 80, 3);
+                default -> cluster.voidNextRound();
+            }
+            cluster.run(random.nextDouble() * random.nextDouble(6));
+        }
+        for (Member member : all) {
+            Member present = cluster.members.get(member.process.getNode());
+            if (present == null) {
+                cluster.restart(member);
+            } else {
+                present.silent = false;
+                present.drain = Drain.NONE;
+            }
+        }
+        cluster.await(20, cluster::isWhole);
+        cluster.settle();
+        assertThat(cluster.regions.values()).allMatch(r -> r.getRegion().getPhase() == Region.Phase.SERVING);
+        assertThat(cluster.boxes().values()).allMatch(twins -> twins.stream().anyMatch(twin -> twin.getShare() > 0));
+        assertApart(cluster, Math.min(2, all.size()), member -> member.process.getNode());
+    }
+
+    static LongStream seeds() {
+        long count = Long.getLong("placement.seeds", 20);
+        return LongStream.range(SEED * count, (SEED + 1) * count);
+    }
+
+    /** The threads are about a quarter busy. */
+    private static ModelCluster loaded(int nodes, int threads) {
+        var cluster = new ModelCluster(SEED, nodes, threads);
+        cluster.traffic.city(0, nodes * threads * 2e5, nodes * threads * 15e3);
+        cluster.settle();
+        return cluster;
+    }
+
+    private static void assertApart(ModelCluster cluster, int places, Function<Member, String> placeOf) {
+        assertThat(cluster.boxes().values())
+                .allMatch(twins -> twins.stream()
+                                .map(cluster::ownerOf)
+                                .map(placeOf)
+                                .distinct()
+                                .count()
+                        >= places);
+    }
+
+    private static Set<Box> boxesOf(ModelCluster cluster, Member member) {
+        return cluster.regionsOf(member).stream()
+                .map(region -> Boxes.of(region.getBounds()))
+                .collect(Collectors.toSet());
+    }
+
+    private static RegionRecord.Builder stored(long id, String path, Box box, Region.Phase phase) {
+        return RegionRecord.newBuilder()
+                .setPath(path)
+                .setRegion(Region.newBuilder()
+                        .setId(id)
+                        .setBounds(Boxes.toWire(box))
+                        .setPhase(phase));
+    }
+}
