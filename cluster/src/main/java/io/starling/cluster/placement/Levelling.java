@@ -80,11 +80,13 @@ final class Levelling {
                 }
             }
         }
+        // A move costs every ledger thread a pass over its tables, so it takes a wider gap than a shift does.
+        boolean grave = giver.level() > costs.fairLevel() * (1 + 1.5 * costs.tolerance());
         if (best == null && budget.allowsLoading()) {
             for (Copy copy : giver.copies) {
                 // A box that is about to be divided would be loaded for nothing.
                 if (copy.tile.isSteady() && (copy.tile.sample == 0 || copy.tile.cost.isIndivisible())) {
-                    best = better(best, move(copy, giver, takes));
+                    best = better(best, move(copy, giver, grave ? takes : takes.and(this::isLight)));
                 }
             }
         }

@@ -129,10 +129,13 @@ final class Redrawing {
         return costs.sizePerHost() / BOXES_PER_HOST;
     }
 
-    /** How many hosts its queries would fill. A copy is worth having only if it takes on a fair part of its own cost. */
+    /**
+     * How many copies its queries need, when rounded up. Each leaves its host some time for other boxes, and takes on
+     * at least as much as it costs by itself.
+     */
     private double copiesFor(Cost cost) {
         double own = cost.ofObjects + cost.ofServing;
-        return cost.ofQueries / Math.max(costs.fairLevel() * (1 + costs.tolerance() / 2) - own, own / 2);
+        return Math.max(0, cost.ofQueries / Math.max(0.75 * costs.fairLevel() - own, own) - 0.5);
     }
 
     /** A new leader assumes that the copies which it finds were needed. */
