@@ -14,7 +14,7 @@ public final class Placement {
     private final Costs costs = new Costs(draft);
     private final Budget budget;
     private final Lifecycle lifecycle = new Lifecycle(draft);
-    private final Siting siting = new Siting(draft, costs);
+    private final Siting siting = new Siting(draft);
     private final Redundancy redundancy;
     private final Redrawing redrawing;
     private final Levelling levelling;

@@ -11,8 +11,10 @@ final class Siting {
     /** If one zone or machine has more of the capacity, the rest could not carry a copy of everything. */
     private static final double MOST_IN_ONE_PLACE = 0.81;
 
+    /** More than any level. */
+    private static final double LAST_RESORT = 1e6;
+
     private final Draft draft;
-    private final Costs costs;
     private boolean byNode;
     private boolean byMachine;
     private boolean byZone;
@@ -24,9 +26,8 @@ final class Siting {
     private int[] threads = {};
     private boolean[] stuck = {};
 
-    Siting(Draft draft, Costs costs) {
+    Siting(Draft draft) {
         this.draft = draft;
-        this.costs = costs;
     }
 
     void survey() {
@@ -71,14 +72,13 @@ final class Siting {
     Worker choose(Tile tile, List<Worker> others, double load, Predicate<Worker> allowed) {
         boolean apart = !others.isEmpty() && !areSafe(others);
         tallyCommonBoxes(others);
-        double spacing = costs.fairLevel() / 100;
         Worker best = null;
         double bestScore = Double.POSITIVE_INFINITY;
         for (Worker worker : draft.workers) {
             // It is how full the host would be if the box's other host, or that one's whole node, were lost.
             double score =
                     worker.levelWith(load + withHost[worker.number] + withNode[worker.node] / threads[worker.node])
-                            + (stuck[worker.number] || tile.failed.contains(worker) ? 1e6 * spacing : 0);
+                            + (stuck[worker.number] || tile.failed.contains(worker) ? LAST_RESORT : 0);
             if (score < bestScore
                     && allowed.test(worker)
                     && (!apart || isApartFromAny(worker, others))
@@ -110,7 +110,7 @@ final class Siting {
         Worker twin = others.get(0);
         for (Worker sibling : draft.workers) {
             for (Copy own : sibling.node == twin.node ? sibling.copies : List.<Copy>of()) {
-                double cost = own.tile.cost.size() / Math.max(1, own.tile.copies.size() - 1);
+                double cost = own.tile.cost.size() / own.tile.copies.size();
                 for (Copy copy : own.tile.copies) {
                     if (copy.worker != null && copy.successor == null && copy.worker.node != twin.node) {
                         withHost[copy.worker.number] += sibling.equals(twin) ? cost : 0;

@@ -8,6 +8,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.sim.World;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,12 +18,18 @@ class SuccessionTest {
     @ParameterizedTest(name = "lost {0} ms into the period of the reports")
     @ValueSource(ints = {0, 50, 100, 150})
     void theLostLeadersRegionsAreRebuiltOnDifferentNodes(int phaseMillis) {
-        assertThat(heirsOfLeader(phaseMillis, false)).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+        assertSpread(heirsOfLeader(phaseMillis, false));
     }
 
     @Test
     void aHostWhoseReportsAreLostGetsNoMoreThanItsTurn() {
-        assertThat(heirsOfLeader(0, true)).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+        assertSpread(heirsOfLeader(0, true));
+    }
+
+    /** The last copy cannot go to the last free node if its twin is there, so one node may get two. */
+    private static void assertSpread(List<String> heirs) {
+        assertThat(heirs).hasSizeGreaterThan(2);
+        assertThat(Set.copyOf(heirs)).hasSizeGreaterThanOrEqualTo(heirs.size() - 1);
     }
 
     private static List<String> heirsOfLeader(int phaseMillis, boolean losingReports) {
