@@ -19,6 +19,9 @@ public final class Timetable {
     /** A slice reports within this long of joining, even if it then waits for longer. */
     private static final double FIRST_REPORT_SECONDS = 2;
 
+    /** Its multiples spread evenly between two whole numbers, and have no period. */
+    private static final double GOLDEN_PART = 0.6180339887;
+
     private final Traits traits;
     private final long seed;
     private final int objects;
@@ -123,7 +126,8 @@ public final class Timetable {
     public double dueTime(int slice, int round) {
         double time = fixTime(slice, round);
         Traits.Outage outage = traits.outage;
-        if (outage == null || slice % 3 != 0 || time < outage.from()) {
+        // Not every third slice, since those could all fall to one thread or one machine.
+        if (outage == null || slice * GOLDEN_PART % 1 >= 1.0 / 3 || time < outage.from()) {
             return time;
         }
         double lot = Dice.unit(Dice.roll(seed, -slice), 2);
