@@ -63,7 +63,8 @@ public final class Load implements AutoCloseable {
                 .watchThreads(1 + city.seats().count() / part.count() / QUERIES_PER_THREAD)
                 .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress))));
         double peakRate = city.fleet().timetable().peakRate() / part.count();
-        sideWriter = StarlingClient.connect(options);
+        boolean writesAside = city.traits().repeatedShare > 0 || city.traits().marksPerSecond > 0;
+        sideWriter = writesAside ? StarlingClient.connect(options) : client;
         writers = Stream.generate(() -> StarlingClient.connect(options))
                 .limit(1 + (int) (peakRate / REPORTS_PER_THREAD))
                 .toList();

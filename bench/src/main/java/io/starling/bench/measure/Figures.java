@@ -3,10 +3,6 @@ package io.starling.bench.measure;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.starling.api.v1.ClusterStatus;
-import io.starling.api.v1.HostStatus;
-import io.starling.api.v1.NodeStatus;
-import io.starling.api.v1.RegionStatus;
 import io.starling.bench.city.City;
 import io.starling.bench.oracle.Verdict;
 import io.starling.bench.plan.Fairness;
@@ -14,7 +10,6 @@ import io.starling.bench.plan.Plan;
 import io.starling.bench.plan.Scenario;
 import io.starling.bench.plan.Stretch;
 import io.starling.bench.record.Measurements;
-import java.util.DoubleSummaryStatistics;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -80,7 +75,7 @@ public final class Figures {
         verdict.wrongByKind().forEach((kind, count) -> wrong.put(kind.name(), count));
         putWrites(json.putObject("writes"), all);
         putCosts(json);
-        putRegions(json.putObject("regions"), first.getStatus());
+        RegionFigures.put(json.putObject("regions"), first.getStatus(), all, seconds);
         putFairness(json.putObject("load"));
         Stretch overload = city.traits().overload();
         if (overload != null) {
@@ -196,60 +191,6 @@ public final class Figures {
         put(json, "longestGeneratorLagMs", all.percentileMs(Wait.GENERATOR_LAG, 100));
     }
 
-    private void putRegions(ObjectNode json, ClusterStatus status) {
-        List<NodeStatus> nodes = status.getNodesList();
-        List<RegionStatus> serving = status.getRegionsList().stream()
-                .filter(region -> region.getPhase().equals("serving"))
-                .toList();
-        List<HostStatus> hosts =
-                nodes.stream().flatMap(node -> node.getHostsList().stream()).toList();
-        var busy = hosts.stream().mapToDouble(HostStatus::getBusy).summaryStatistics();
-        var cpu = hosts.stream().mapToDouble(HostStatus::getCpu).summaryStatistics();
-        json.put("count", serving.size())
-                .put("nodes", nodes.size())
-                .put(
-                        "loadedNodes",
-                        serving.stream()
-                                .filter(region -> region.getObjects() > 0)
-                                .map(RegionStatus::getOwner)
-                                .distinct()
-                                .count())
-                .put(
-                        "borderQueries",
-                        nodes.stream()
-                                .mapToLong(node -> node.getGateway().getBorderQueries())
-                                .sum())
-                .put("crossingsPerSecond", all.get(Count.CROSSINGS) / seconds)
-                .put("placed", all.get(Count.NEW_REGIONS))
-                .put("meanHostBusy", round(busy.getAverage()))
-                .put("busiestHostOverMean", mostOverMean(busy))
-                .put("busiestHostCpuOverMean", mostOverMean(cpu))
-                .put("paceMs", status.getPaceMicros() / 1000.0);
-        if (nodes.size() > 20) {
-            return; // The list would bury the other figures.
-        }
-        var byNode = json.putArray("byNode");
-        for (NodeStatus node : nodes) {
-            List<RegionStatus> owned = serving.stream()
-                    .filter(region -> region.getOwner().equals(node.getName()))
-                    .toList();
-            byNode.addObject()
-                    .put("regions", owned.size())
-                    .put(
-                            "objects",
-                            owned.stream().mapToLong(RegionStatus::getObjects).sum())
-                    .put(
-                            "busy",
-                            round(node.getHostsList().stream()
-                                    .mapToDouble(HostStatus::getBusy)
-                                    .sum()));
-        }
-    }
-
-    private static double mostOverMean(DoubleSummaryStatistics values) {
-        return values.getAverage() > 0 ? round(values.getMax() / values.getAverage()) : 0;
-    }
-
     private void putOverload(ObjectNode json, Stretch overload) {
         if (plan.scenario() == Scenario.OVERLOAD) {
             json.put("burst", plan.burst());
@@ -288,7 +229,7 @@ public final class Figures {
         return round(all.get(cpuMicros) / 1e6 / seconds);
     }
 
-    private static double round(double value) {
+    static double round(double value) {
         return Math.round(value * 100) / 100.0;
     }
 }
