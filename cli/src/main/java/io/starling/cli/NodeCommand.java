@@ -88,13 +88,6 @@ final class NodeCommand implements Callable<Integer> {
             description = "Threads that own regions. Default: half the cores, up to 8.")
     int hosts = Math.max(1, Math.min(MOST_DEFAULT_HOSTS, Runtime.getRuntime().availableProcessors() / 2));
 
-    @Option(
-            names = "--feed-every",
-            paramLabel = "MS",
-            description =
-                    "For many nodes on few cores, the same on all voters: 100 or 200. Regions then move on only this often, and failures take longer to notice.")
-    int feedMillis;
-
     @Option(names = "--tls", paramLabel = "DIR", description = "A folder with ca.crt, tls.crt and tls.key.")
     @Nullable
     Path tlsFolder;
@@ -138,10 +131,6 @@ final class NodeCommand implements Callable<Integer> {
         if (hosts < 1 || hosts > MOST_HOSTS) {
             throw new IllegalArgumentException("--hosts is " + hosts + ", and must be from 1 to " + MOST_HOSTS + ".");
         }
-        if (!List.of(0, 100, 200).contains(feedMillis)) {
-            throw new IllegalArgumentException(
-                    "--feed-every is " + feedMillis + ", and must be 100 or 200, or 0 for every cut.");
-        }
         EnumSet<Role> allowed = EnumSet.allOf(Role.class);
         if (roles != null) {
             allowed.retainAll(roles);
@@ -153,8 +142,7 @@ final class NodeCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(machine, HostPort.parse(name).host()),
                 zone,
                 hosts,
-                allowed,
-                1000L * feedMillis);
+                allowed);
         var listeners = new NodeConfig.Listeners(listener(name).orElseThrow(), listener(api), listener(metrics));
         var security = new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), open);
         return new NodeConfig(

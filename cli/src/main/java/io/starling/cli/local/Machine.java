@@ -13,7 +13,6 @@ record Machine(int cores, long memoryMb) {
 
     private static final int MOST_NODES_PER_CORE = 40;
     private static final int CROWDED_NODES_PER_CORE = 4;
-    private static final int PACKED_NODES_PER_CORE = 12;
     private static final int LEAST_CROWD = 32;
     private static final int CROWD_LEDGER_NODES = 3;
     private static final int ENOUGH_CENTRAL_CORES = 4;
@@ -56,11 +55,15 @@ record Machine(int cores, long memoryMb) {
                 "STARLING_NODE_SIZE",
                 share > 1 ? "large" : "small",
                 "STARLING_JAVA_OPTS",
-                String.join(" ", "-XX:ActiveProcessorCount=" + share, heap, compiler, jvmFlag, own));
-        String feedMillis = nodes > PACKED_NODES_PER_CORE * cores ? "200" : "100";
-        List<String> options = crowd
-                ? List.of("--roles", central ? "voter,ledger" : "regions", "--feed-every", feedMillis)
-                : List.of();
+                String.join(
+                        " ",
+                        "-XX:ActiveProcessorCount=" + share,
+                        "-Dstarling.machine.cores=" + cores,
+                        heap,
+                        compiler,
+                        jvmFlag,
+                        own));
+        List<String> options = crowd ? List.of("--roles", central ? "voter,ledger" : "regions") : List.of();
         return new Launch(options, environment, crowd && !central);
     }
 

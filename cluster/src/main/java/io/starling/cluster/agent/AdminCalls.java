@@ -10,10 +10,10 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
-import io.starling.cluster.wire.SequencerMessage;
+import io.starling.cluster.wire.MemberMessage;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Objects;
 
 /** Puts admin requests to the leader, again and again until one is answered or its time is up. */
 final class AdminCalls implements AdminPort {
@@ -22,12 +22,13 @@ final class AdminCalls implements AdminPort {
     private static final int MOST_WAITING = 1_000;
 
     private final Env env;
-    private final Consumer<SequencerMessage.Builder> toLeader;
+    private final Leadership leadership;
     private final Map<Long, Reply<ClusterStatus>> waiting = new HashMap<>();
+    private final Map<Long, String> refusals = new HashMap<>();
 
-    AdminCalls(Env env, Consumer<SequencerMessage.Builder> toLeader) {
+    AdminCalls(Env env, Leadership leadership) {
         this.env = env;
-        this.toLeader = toLeader;
+        this.leadership = leadership;
     }
 
     @Override
@@ -41,6 +42,11 @@ final class AdminCalls implements AdminPort {
     }
 
     void onAnswer(AdminAnswer answer) {
+        if (!answer.getRefusal().isEmpty() && waiting.containsKey(answer.getId())) {
+            refusals.put(answer.getId(), answer.getRefusal()); // A new leader soon has its majority, so it asks again.
+            return;
+        }
+        refusals.remove(answer.getId());
         Reply<ClusterStatus> reply = waiting.remove(answer.getId());
         if (reply == null) {
             return;
@@ -69,10 +75,10 @@ final class AdminCalls implements AdminPort {
         }
         if (triesLeft == 0) {
             waiting.remove(call.getId());
-            reply.unavailable("The node cannot reach a leader that hears from a majority of the cluster.");
+            reply.unavailable(Objects.requireNonNullElseGet(refusals.remove(call.getId()), leadership::describe));
             return;
         }
-        toLeader.accept(SequencerMessage.newBuilder().setCall(call));
+        leadership.send(MemberMessage.newBuilder().setCall(call));
         env.schedule(RETRY_NANOS, () -> ask(call, triesLeft - 1));
     }
 }

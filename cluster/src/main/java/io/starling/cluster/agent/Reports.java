@@ -6,67 +6,66 @@ import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.LedgerReport;
 import io.starling.cluster.wire.NumberedHostReport;
+import io.starling.cluster.wire.RegionReport;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.WritesReport;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the local actors' newest reports, and puts those that the leader has not been sent into a heartbeat. */
+/** Keeps the local actors' newest reports for the next heartbeat. */
 final class Reports {
     private final Map<Integer, Timed> hosts = new TreeMap<>();
-    private final Map<Integer, Timed> newHosts = new TreeMap<>();
     private @Nullable LedgerReport ledger;
     private @Nullable WritesReport writes;
     private @Nullable GatewayStatus queries;
-    private long ledgerNanos;
-    private boolean ledgerIsNew;
-    private boolean barrier;
 
-    void onReport(int slot, Report report, long nowNanos) {
+    private record Timed(HostReport report, long madeNanos) {}
+
+    /** Returns whether the manager is waiting for this news: that a region or the ledger has become ready, or lost. */
+    boolean onReport(int slot, Report report, long nowNanos) {
         switch (report.getOfCase()) {
             case LEDGER -> {
+                boolean first = ledger == null;
                 ledger = report.getLedger();
-                ledgerNanos = nowNanos;
-                ledgerIsNew = true;
+                return first;
             }
             case HOST -> {
-                var timed = new Timed(report.getHost(), nowNanos);
-                hosts.put(slot - Address.FIRST_HOST, timed);
-                newHosts.put(slot - Address.FIRST_HOST, timed);
+                Timed before = hosts.put(slot - Address.FIRST_HOST, new Timed(report.getHost(), nowNanos));
+                return before != null && !settled(before.report).containsAll(settled(report.getHost()));
             }
             case WRITES -> writes = report.getWrites();
             case QUERIES -> queries = report.getQueries();
-            case BARRIER -> barrier = true;
-            case OF_NOT_SET -> {}
+            case BARRIER, OF_NOT_SET -> {}
         }
+        return false;
     }
 
-    /** It is about to place its forerunner's regions, and would take a host that has not reported for an empty one. */
-    void onNewLeader() {
-        newHosts.putAll(hosts);
-    }
-
-    /** Hosts repeat themselves often enough, and a leader times each of their reports, so it gets none twice. */
-    void addTo(Heartbeat.Builder beat, boolean all, long nowNanos) {
-        if (ledger != null && (all || ledgerIsNew)) {
-            beat.setLedger(ledger).setLedgerAgeNanos(nowNanos - ledgerNanos);
+    void addTo(Heartbeat.Builder beat, long nowNanos) {
+        if (ledger != null) {
+            beat.setLedger(ledger);
         }
         if (writes != null) {
             beat.setWrites(writes);
         }
-        if (queries != null && all) {
+        if (queries != null) {
             beat.getVitalsBuilder().setGateway(queries);
         }
-        newHosts.forEach((host, timed) -> beat.addHosts(NumberedHostReport.newBuilder()
+        hosts.forEach((host, timed) -> beat.addHosts(NumberedHostReport.newBuilder()
                 .setHost(host)
                 .setReport(timed.report)
                 .setAgeNanos(nowNanos - timed.madeNanos)));
-        beat.setBarrier(barrier);
-        newHosts.clear();
-        ledgerIsNew = false;
-        barrier = false;
     }
 
-    private record Timed(HostReport report, long madeNanos) {}
+    private static List<String> settled(HostReport report) {
+        return report.getRegionsList().stream()
+                .filter(region -> region.getReady() || region.getLost())
+                .map(Reports::stateOf)
+                .toList();
+    }
+
+    private static String stateOf(RegionReport region) {
+        return region.getId() + (region.getLost() ? " lost" : " ready");
+    }
 }

@@ -4,11 +4,12 @@ package io.starling.cluster.env;
 public record Address(String node, int slot) {
     public static final int AGENT = 0;
     public static final int SEQUENCER = 1;
-    public static final int LEDGER = 2;
-    public static final int WRITES = 3;
-    public static final int QUERIES = 4;
-    public static final int RELAY = 5;
+    public static final int MANAGER = 2;
+    public static final int LEDGER = 3;
+    public static final int WRITES = 4;
+    public static final int QUERIES = 5;
+    public static final int RELAY = 6;
 
     /** Region host {@code i} of a node has the slot {@code FIRST_HOST + i}. */
-    public static final int FIRST_HOST = 6;
+    public static final int FIRST_HOST = 7;
 }

@@ -46,6 +46,21 @@ public interface Env {
         return busy();
     }
 
+    /** How many threads {@link #inParallel} may use. */
+    default int cores() {
+        return 1;
+    }
+
+    /**
+     * Runs the jobs numbered from 0, on up to so many threads at once, and returns when all are done. The actor's own
+     * thread is number 0. Jobs must not use this {@code Env}, nor anything that another job changes.
+     */
+    default void inParallel(int jobs, int threads, Job job) {
+        for (int number = 0; number < jobs; number++) {
+            job.run(number, number % threads);
+        }
+    }
+
     /** The actor's own folder. */
     Disk disk();
 
@@ -55,6 +70,10 @@ public interface Env {
     Lane newLane(String name);
 
     Meters meters();
+
+    interface Job {
+        void run(int number, int thread);
+    }
 
     /** Runs jobs one after another, off the actor's thread. */
     interface Lane {

@@ -62,6 +62,16 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public int cores() {
+        return env.cores();
+    }
+
+    @Override
+    public void inParallel(int jobs, int threads, Job job) {
+        env.inParallel(jobs, threads, job);
+    }
+
+    @Override
     public Disk disk() {
         return env.disk();
     }

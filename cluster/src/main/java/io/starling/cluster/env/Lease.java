@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 /** Whether a gateway may serve. Exactness rests on read barriers; this only decides when to stop waiting for one. */
 public final class Lease {
     /** Longer than an election, and short enough that a node that is cut off refuses within a second. */
-    private static final long TERM_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
+    public static final long TERM_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
 
     private volatile long askedNanos;
     private volatile boolean confirmed;
@@ -27,6 +27,11 @@ public final class Lease {
         }
     }
 
+    /** Whether it is a gateway that clients have had reason to use. May be called from any thread. */
+    public boolean hasServed() {
+        return confirmed && standby.isEmpty();
+    }
+
     /** Where clients should go, if the cluster does not use this node as a gateway. */
     public Optional<String> standby() {
         String notice = standby;
@@ -38,6 +43,10 @@ public final class Lease {
         if (!standby.isEmpty()) {
             return standby();
         }
+        String reason = outage;
+        if (!reason.isEmpty()) {
+            return Optional.of(reason);
+        }
         if (!confirmed) {
             return Optional.of("The node has not reached a majority of its cluster yet.");
         }
@@ -46,7 +55,6 @@ public final class Lease {
             return Optional.of("The node has not reached a majority of its cluster for "
                     + TimeUnit.NANOSECONDS.toMillis(silentNanos) + " ms. Try another node.");
         }
-        String reason = outage;
-        return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
+        return Optional.empty();
     }
 }

@@ -12,22 +12,9 @@ import java.util.Set;
  * @param machine nodes with the same value fail together
  * @param hosts how many threads own regions
  * @param roles the roles that the cluster may give it
- * @param feedMicros while it leads, region hosts are fed this often, or at every cut if it is 0
  */
 public record NodeSettings(
-        String name,
-        List<String> seeds,
-        String api,
-        String machine,
-        String zone,
-        int hosts,
-        Set<Role> roles,
-        long feedMicros) {
-    public NodeSettings(
-            String name, List<String> seeds, String api, String machine, String zone, int hosts, Set<Role> roles) {
-        this(name, seeds, api, machine, zone, hosts, roles, 0);
-    }
-
+        String name, List<String> seeds, String api, String machine, String zone, int hosts, Set<Role> roles) {
     public enum Role {
         VOTER,
         LEDGER,

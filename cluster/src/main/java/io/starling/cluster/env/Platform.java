@@ -13,6 +13,11 @@ public interface Platform {
     /** The most that the process's heap can hold. */
     long heapBytes();
 
+    /** The cores of its machine, which other nodes may share. */
+    default int machineCores() {
+        return 1;
+    }
+
     /** May be called from any thread. */
     Usage usage();
 

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a gateway's actor from which snapshot on a read sees every write that was acknowledged before it arrived. A cut
- * echoes the time, on this node's clock, of a heartbeat that the leader had before it proposed the cut.
+ * echoes the time, on this node's clock, of a beat that the leader had before it proposed the cut.
  */
 public final class ReadBarrier {
     /** A request may have gone to a leader that has since been lost. */
@@ -47,7 +47,7 @@ public final class ReadBarrier {
             wanted = true;
             wantedNanos = env.nanos();
             env.send(
-                    new Address(env.self().node(), Address.AGENT),
+                    new Address(env.self().node(), Address.WRITES),
                     Envelope.newBuilder()
                             .setReport(Report.newBuilder().setBarrier(true))
                             .build());

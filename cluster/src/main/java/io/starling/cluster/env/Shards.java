@@ -5,4 +5,9 @@ public final class Shards {
     public static final int COUNT = 64;
 
     private Shards() {}
+
+    /** For a number that has come in a message or a file. */
+    public static boolean isValid(int shard) {
+        return shard >= 0 && shard < COUNT;
+    }
 }

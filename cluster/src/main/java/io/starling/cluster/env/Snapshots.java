@@ -14,11 +14,6 @@ public final class Snapshots {
         return snapshot % ANCHOR_MULTIPLE == 0;
     }
 
-    /** Whether region hosts are fed at this snapshot, given the one before it and the cut's period. */
-    public static boolean isFed(long previous, long snapshot, long feedMicros) {
-        return feedMicros == 0 || snapshot / feedMicros != previous / feedMicros;
-    }
-
     /** Returns the snapshot to follow {@code previous}, at {@code micros} or a few microseconds later. */
     public static long next(long previous, long micros) {
         long time = Math.max(micros, previous + 1);

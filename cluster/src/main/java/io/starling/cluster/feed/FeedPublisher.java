@@ -1,15 +1,13 @@
 package io.starling.cluster.feed;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.BoxTree;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
-import io.starling.cluster.env.Snapshots;
-import io.starling.cluster.feed.Subscription.Target;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
 import java.util.ArrayList;
@@ -17,36 +15,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the subscriptions of region hosts from this node's copies. */
 public final class FeedPublisher implements ShardWatcher {
-    private static final long SESSION_NANOS = SECONDS.toNanos(4);
-
-    /** One step reads this many slots, or one whole shard: a few milliseconds of work. */
+    private static final long SESSION_NANOS = SECONDS.toNanos(5);
+    /** One step reads this many slots, or one whole shard: a millisecond or two of work. */
     private static final int SLOTS_PER_STEP = 50_000;
 
     private static final long STEP_GAP_NANOS = MILLISECONDS.toNanos(1);
-
-    /** Each step looks at every session, and hosts that are fed seldom are many and in no hurry. */
-    private static final int STEPS_PER_FEED = 10;
-
-    /** Those hosts can also wait long for a core, so their sessions and the changes that they need last longer. */
-    private static final int MORE_FEEDS_KEPT = 30;
-
-    /** Among many hosts a lost relay is replaced later, and its group must still find the changes that it missed. */
-    private static final long MICROS_KEPT_PER_HOST = 4_000;
-
+    /** New sessions and contents take a quarter of the thread's time at most. Those that come meanwhile share a pass. */
+    private static final int REST_PER_WORK = 3;
     /** 40 MB a second to each host from each ledger node. */
     private static final long NANOS_PER_CONTENTS_BYTE = 25;
-
     /** A host may be this far ahead of that pace, so that hosts which ask together share each pass over a table. */
     private static final long CONTENTS_CREDIT_NANOS = MILLISECONDS.toNanos(50);
-
-    /** A relay that several such hosts load through drops messages, and the loading starts again. */
-    private static final long LARGE_SHARE_OBJECTS = 50_000;
 
     private final Env env;
     private final @Nullable ShardFeed[] feeds = new ShardFeed[Shards.COUNT];
@@ -54,32 +40,21 @@ public final class FeedPublisher implements ShardWatcher {
     private final List<List<Subscription>> subscribersByShard = Stream.<List<Subscription>>generate(ArrayList::new)
             .limit(Shards.COUNT)
             .toList();
-    private final BoxTree.Batch batch = new BoxTree.Batch();
-    private final TreeSet<Long> newSnapshots = new TreeSet<>();
+    private final Set<Long> newSnapshots = new ConcurrentSkipListSet<>();
     private final List<Target> loading = new ArrayList<>();
-
     /** The sessions that have begun or been amended since the last step. */
     private final Map<Address, Subscription> resuming = new LinkedHashMap<>();
 
     private BoxTree<Target> tree = treeOf(List.of());
-
     /** The tree and the lists of subscribers follow at the next step, so that a crowd of new sessions shares the cost. */
     private boolean sessionsChanged;
 
-    /** New sessions take half of the thread's time at most. Those that come meanwhile share the next pass. */
     private long restedNanos;
-
     private boolean stepScheduled;
-    private long feedMicros;
 
     public FeedPublisher(Env env) {
         this.env = env;
         restedNanos = env.nanos();
-    }
-
-    /** Gathers changes for this long before it sends them, or sends them at every cut if it is 0. */
-    public void feedEvery(long micros) {
-        feedMicros = micros;
     }
 
     public void onMessage(Address from, FeedMessage message) {
@@ -89,16 +64,12 @@ public final class FeedPublisher implements ShardWatcher {
                 && present.session >= message.getSession()) {
             present.heardNanos = env.nanos();
             if (present.session == message.getSession() && present.offer(message.getAmendment())) {
-                resuming.put(from, present);
-                sessionsChanged = true;
-                scheduleStep();
+                resume(present);
             }
         } else if (message.hasSubscribe()) {
-            Subscription subscription = new Subscription(from, message, areSharesLarge(), env.nanos());
+            var subscription = new Subscription(from, message, env.cores(), env.nanos());
             subscriptions.put(from, subscription);
-            resuming.put(from, subscription);
-            sessionsChanged = true;
-            scheduleStep();
+            resume(subscription);
         }
     }
 
@@ -110,6 +81,11 @@ public final class FeedPublisher implements ShardWatcher {
     @Override
     public void closed(int shard) {
         feeds[shard] = null;
+    }
+
+    @Override
+    public boolean isFeeding(int shard) {
+        return !subscribersByShard.get(shard).isEmpty();
     }
 
     @Override
@@ -127,23 +103,27 @@ public final class FeedPublisher implements ShardWatcher {
     /** Routes at once: the table will not stay at this snapshot, and the changed records are still in the cache. */
     @Override
     public void reached(int shard, long snapshot) {
-        History history = feedOf(shard).history;
-        if (Snapshots.isFed(history.reached(), snapshot, feedMicros)) {
+        if (isFeeding(shard)) {
             newSnapshots.add(snapshot);
         }
         passed(shard, snapshot);
-        history.trim(MORE_FEEDS_KEPT * feedMicros + MICROS_KEPT_PER_HOST * subscriptions.size());
+        feedOf(shard).history.trim();
     }
 
     @Override
     public void passed(int shard, long micros) {
         feedOf(shard).history.reach(micros);
-        feedOf(shard).routeChanges(subscribersByShard.get(shard), tree, batch);
+        feedOf(shard).routeChanges(subscribersByShard.get(shard), tree);
+    }
+
+    @Override
+    public void onThread(int shard, int thread) {
+        feedOf(shard).thread = thread;
     }
 
     @Override
     public void flush() {
-        if (feedMicros == 0 || !newSnapshots.isEmpty()) {
+        if (!newSnapshots.isEmpty()) {
             dropLoaded();
             if (!loading.isEmpty()) {
                 scheduleStep();
@@ -152,17 +132,14 @@ public final class FeedPublisher implements ShardWatcher {
         }
     }
 
-    private boolean areSharesLarge() {
-        for (ShardFeed feed : feeds) {
-            if (feed != null) {
-                return (long) feed.slots() * Shards.COUNT > LARGE_SHARE_OBJECTS * (subscriptions.size() + 1);
-            }
-        }
-        return false;
+    private void resume(Subscription subscription) {
+        resuming.put(subscription.host, subscription);
+        sessionsChanged = true;
+        scheduleStep();
     }
 
     /** Their own tree is small, so the pass over the history is cheap for the many changes that concern none of them. */
-    private void resume() {
+    private void resumeAll() {
         List<Subscription> sessions = List.copyOf(resuming.values());
         resuming.clear();
         List<Target> targets =
@@ -170,7 +147,7 @@ public final class FeedPublisher implements ShardWatcher {
         BoxTree<Target> own = sessions.size() == subscriptions.size() ? tree : treeOf(targets);
         for (ShardFeed feed : feeds) {
             if (feed != null) {
-                feed.routeChanges(sessions, own, batch);
+                feed.routeChanges(sessions, own);
             }
         }
     }
@@ -185,10 +162,11 @@ public final class FeedPublisher implements ShardWatcher {
 
     /** A session that has lost its last shard ends only here, once its host has been told. */
     private void sendAll() {
-        subscriptions.values().forEach(this::send);
+        List<Long> snapshots = List.copyOf(newSnapshots);
         newSnapshots.clear();
-        long longAgo = env.nanos() - SESSION_NANOS - MICROSECONDS.toNanos(MORE_FEEDS_KEPT * feedMicros);
-        if (subscriptions.values().removeIf(s -> s.shards == 0 || s.heardNanos - longAgo < 0)) {
+        subscriptions.values().forEach(subscription -> send(subscription, snapshots));
+        long longAgo = env.nanos() - SESSION_NANOS;
+        if (subscriptions.values().removeIf(each -> each.shards == 0 || each.heardNanos - longAgo < 0)) {
             sessionsChanged = true;
             scheduleStep();
         }
@@ -209,35 +187,32 @@ public final class FeedPublisher implements ShardWatcher {
     private void scheduleStep() {
         if (!stepScheduled) {
             stepScheduled = true;
-            long gapNanos = STEP_GAP_NANOS + MICROSECONDS.toNanos(feedMicros) / STEPS_PER_FEED;
-            env.schedule(Math.max(gapNanos, restedNanos - env.nanos()), this::step);
+            env.schedule(Math.max(STEP_GAP_NANOS, restedNanos - env.nanos()), this::step);
         }
     }
 
     /** Resumes new sessions, and sends a bounded amount of contents. */
     private void step() {
         stepScheduled = false;
+        long now = env.nanos();
         if (sessionsChanged) {
-            long beganNanos = env.nanos();
             resuming.values().removeIf(session -> !session.equals(subscriptions.get(session.host)));
-            resuming.values().forEach(session -> session.amend(areSharesLarge()));
+            resuming.values().forEach(Subscription::amend);
             indexTargets();
-            resume();
-            restedNanos = 2 * env.nanos() - beganNanos;
-        }
-        dropLoaded();
-        if (feedMicros == 0) {
+            resumeAll();
             sendAll();
         }
-        long now = env.nanos();
+        dropLoaded();
         List<Target> due = loading.stream()
-                .filter(target -> target.subscription().nextContentsNanos - now <= CONTENTS_CREDIT_NANOS)
+                .filter(target -> target.subscription.nextContentsNanos - now <= CONTENTS_CREDIT_NANOS)
                 .toList();
         int slots = 0;
         for (int shard = 0; shard < Shards.COUNT && slots < SLOTS_PER_STEP; shard++) {
             slots += load(shard, due, now);
         }
-        due.forEach(target -> send(target.subscription()));
+        List<Long> snapshots = List.copyOf(newSnapshots);
+        due.forEach(target -> send(target.subscription, snapshots));
+        restedNanos = env.nanos() + REST_PER_WORK * (env.nanos() - now);
         // Targets that wait for a shard rather than for their turn are looked at again after the next cut.
         if (slots > 0 || due.size() < loading.size()) {
             scheduleStep();
@@ -254,9 +229,9 @@ public final class FeedPublisher implements ShardWatcher {
             return 0;
         }
         takers.forEach(Target::sealChanges);
-        int slots = feed.scan(treeOf(takers), batch);
+        int slots = feed.scan(treeOf(takers));
         for (Target target : takers) {
-            Subscription subscription = target.subscription();
+            Subscription subscription = target.subscription;
             long pauseNanos = NANOS_PER_CONTENTS_BYTE * target.sealContents(shard, feed.history.reached());
             subscription.nextContentsNanos =
                     nowNanos + Math.max(subscription.nextContentsNanos - nowNanos, 0) + pauseNanos;
@@ -264,8 +239,8 @@ public final class FeedPublisher implements ShardWatcher {
         return slots + 100 * takers.size();
     }
 
-    private void send(Subscription subscription) {
-        Envelope message = subscription.take(newSnapshots, env.nanos());
+    private void send(Subscription subscription, List<Long> snapshots) {
+        Envelope message = subscription.take(snapshots);
         if (message != null) {
             env.send(subscription.host, message);
         }

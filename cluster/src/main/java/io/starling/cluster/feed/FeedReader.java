@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.wire.Envelope;
@@ -58,7 +59,6 @@ public final class FeedReader {
     private final Map<String, Session> sessions = new TreeMap<>();
     private final long[] through = new long[Shards.COUNT];
     private final NavigableSet<Long> known = new TreeSet<>();
-    private List<String> relay = List.of();
     private long position;
 
     /** The regions cannot be made exact for the snapshots between their position and this one. */
@@ -67,7 +67,6 @@ public final class FeedReader {
     private long lastSession;
     private boolean regionsChanged;
     private boolean reviewing;
-    private int periods = 1;
 
     /** Calls {@code onSnapshot}, with rising values, whenever every ready region holds exactly that snapshot. */
     public FeedReader(Env env, LongConsumer onSnapshot) {
@@ -76,15 +75,7 @@ public final class FeedReader {
     }
 
     public void onView(View view) {
-        periods = 1 + view.getExtraPeriods();
-        List<String> nextRelay =
-                view.getRelaysList().stream().map(group -> group.getNodes(0)).toList();
-        if (!nextRelay.equals(relay)) {
-            relay = nextRelay;
-            // What the old relay swallowed is about to come through the new one.
-            sessions.values().forEach(session -> session.agreedNanos = env.nanos());
-        }
-        sources.onShards(view.getShardsList(), env.nanos());
+        sources.onShards(view.getShardsList());
         reconcile();
     }
 
@@ -106,7 +97,6 @@ public final class FeedReader {
             return;
         }
         long now = env.nanos();
-        session.amendable = data.getAmendable();
         if (data.getAmendment() == session.amendment) {
             session.agreedNanos = now;
         }
@@ -123,7 +113,7 @@ public final class FeedReader {
         for (FeedProgress progress : data.getThroughList()) {
             Masks.forEach(progress.getShards(), shard -> {
                 through[shard] = progress.getSnapshot();
-                sources.onProgress(shard, now);
+                sources.onProgress(shard);
             });
             learn(progress.getSnapshot());
         }
@@ -132,6 +122,11 @@ public final class FeedReader {
             Masks.forEach(data.getGone(), this::onGone);
             reconcile();
         }
+    }
+
+    /** The ledger nodes that this host keeps having to turn from. */
+    public List<String> unreachable() {
+        return regions.isEmpty() ? List.of() : sources.unreachable();
     }
 
     public void open(long region, Box box, RegionSink sink) {
@@ -166,7 +161,7 @@ public final class FeedReader {
                 moveTo(snapshot);
             }
         }
-        if (!regions.isEmpty() && sources.review(through, periods, env.nanos())) {
+        if (!regions.isEmpty() && sources.review(through, env.nanos())) {
             reconcile();
         }
         long contentsBytes = CONTENTS_BYTES_PER_STEP + CONTENTS_BYTES_PER_CHANGE_BYTE * (queuedBytes - queuedBytes());
@@ -228,7 +223,7 @@ public final class FeedReader {
         if (!reviewing) {
             return;
         }
-        env.schedule(periods * REVIEW_NANOS, this::review);
+        env.schedule(REVIEW_NANOS, this::review);
         long now = env.nanos();
         new TreeMap<>(sessions).forEach((node, session) -> keepUp(node, session, now));
         if (queuedBytes() > MAX_QUEUED_BYTES) {
@@ -237,8 +232,12 @@ public final class FeedReader {
     }
 
     private void keepUp(String node, Session session, long nowNanos) {
-        if (nowNanos - session.agreedNanos > periods * SILENCE_NANOS) {
+        if (nowNanos - session.agreedNanos > SILENCE_NANOS) {
+            if (session.shards == Masks.ALL) {
+                sources.turn(Masks.ALL, nowNanos); // There is no other source to compare it with.
+            }
             subscribe(node, session.shards);
+            reconcile();
         } else if (nowNanos - session.keptNanos > KEEP_NANOS) {
             session.keptNanos = nowNanos;
             send(node, FeedMessage.newBuilder().setSession(session.number).setKeep(true));
@@ -284,7 +283,8 @@ public final class FeedReader {
     }
 
     private FeedSubscribe.Builder wanted(long shards) {
-        FeedSubscribe.Builder wanted = FeedSubscribe.newBuilder().addAllSince(Masks.group(shards, through));
+        FeedSubscribe.Builder wanted =
+                FeedSubscribe.newBuilder().addAllSince(Progress.of(shards, shard -> through[shard]));
         regions.forEach((id, region) -> wanted.addRegions(FeedRegion.newBuilder()
                 .setId(id)
                 .setBounds(Boxes.toWire(region.box))
@@ -304,7 +304,6 @@ public final class FeedReader {
         long shards;
         long everShards;
         long received;
-        boolean amendable;
         long amendment;
 
         /** When the node last spoke and knew of all amendments. */
@@ -322,7 +321,7 @@ public final class FeedReader {
 
         /** Rows do not name their shard, so none can be taken out of a session while its rows may be on their way. */
         boolean canGrowTo(long wanted) {
-            return amendable && (wanted & everShards) == shards;
+            return (wanted & everShards) == shards;
         }
     }
 }

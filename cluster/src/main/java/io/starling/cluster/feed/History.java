@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 
 /**
- * Which of one shard's objects changed in the last two seconds, and where they were before, so that a host can resume at
+ * Which of one shard's objects changed in the last three seconds, and where they were before, so that a host can resume at
  * any copy. What they became is in the table.
  *
  * <p>Changes are numbered from 0, and lie in a ring of three ints each, so that the collector has nothing to copy.
@@ -21,7 +21,7 @@ final class History {
     private static final int FLAG_BITS = 3;
     private static final int CHANGE_INTS = 3;
     private static final int LEAST_CHANGES = 16;
-    private static final long KEPT_MICROS = 2_000_000;
+    private static final long KEPT_MICROS = 3_000_000;
 
     /** A pause between cuts ages the history by this much at most, since no host could move on during it. */
     private static final long LONGEST_STEP_MICROS = 200_000;
@@ -82,8 +82,8 @@ final class History {
     }
 
     /** Forgets old changes. */
-    void trim(long moreMicros) {
-        while (!runs.isEmpty() && ageMicros - runs.getFirst().bornMicros > KEPT_MICROS + moreMicros) {
+    void trim() {
+        while (!runs.isEmpty() && ageMicros - runs.getFirst().bornMicros > KEPT_MICROS) {
             start = runs.removeFirst().snapshot;
             first = runs.isEmpty() ? reachedEnd : runs.getFirst().from;
         }

@@ -1,6 +1,7 @@
 package io.starling.cluster.feed;
 
 import io.starling.api.Bytes;
+import io.starling.cluster.env.Masks;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;

@@ -1,9 +1,9 @@
 package io.starling.cluster.feed;
 
 import io.starling.cluster.env.BoxTree;
+import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.ShardWatcher.Contents;
-import io.starling.cluster.feed.Subscription.Target;
 import io.starling.model.ObjectState;
 import java.util.List;
 
@@ -20,6 +20,9 @@ final class ShardFeed {
     private final int shard;
     private final Contents contents;
     private final ObjectState stored = new ObjectState();
+    private final BoxTree.Batch batch = new BoxTree.Batch();
+    /** The one that has last applied its changes, or is doing so. */
+    int thread;
 
     ShardFeed(int shard, Contents contents, long snapshot) {
         this.shard = shard;
@@ -28,46 +31,45 @@ final class ShardFeed {
     }
 
     /** Brings the subscribers up to the reached snapshot, in one pass however many of them are behind. */
-    void routeChanges(List<Subscription> subscribers, BoxTree<Target> targets, BoxTree.Batch batch) {
-        long reached = history.reached();
+    void routeChanges(List<Subscription> subscribers, BoxTree<Target> targets) {
         long from = history.end();
         for (Subscription subscription : subscribers) {
-            long through = subscription.through[shard];
-            subscription.nextChange = history.end();
-            if (!subscription.wants(shard) || through >= reached) {
-                continue;
+            if (subscription.wants(shard)) {
+                from = Math.min(from, advance(subscription.place(shard), subscription.follows(shard)));
             }
-            if (subscription.follows(shard) && through < history.start()) {
-                subscription.giveUp(shard);
-                continue;
-            }
-            if (subscription.follows(shard)) {
-                subscription.nextChange = history.firstAfter(through);
-                from = Math.min(from, subscription.nextChange);
-            }
-            if (history.isEarlier(subscription.nextChange)) {
-                subscription.skipTo(reached);
-            }
-            subscription.advance(shard, reached);
         }
         for (; from < history.end(); from += BoxTree.Batch.PLACES) {
-            route(from, (int) Math.min(BoxTree.Batch.PLACES, history.end() - from), targets, batch);
+            route(from, (int) Math.min(BoxTree.Batch.PLACES, history.end() - from), targets);
         }
     }
 
-    int slots() {
-        return contents.slots();
+    /** Returns the number of the first change that the subscriber needs. */
+    private long advance(Subscription.Place place, boolean follows) {
+        place.nextChange = Long.MAX_VALUE;
+        if (place.through >= history.reached()) {
+            return place.nextChange;
+        } else if (follows && place.through < history.start()) {
+            place.gone = true;
+            return place.nextChange;
+        } else if (follows) {
+            place.nextChange = history.firstAfter(place.through);
+            place.skipTo = history.isEarlier(place.nextChange) ? history.reached() : place.skipTo;
+        }
+        place.through = history.reached();
+        place.advanced = true;
+        return place.nextChange;
     }
 
     /** Whether the target lacks this shard's contents, and the table is at the snapshot that its changes are at. */
     boolean canLoad(Target target) {
-        return Masks.has(target.subscription().shards & ~target.loaded, shard)
+        return target.subscription.wants(shard)
+                && !Masks.has(target.loaded, shard)
                 && history.reached() != 0
-                && target.subscription().through[shard] == history.reached();
+                && target.subscription.place(shard).through == history.reached();
     }
 
     /** Puts the table's present objects into the targets that hold their places, and returns the slots read. */
-    int scan(BoxTree<Target> targets, BoxTree.Batch batch) {
+    int scan(BoxTree<Target> targets) {
         long snapshot = history.reached();
         int slots = contents.slots();
         for (int first = 0; first < slots; first += BoxTree.Batch.PLACES) {
@@ -81,14 +83,14 @@ final class ShardFeed {
                 for (int j = 0; j < holders.size() && batch.lonE7(i) != Contents.ABSENT; j++) {
                     contents.readReport(first + i, stored);
                     contents.readIdAndLabels(first + i, stored);
-                    holders.get(j).rows(snapshot).add(stored, snapshot, Rows.HAS_ID | Rows.HAS_LABELS);
+                    holders.get(j).rows(snapshot, 0).add(stored, snapshot, Rows.HAS_ID | Rows.HAS_LABELS);
                 }
             }
         }
         return slots;
     }
 
-    private void route(long from, int count, BoxTree<Target> targets, BoxTree.Batch batch) {
+    private void route(long from, int count, BoxTree<Target> targets) {
         long snapshot = history.reached();
         for (int i = 0; i < count; i++) {
             int slot = history.slot(from + i);
@@ -117,7 +119,7 @@ final class ShardFeed {
                 : List.of();
         for (Target target : before) {
             if (target.needs(shard, change) && !after.contains(target)) {
-                target.rows(snapshot).addLeave(history.slot(change) * Shards.COUNT + shard);
+                target.rows(snapshot, thread).addLeave(history.slot(change) * Shards.COUNT + shard);
             }
         }
         for (Target target : after) {
@@ -136,6 +138,6 @@ final class ShardFeed {
             names = Rows.HAS_LABELS | (entering ? Rows.HAS_ID : 0);
             contents.readIdAndLabels(slot, stored);
         }
-        target.rows(snapshot).add(stored, snapshot, names);
+        target.rows(snapshot, thread).add(stored, snapshot, names);
     }
 }

@@ -2,7 +2,10 @@ package io.starling.cluster.feed;
 
 import io.starling.model.ObjectState;
 
-/** Hears what the ledger applies to each of its copies, primary or not. It runs on the ledger's thread. */
+/**
+ * Hears what the ledger applies to each of its copies. The changes of different shards may be told at once, on the
+ * threads of {@code Env.inParallel}. All else happens on the ledger's own.
+ */
 public interface ShardWatcher {
     /** The node has a copy of the shard, or has replaced it. It is exact at this snapshot, and changes follow. */
     void opened(int shard, Contents contents, long snapshot);
@@ -24,6 +27,14 @@ public interface ShardWatcher {
      * very snapshot.
      */
     void reached(int shard, long snapshot);
+
+    /** The changes of the shard that follow are told on the thread with this number. */
+    default void onThread(int shard, int thread) {}
+
+    /** Whether anybody waits for the shard's changes. */
+    default boolean isFeeding(int shard) {
+        return false;
+    }
 
     /**
      * The changes told since the last call hold from this time on, which need not be a cut's: marks expired. A later

@@ -15,7 +15,7 @@ final class Copies implements Iterable<Copy> {
     /** The number may come from a message, and be no shard's. */
     @Nullable
     Copy get(int shard) {
-        return shard >= 0 && shard < Shards.COUNT ? byShard[shard] : null;
+        return Shards.isValid(shard) ? byShard[shard] : null;
     }
 
     void set(int shard, @Nullable Copy copy) {
@@ -29,6 +29,38 @@ final class Copies implements Iterable<Copy> {
 
     long tableBytes() {
         return all.stream().mapToLong(copy -> copy.table.bytes()).sum();
+    }
+
+    /** The last step that all have taken, but for the stranded ones. */
+    long applied() {
+        long step = Long.MAX_VALUE;
+        for (Copy copy : all) {
+            step = copy.stranded ? step : Math.min(step, copy.step);
+        }
+        return step;
+    }
+
+    /** They need the steps after this one. */
+    long needsAfter() {
+        long step = Long.MAX_VALUE;
+        for (Copy copy : all) {
+            step = Math.min(step, copy.needsAfter());
+        }
+        return step;
+    }
+
+    /**
+     * Drops from the backlog what nobody needs. While it is still too large, the copies that are furthest behind are
+     * stranded, if others have gone on from there.
+     */
+    void trim(Backlog backlog, long mostBytes) {
+        long kept = backlog.head().getKept();
+        backlog.dropThrough(Math.min(kept, needsAfter()));
+        while (backlog.bytes() > mostBytes && applied() < kept) {
+            long last = applied();
+            all.stream().filter(copy -> copy.step == last).forEach(Copy::strand);
+            backlog.dropThrough(Math.min(kept, needsAfter()));
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
@@ -9,35 +10,43 @@ import io.starling.cluster.wire.ImageChunk;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.cluster.wire.LedgerMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Brings copies up to date from images, a few at a time. A copy stays as it is until its image is on disk. */
+/** Brings stranded copies up to date from images, a few at a time. A copy stays as it is until its image is on disk. */
 final class ImageFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(ImageFetcher.class);
-    private static final int MOST_FETCHES = 3;
 
+    private static final int MOST_FETCHES = 3;
     /** 20 MB a second. An image is in memory four times on its way, and at full speed that makes collections long. */
     private static final long NANOS_PER_BYTE = 50;
-
     /** Larger images go quicker, so that a node still has them within a minute or two. */
-    private static final long MOST_PACED_BYTES = 32 << 20;
+    private static final long MOST_PACED_BYTES = 10 << 20;
 
     private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Env env;
     private final Env.Lane lane;
     private final Copies copies;
+    private final Backlog backlog;
     private final Checkpoints checkpoints;
     private final Consumer<Copy> onInstalled;
     private final DoubleConsumer installed;
     private final List<Fetch> fetches = new ArrayList<>();
+    /** For each peer that has failed to give an image, the number of that failure. */
+    private final Map<String, Long> failures = new HashMap<>();
+
+    private long failed;
+    private int nextShard;
     private long nextFetchNanos;
 
     private static final class Fetch {
@@ -45,7 +54,9 @@ final class ImageFetcher {
         final String source;
         final long token;
         final List<ImagePart> parts = new ArrayList<>();
-        long image;
+        long step;
+        long snapshot;
+        long bytes;
         long askedNanos;
         long heardNanos;
         boolean whole;
@@ -53,79 +64,120 @@ final class ImageFetcher {
         @Nullable
         Table table;
 
-        Fetch(Copy copy, long token, long nowNanos) {
+        Fetch(Copy copy, String source, long token, long nowNanos) {
             this.copy = copy;
-            this.source = copy.placement.getPrimary().getNode();
+            this.source = source;
             this.token = token;
             this.heardNanos = nowNanos;
         }
     }
 
-    ImageFetcher(Env env, Env.Lane lane, Copies copies, Checkpoints checkpoints, Consumer<Copy> onInstalled) {
+    ImageFetcher(
+            Env env,
+            Env.Lane lane,
+            Copies copies,
+            Backlog backlog,
+            Checkpoints checkpoints,
+            Consumer<Copy> onInstalled) {
         this.env = env;
         this.lane = lane;
         this.copies = copies;
+        this.backlog = backlog;
         this.checkpoints = checkpoints;
         this.onInstalled = onInstalled;
         nextFetchNanos = env.nanos();
         installed = env.meters().counter("ledger_images_total", "Copies that were brought up to date from an image.");
     }
 
-    /** Starts a fetch if there is room. The primary repeats its advice for as long as the copy needs one. */
-    void want(Copy copy, long imageBytes) {
-        if (fetches.size() < MOST_FETCHES
-                && env.nanos() - nextFetchNanos >= 0
-                && copy.placement.hasPrimary()
-                && fetches.stream().noneMatch(fetch -> fetch.copy.shard == copy.shard)) {
-            var fetch = new Fetch(copy, env.random().nextLong(), env.nanos());
-            fetches.add(fetch);
-            nextFetchNanos = env.nanos() + NANOS_PER_BYTE * Math.min(Math.max(0, imageBytes), MOST_PACED_BYTES);
+    void onChunk(ImageChunk chunk) {
+        Fetch fetch = fetches.stream()
+                .filter(each -> each.token == chunk.getToken() && !each.whole && each.parts.size() == chunk.getAfter())
+                .findAny()
+                .orElse(null);
+        if (fetch == null) {
+            return;
+        } else if (chunk.getPartsCount() == 0 || (chunk.getAfter() > 0 && chunk.getStep() != fetch.step)) {
+            giveUp(fetch);
+            return;
+        }
+        fetch.parts.addAll(chunk.getPartsList());
+        fetch.step = chunk.getStep();
+        fetch.snapshot = chunk.getSnapshot();
+        fetch.heardNanos = env.nanos();
+        fetch.whole = chunk.getLast();
+        pace(fetch, chunk.getSerializedSize());
+        if (fetch.whole) {
+            long hashSeed = env.random().nextLong();
+            lane.submit(() -> load(fetch, hashSeed), () -> save(fetch));
+        } else {
             ask(fetch);
         }
     }
 
-    void onChunk(ImageChunk chunk) {
-        for (Fetch fetch : fetches) {
-            if (fetch.token == chunk.getToken() && !fetch.whole && fetch.parts.size() == chunk.getAfter()) {
-                fetch.parts.addAll(chunk.getPartsList());
-                fetch.image = chunk.getImage();
-                fetch.heardNanos = env.nanos();
-                fetch.whole = chunk.getLast();
-                if (fetch.whole) {
-                    long hashSeed = env.random().nextLong();
-                    lane.submit(() -> load(fetch, hashSeed), () -> save(fetch));
-                } else {
-                    ask(fetch);
-                }
+    void tick() {
+        long now = env.nanos();
+        for (Fetch fetch : List.copyOf(fetches)) {
+            if (!fetch.whole && now - fetch.heardNanos > GIVE_UP_NANOS) {
+                giveUp(fetch);
+            } else if (!fetch.whole && now - fetch.askedNanos > ASK_AGAIN_NANOS) {
+                ask(fetch);
             }
         }
+        startMore();
     }
 
-    void tick() {
-        long nowNanos = env.nanos();
-        fetches.removeIf(fetch -> !fetch.whole
-                && (nowNanos - fetch.heardNanos > GIVE_UP_NANOS
-                        || !fetch.source.equals(
-                                fetch.copy.placement.getPrimary().getNode())));
-        for (Fetch fetch : fetches) {
-            if (!fetch.whole && nowNanos - fetch.askedNanos > ASK_AGAIN_NANOS) {
+    /** Saves a table as the copy's checkpoint, and then has the copy go on from it. */
+    void install(Copy copy, Table table, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
+        copy.fetchingFrom = Math.min(step, backlog.head().getKept());
+        checkpoints.save(copy.shard, step, snapshot, parts, () -> {
+            copy.fetchingFrom = Copy.NONE;
+            if (copies.get(copy.shard) == copy) {
+                copy.install(table, step, snapshot);
+                onInstalled.accept(copy);
+            }
+            then.run();
+        });
+    }
+
+    /** Goes round the shards, so that one whose peers have no image holds up no other. */
+    private void startMore() {
+        for (int i = 0; i < Shards.COUNT && fetches.size() < MOST_FETCHES && env.nanos() - nextFetchNanos >= 0; i++) {
+            nextShard = (nextShard + 1) % Shards.COUNT;
+            Copy copy = copies.get(nextShard);
+            if (copy != null && copy.stranded && copy.fetchingFrom == Copy.NONE && !copy.peers.isEmpty()) {
+                copy.fetchingFrom = Math.max(backlog.head().getKept(), copy.step + 1);
+                // The last peer in the list is the least likely to feed regions.
+                String source = copy.peers.get(copy.peers.size() - 1);
+                for (String peer : copy.peers) {
+                    source = failures.getOrDefault(peer, 0L) < failures.getOrDefault(source, 0L) ? peer : source;
+                }
+                var fetch = new Fetch(copy, source, env.random().nextLong(), env.nanos());
+                fetches.add(fetch);
                 ask(fetch);
             }
         }
     }
 
+    private void pace(Fetch fetch, long bytes) {
+        long paced = Math.max(0, Math.min(bytes, MOST_PACED_BYTES - fetch.bytes));
+        fetch.bytes += bytes;
+        nextFetchNanos = env.nanos() + Math.max(0, nextFetchNanos - env.nanos()) + NANOS_PER_BYTE * paced;
+    }
+
+    private void giveUp(Fetch fetch) {
+        failures.put(fetch.source, ++failed);
+        fetch.copy.fetchingFrom = Copy.NONE;
+        fetches.remove(fetch);
+    }
+
     private void ask(Fetch fetch) {
         fetch.askedNanos = env.nanos();
-        Mail.toLedger(
-                env,
-                fetch.source,
-                LedgerMessage.newBuilder()
-                        .setImageAsk(ImageAsk.newBuilder()
-                                .setShard(fetch.copy.shard)
-                                .setEpoch(fetch.copy.epoch)
-                                .setToken(fetch.token)
-                                .setAfter(fetch.parts.size())
-                                .setImage(fetch.image)));
+        var ask = ImageAsk.newBuilder()
+                .setShard(fetch.copy.shard)
+                .setLeastStep(fetch.copy.fetchingFrom)
+                .setToken(fetch.token)
+                .setAfter(fetch.parts.size());
+        Mail.toLedger(env, fetch.source, LedgerMessage.newBuilder().setImageAsk(ask));
     }
 
     private static void load(Fetch fetch, long hashSeed) {
@@ -139,28 +191,20 @@ final class ImageFetcher {
     private void save(Fetch fetch) {
         Table table = fetch.table;
         Copy copy = fetch.copy;
-        if (table == null || !isNews(copy, table)) {
-            fetches.remove(fetch);
+        if (table == null || copies.get(copy.shard) != copy) {
+            giveUp(fetch);
             return;
         }
-        checkpoints.save(copy, table.applied(), () -> fetch.parts, () -> {
+        LOG.debug(
+                "Shard {} goes from step {} to {} by an image from {}.",
+                copy.shard,
+                copy.step,
+                fetch.step,
+                fetch.source);
+        install(copy, table, fetch.step, fetch.snapshot, () -> fetch.parts, () -> {
+            installed.accept(1);
             fetches.remove(fetch);
-            if (isNews(copy, table)) {
-                LOG.info(
-                        "Shard {} went from entry {} to {} by an image of {} ids from {}.",
-                        copy.shard,
-                        copy.applied(),
-                        table.applied(),
-                        table.ids(),
-                        fetch.source);
-                installed.accept(1);
-                copy.install(table);
-                onInstalled.accept(copy);
-            }
+            startMore();
         });
-    }
-
-    private boolean isNews(Copy copy, Table table) {
-        return copies.get(copy.shard) == copy && table.applied() > copy.applied();
     }
 }

@@ -3,10 +3,12 @@ package io.starling.cluster.ledger;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Knocks;
 import io.starling.cluster.feed.FeedPublisher;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.wire.Envelope;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,20 +17,26 @@ import org.slf4j.LoggerFactory;
 public final class Ledger implements Actor {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
 
+    /** The backlog may take this part of the heap. */
+    private static final int HEAP_PER_BACKLOG = 8;
+
+    private final Env env;
     private final FeedPublisher feeds;
     private @Nullable OpenLedger open;
     private @Nullable Envelope earlyView;
 
-    public Ledger(Env env) {
-        this(env, null);
+    public Ledger(Env env, long heapBytes) {
+        this(env, heapBytes, feeds -> feeds);
     }
 
-    /** For tests: the watcher takes the place of the feeds. */
-    Ledger(Env env, @Nullable ShardWatcher watcher) {
+    /** For tests, which listen to what the feeds are told. */
+    Ledger(Env env, long heapBytes, UnaryOperator<ShardWatcher> listening) {
+        this.env = env;
         feeds = new FeedPublisher(env);
         long startNanos = env.nanos();
+        long mostBacklogBytes = heapBytes / HEAP_PER_BACKLOG;
         Env.Lane lane = env.newLane("checkpoints");
-        var recovery = new Recovery(env.disk(), env.random().nextLong(), startNanos);
+        var recovery = new Recovery(env.disk(), env.random().nextLong(), mostBacklogBytes);
         lane.submit(recovery::run, () -> {
             if (recovery.copies.count() > 0) {
                 LOG.info(
@@ -37,7 +45,7 @@ public final class Ledger implements Actor {
                         recovery.segments.size(),
                         TimeUnit.NANOSECONDS.toMillis(env.nanos() - startNanos));
             }
-            open = new OpenLedger(env, lane, recovery, watcher != null ? watcher : feeds);
+            open = new OpenLedger(env, lane, recovery, listening.apply(feeds), mostBacklogBytes);
             if (earlyView != null) {
                 open.onView(earlyView.getView());
             }
@@ -46,18 +54,17 @@ public final class Ledger implements Actor {
 
     @Override
     public void onMessage(Address from, Envelope message) {
-        if (message.hasCut()) {
-            feeds.feedEvery(message.getCut().getFeedMicros());
-        }
         if (message.hasFeed()) {
             feeds.onMessage(from, message.getFeed());
+        } else if (message.hasKnock()) {
+            Knocks.send(env, from);
         } else if (open == null) {
-            // Cuts and other nodes' messages may be lost at any time, but a view is not sent again.
+            // Steps and other nodes' messages may be lost at any time, but a view is not sent again.
             earlyView = message.hasView() ? message : earlyView;
         } else if (message.hasLedger()) {
             open.onMessage(from, message.getLedger());
-        } else if (message.hasCut()) {
-            open.onCut(message.getCut());
+        } else if (message.hasCuts()) {
+            open.onSteps(from, message.getCuts());
         } else if (message.hasView()) {
             open.onView(message.getView());
         }

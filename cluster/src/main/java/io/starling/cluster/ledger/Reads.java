@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 
 /** Answers lookups and exports. They read committed state only, so any copy that is far enough may answer. */
@@ -40,7 +40,9 @@ final class Reads {
 
     private static final class Export {
         final ExportAsk hold;
-        final Map<Integer, TableImage> images = new TreeMap<>();
+        /** Several threads may add to it at once, each for its own shards. */
+        final Map<Integer, TableImage> images = new ConcurrentSkipListMap<>();
+
         long askedNanos;
 
         Export(ExportAsk hold) {
@@ -103,11 +105,11 @@ final class Reads {
     private boolean answer(Address to, Lookup lookup) {
         byte[] id = lookup.getId().toByteArray();
         Copy copy = copies.get(Ids.shard(id));
-        if (copy == null || copy.reached < lookup.getFloor()) {
+        if (copy == null || copy.snapshot < lookup.getFloor()) {
             return false;
         }
-        var reply = GetReply.newBuilder().setSnapshot(copy.reached);
-        copy.table.present(id, copy.reached).ifPresent(reply::setObject);
+        var reply = GetReply.newBuilder().setSnapshot(copy.snapshot);
+        copy.table.present(id, copy.snapshot).ifPresent(reply::setObject);
         var result = LookupResult.newBuilder().setToken(lookup.getToken()).setReply(reply);
         Mail.send(env, to, LedgerMessage.newBuilder().setLookupResult(result));
         return true;

@@ -1,83 +1,88 @@
 package io.starling.cluster.ledger;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.starling.cluster.env.Env;
-import io.starling.cluster.wire.CopyReport;
+import io.starling.cluster.ledger.files.LedgerFiles;
+import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
+import io.starling.cluster.wire.Step;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 
 /** The one write-ahead log of all a node's copies. One sync at a time makes all that has gathered durable. */
 final class SharedLog {
-    private static final long HURRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** No ack waits for anything but a batch, so on an idle node the steps are synced only this often. */
+    private static final long IDLE_SYNC_NANOS = MILLISECONDS.toNanos(400);
+
     private static final long MOST_WAITING_BYTES = 32 << 20;
     private static final int MOST_SPARES = 2;
     private static final long LEAST_SEGMENT_BYTES = 16 << 10;
     private static final long MOST_SEGMENT_BYTES = 64 << 20;
-    private static final long LEAST_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LEAST_SEGMENT_NANOS = SECONDS.toNanos(1);
 
     private final Env env;
     private final Env.Lane lane;
     private final Copies copies;
-    private final Runnable onSynced;
+    private final Supplier<Runnable> onSync;
     private final SegmentWriter writer;
-    private final Pacer pacer;
     private final DoubleConsumer syncSeconds;
     private final DoubleConsumer bytesCounter;
 
     /** The segments that are no longer written, oldest first. */
-    private final ArrayDeque<Long> finished;
-
+    private final ArrayDeque<Segment> finished;
     /** Needless segments. To overwrite a file's blocks spares each sync the file system's own journal. */
     private final ArrayDeque<Long> spares = new ArrayDeque<>();
 
     private LogRecord.Builder waiting = LogRecord.newBuilder();
     private long waitingBytes;
+    private Segment segment;
     private boolean segmentOpen;
     private boolean wanted;
     private boolean syncing;
     private long syncStartNanos;
-    private long segment;
     private long segmentBytes;
     private long segmentStartNanos;
     private long loggedBytes;
 
-    /** Goes on in a new segment, so that nothing is ever written behind a torn tail. */
-    SharedLog(Env env, Copies copies, List<Long> segments, Runnable onSynced) {
+    /**
+     * Goes on in a new segment, so that nothing is ever written behind a torn tail.
+     *
+     * @param onSync is called as a sync begins, and returns what to do once all that was added so far is durable
+     */
+    SharedLog(Env env, Copies copies, List<Segment> segments, Supplier<Runnable> onSync) {
         this.env = env;
-        this.lane = env.newLane("log");
         this.copies = copies;
-        this.onSynced = onSynced;
-        this.writer = new SegmentWriter(env.disk());
-        this.finished = new ArrayDeque<>(segments);
-        this.segment = finished.isEmpty() ? 1 : finished.getLast() + 1;
-        this.segmentStartNanos = env.nanos();
-        this.syncStartNanos = segmentStartNanos;
-        this.pacer = new Pacer(env, Pacer.Stage.SYNC);
-        syncSeconds = env.meters().histogram("ledger_sync_seconds", "Time to write and sync one group of log entries.");
+        this.onSync = onSync;
+        lane = env.newLane("log");
+        writer = new SegmentWriter(env.disk());
+        finished = new ArrayDeque<>(segments);
+        segment = new Segment(finished.isEmpty() ? 1 : finished.getLast().number + 1);
+        segmentStartNanos = env.nanos();
+        syncStartNanos = segmentStartNanos;
+        syncSeconds = env.meters().histogram("ledger_sync_seconds", "Time to write and sync one group of batches.");
         bytesCounter = env.meters().counter("ledger_logged_bytes_total", "Bytes written to the ledger's log.");
     }
 
-    /** Logs a change of the copy. A step is in no hurry, and waits for other facts or for {@link #hurry}. */
-    void add(Copy copy, LogFact.Builder change) {
-        LogFact fact = change.build();
+    void add(LogFact.Builder added) {
+        LogFact fact = added.build();
         waiting.addFacts(fact);
         waitingBytes += fact.getSerializedSize();
-        wanted |= !fact.hasStepped();
-        copy.unsavedSegment = Math.min(copy.unsavedSegment, segment);
+        segment.add(fact);
     }
 
-    /** Asks for a sync of the steps that wait, unless entries keep the log busy anyway. */
-    void hurry() {
-        wanted |= waitingBytes > 0 && env.nanos() - syncStartNanos > HURRY_NANOS;
-    }
-
-    /** Asks for a sync even if nothing waits, so that each copy's durable state is looked at again. */
-    void refresh() {
+    /** Asks for a sync, which {@link #flush} starts. */
+    void want() {
         wanted = true;
+    }
+
+    void tick() {
+        wanted |= env.nanos() - syncStartNanos > IDLE_SYNC_NANOS && copies.count() > 0;
     }
 
     boolean isFull() {
@@ -89,35 +94,35 @@ final class SharedLog {
         return loggedBytes;
     }
 
-    /** No copy needs the segments before this one. Keeps a few for reuse, and returns the others, to be deleted. */
-    List<Long> takeSegmentsBefore(long needed) {
+    void onHead(Step head) {
+        finished.forEach(each -> each.review(head));
+    }
+
+    /** Nobody needs the steps up to this one. Keeps a few segments for reuse, and returns those to be deleted. */
+    List<Long> takeSegmentsThrough(long step) {
         List<Long> taken = new ArrayList<>();
-        while (!finished.isEmpty() && finished.getFirst() < needed) {
-            (spares.size() < MOST_SPARES ? spares : taken).add(finished.removeFirst());
+        while (!finished.isEmpty() && finished.getFirst().endsBy(step)) {
+            (spares.size() < MOST_SPARES ? spares : taken).add(finished.removeFirst().number);
         }
         return taken;
     }
 
-    /** Starts a sync if one is wanted and due. */
+    /** Starts a sync if one is wanted and none is under way. */
     void flush() {
-        if (wanted && !syncing && pacer.isDue()) {
+        if (wanted && !syncing) {
             sync();
         }
     }
 
     private void sync() {
-        List<Runnable> nowDurable = new ArrayList<>(copies.count());
-        for (Copy copy : copies) {
-            CopyReport state = copy.state();
-            nowDurable.add(() -> copy.durable = state);
-        }
+        Runnable onSynced = onSync.get();
         syncStartNanos = env.nanos();
-        pacer.onDone(waitingBytes);
         loggedBytes += waitingBytes;
         segmentBytes += waitingBytes;
         bytesCounter.accept((double) waitingBytes);
+        Segment written = segment;
         LogRecord record = waiting.setFormat(LedgerFiles.FORMAT)
-                .setSegment(segment)
+                .setSegment(written.number)
                 .setLast(isSegmentFull())
                 .build();
         Long spare = segmentOpen ? null : spares.poll();
@@ -127,7 +132,7 @@ final class SharedLog {
         wanted = false;
         syncing = true;
         if (record.getLast()) {
-            segment++;
+            segment = new Segment(written.number + 1);
             segmentBytes = 0;
             segmentStartNanos = syncStartNanos;
         }
@@ -135,9 +140,8 @@ final class SharedLog {
             syncing = false;
             syncSeconds.accept((env.nanos() - syncStartNanos) / 1e9);
             if (record.getLast()) {
-                finished.add(record.getSegment());
+                finished.add(written);
             }
-            nowDurable.forEach(Runnable::run);
             onSynced.run();
         });
     }

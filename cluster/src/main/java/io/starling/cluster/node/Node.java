@@ -5,6 +5,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.ledger.Ledger;
+import io.starling.cluster.manager.Manager;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.queries.QueryGateway;
@@ -23,9 +24,12 @@ import java.util.Optional;
 public record Node(AdminPort admin, Optional<Ports> ports) {
     /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view. */
     public static Node start(NodeSettings settings, Platform platform) {
+        if (settings.roles().contains(NodeSettings.Role.VOTER)) {
+            platform.spawn(Address.MANAGER, env -> new Manager(env, settings));
+        }
         platform.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
         if (settings.roles().contains(NodeSettings.Role.LEDGER)) {
-            Relayed.spawn(platform, Address.LEDGER, Ledger::new);
+            Relayed.spawn(platform, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
         }
         for (int host = 0; host < settings.regionHosts(); host++) {
             Relayed.spawn(platform, Address.FIRST_HOST + host, RegionHost::new);

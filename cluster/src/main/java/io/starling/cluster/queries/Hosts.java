@@ -3,7 +3,6 @@ package io.starling.cluster.queries;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.View;
@@ -31,8 +30,6 @@ final class Hosts {
     private Map<Address, HostLink> links = new LinkedHashMap<>();
     private @Nullable RegionMap map;
     private long linksMade;
-    private long feedMicros;
-    private long flushedCut;
 
     /** With so many hosts that they have relays, packets cost more than a few milliseconds of waiting. */
     private boolean relayed;
@@ -61,9 +58,7 @@ final class Hosts {
         return links.get(address);
     }
 
-    void onCut(Cut cut) {
-        feedMicros = cut.getFeedMicros();
-    }
+    void onCut(Cut cut) {}
 
     MapChange onView(View view) {
         relayed = view.getRelaysCount() > 0;
@@ -127,31 +122,14 @@ final class Hosts {
      * @param beat whether a cut or a tick has just come
      */
     void flush(boolean beat, long newestCut) {
-        if (feedMicros != 0) {
-            flushWithFeed(newestCut);
-        } else if (!relayed) {
+        if (!relayed) {
             unsent.removeIf(link -> link.flush(newestCut, false));
         } else if (beat) {
             unsent.removeIf(link -> link.flush(newestCut, true));
         }
     }
 
-    /** Hosts that are fed seldom should wake only then, so all that they must hear goes out at that cut. */
-    private void flushWithFeed(long newestCut) {
-        if (Snapshots.isFed(flushedCut, newestCut, feedMicros)) {
-            flushedCut = newestCut;
-            unsent.removeIf(link -> link.flush(newestCut, true));
-            tickLinks();
-        }
-    }
-
     void tick() {
-        if (feedMicros == 0) {
-            tickLinks();
-        }
-    }
-
-    private void tickLinks() {
         long now = env.nanos();
         links.values().forEach(link -> link.tick(now, relayed ? LINGER_NANOS : 0));
     }

@@ -23,11 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class RegionHost implements Actor {
     private static final Logger LOG = LoggerFactory.getLogger(RegionHost.class);
 
-    /** The time between reports, unless the view stretches it. */
     public static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** After a change of its regions the sequencer waits for a host's reports, so they keep their quickest pace. */
-    private static final long CHANGING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Env env;
     private final FeedReader feeds;
@@ -37,8 +33,6 @@ public final class RegionHost implements Actor {
     private final DoubleConsumer objectGauge;
     private final DoubleConsumer partGauge;
     private boolean reportDue;
-    private int extraPeriods;
-    private long viewNanos;
 
     public RegionHost(Env env) {
         this.env = env;
@@ -70,15 +64,12 @@ public final class RegionHost implements Actor {
     }
 
     private void tick() {
-        boolean changing = env.nanos() - viewNanos < CHANGING_NANOS;
-        env.schedule(REPORT_NANOS * (changing ? 1 : 1 + extraPeriods), this::tick);
+        env.schedule(REPORT_NANOS, this::tick);
         server.closeAbandoned();
         reportDue = true;
     }
 
     private void onView(View view) {
-        extraPeriods = view.getExtraPeriods();
-        viewNanos = env.nanos();
         feeds.onView(view);
         server.onGateways(view.getGatewaysList());
         LongOpenHashSet listed = new LongOpenHashSet();
@@ -127,7 +118,10 @@ public final class RegionHost implements Actor {
 
     private void report() {
         reportDue = false;
-        HostReport.Builder report = HostReport.newBuilder().setBusy(env.busy()).setCpu(env.cpu());
+        HostReport.Builder report = HostReport.newBuilder()
+                .setBusy(env.busy())
+                .setCpu(env.cpu())
+                .addAllUnreachableLedgers(feeds.unreachable());
         long objects = 0;
         long parts = 0;
         for (HostedRegion region : regions.values()) {

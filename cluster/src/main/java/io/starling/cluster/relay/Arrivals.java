@@ -1,16 +1,16 @@
 package io.starling.cluster.relay;
 
 import io.starling.cluster.env.Address;
-import io.starling.cluster.wire.Parcel;
+import io.starling.cluster.wire.Envelope;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Lets each sender's parcels through once and in order, although two relays may bring them. */
+/** Drops a message that a later one has overtaken, as can happen when the way between two actors changes. */
 final class Arrivals {
     private static final long FORGET_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    /** A run of a process. The parcels of the run before it may still be on their way. */
+    /** A run of a process. The messages of the run before it may still be on their way. */
     private record Sender(Address address, long incarnation) {}
 
     private static final class Last {
@@ -20,16 +20,16 @@ final class Arrivals {
 
     private final Map<Sender, Last> bySender = new HashMap<>();
 
-    boolean isNew(Address from, Parcel parcel, long nowNanos) {
-        if (parcel.getNumber() == 0) {
+    boolean isInOrder(Address from, Envelope message, long nowNanos) {
+        if (message.getOrder() == 0) {
             return true;
         }
-        Last last = bySender.computeIfAbsent(new Sender(from, parcel.getIncarnation()), sender -> new Last());
+        Last last = bySender.computeIfAbsent(new Sender(from, message.getIncarnation()), sender -> new Last());
         last.nanos = nowNanos;
-        if (parcel.getNumber() <= last.number) {
+        if (message.getOrder() <= last.number) {
             return false;
         }
-        last.number = parcel.getNumber();
+        last.number = message.getOrder();
         return true;
     }
 

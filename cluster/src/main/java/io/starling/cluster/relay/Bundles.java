@@ -27,7 +27,7 @@ final class Bundles {
     void add(Address next, Parcel parcel, long snapshot) {
         Load load = loads.computeIfAbsent(next, unused -> new Load());
         load.bundle.addParcels(parcel).setSnapshot(Math.max(snapshot, load.bundle.getSnapshot()));
-        load.bytes += parcel.getEnvelope().size() + parcel.getRepeats().size();
+        load.bytes += parcel.getEnvelope().size();
         if (load.bytes > FULL_BYTES) {
             loads.remove(next);
             send(next, load);

@@ -3,82 +3,42 @@ package io.starling.cluster.sequencer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.env.Snapshots;
-import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
+import io.starling.cluster.wire.Advice;
+import java.util.OptionalLong;
 
 /**
  * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that no
- * jump of clocks expires anything while the cluster runs. Only after all voters were down does it take their word.
+ * jump of clocks expires anything while the cluster runs.
  */
 final class SnapshotClock {
     private static final double MOST_SLEW = 0.05;
-    private static final long AGREEING_MICROS = 10_000_000;
 
-    /** A snapshot, and about when it was made on this process's monotonic clock. */
-    record Reading(long snapshot, long nanos) {}
+    private OptionalLong offsetMicros = OptionalLong.empty();
+    private OptionalLong wallOffsetMicros = OptionalLong.empty();
+    private long steeredNanos;
 
-    private final ClusterState state;
-    private final Roster roster;
-
-    /** Null if this process has seen no cut being made, so that the cluster may have been down for any time. */
-    private @Nullable Reading last;
-
-    SnapshotClock(ClusterState state, Roster roster, @Nullable Reading last) {
-        this.state = state;
-        this.roster = roster;
-        this.last = last;
-    }
-
-    /** The state's snapshot stands for this moment. */
-    void onApplied(long proposedNanos) {
-        last = new Reading(state.snapshot(), proposedNanos);
-    }
-
-    /**
-     * After a restart, the first snapshot needs the clocks of most voters. Two that disagree are not enough while there
-     * is a third: a start from a clock that is behind would make the next restart jump ahead.
-     */
-    boolean canTell(List<String> voters) {
-        if (last != null) {
-            return true;
+    void onAdvice(Advice advice, long nowNanos) {
+        if (offsetMicros.isEmpty() && advice.hasStartOffsetMicros()) {
+            offsetMicros = OptionalLong.of(advice.getStartOffsetMicros());
+            steeredNanos = nowNanos;
         }
-        long[] offsets = offsets(voters);
-        boolean undecided = offsets.length == 2 && voters.size() > 2 && offsets[1] - offsets[0] > AGREEING_MICROS;
-        return 2 * offsets.length > voters.size() && !undecided;
+        wallOffsetMicros =
+                advice.hasWallOffsetMicros() ? OptionalLong.of(advice.getWallOffsetMicros()) : OptionalLong.empty();
     }
 
-    long next(List<String> voters, long nowNanos) {
-        long elapsedMicros = last == null ? 0 : NANOSECONDS.toMicros(nowNanos - last.nanos());
-        long time = (last == null ? state.snapshot() : last.snapshot()) + elapsedMicros;
-        long[] offsets = offsets(voters);
-        if (2 * offsets.length > voters.size()) {
-            // Of two middle clocks the earlier is taken, since only a clock that is ahead can expire anything.
-            long error = offsets[(offsets.length - 1) / 2] + NANOSECONDS.toMicros(nowNanos) - time;
-            long slew = (long) (elapsedMicros * MOST_SLEW);
-            time += last == null && error > 0 ? takeOutage(error) : Math.max(-slew, Math.min(slew, error));
-        }
-        return Snapshots.next(state.snapshot(), time);
+    /** The snapshot time less monotonic time. Until it is known, no cut can be made. */
+    OptionalLong offsetMicros() {
+        return offsetMicros;
     }
 
-    /** Clocks that went ahead during an outage look like a longer outage, and only the operator can know better. */
-    private long takeOutage(long micros) {
-        if (state.snapshot() != 0) {
-            LoggerFactory.getLogger(SnapshotClock.class)
-                    .info(
-                            "By the voters' clocks the cluster was down for {} s, which count towards expiry",
-                            micros / 1_000_000);
-        }
-        return micros;
-    }
-
-    private long[] offsets(List<String> voters) {
-        return voters.stream()
-                .map(roster::heardFrom)
-                .flatMap(Optional::stream)
-                .mapToLong(presence -> presence.clockOffsetMicros)
-                .sorted()
-                .toArray();
+    long next(long previous, long nowNanos) {
+        long offset = offsetMicros.orElseThrow();
+        long slew = (long) (NANOSECONDS.toMicros(nowNanos - steeredNanos) * MOST_SLEW);
+        offset += Math.max(-slew, Math.min(slew, wallOffsetMicros.orElse(offset) - offset));
+        long nowMicros = NANOSECONDS.toMicros(nowNanos);
+        offset = Math.max(offset, previous - nowMicros);
+        offsetMicros = OptionalLong.of(offset);
+        steeredNanos = nowNanos;
+        return Snapshots.next(previous, nowMicros + offset);
     }
 }

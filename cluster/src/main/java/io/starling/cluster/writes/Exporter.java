@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.port.Reply;
@@ -19,8 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One export. Tables keep no old versions, so it names a snapshot a little ahead, at which each primary sets a copy of
- * its tables aside. Then it reads those copies slice by slice: first every shard's objects, then the keys of marks.
+ * One export. Tables keep no old versions, so it names a snapshot a little ahead, at which one copy of each shard sets its table aside. Then it reads those copies slice by slice: first every shard's objects, then the keys of marks.
  */
 final class Exporter {
     private static final long FIRST_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(200);
@@ -30,7 +30,8 @@ final class Exporter {
     private static final long ABANDONED_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final Env env;
-    private final ClusterNews news;
+    private final Keepers keepers;
+    private final ReadBarrier barrier;
     private final long startNanos;
     private final Map<String, List<Integer>> shardsByNode = new TreeMap<>();
     private final BitSet held = new BitSet();
@@ -49,9 +50,10 @@ final class Exporter {
     private @Nullable Reply<ExportPart> reader;
     private @Nullable String failure;
 
-    Exporter(Env env, ClusterNews news) {
+    Exporter(Env env, Keepers keepers, ReadBarrier barrier) {
         this.env = env;
-        this.news = news;
+        this.keepers = keepers;
+        this.barrier = barrier;
         this.startNanos = env.nanos();
         this.activeNanos = startNanos;
     }
@@ -78,12 +80,13 @@ final class Exporter {
         }
     }
 
-    void advance() {
+    /** Takes the newest snapshot that the gateway has heard of. */
+    void advance(long newest) {
         long nowNanos = env.nanos();
         if (nowNanos - activeNanos > (reader != null ? PATIENCE_NANOS : ABANDONED_NANOS)) {
             fail("The export has made no progress for too long. Start it again.");
         } else if (snapshot == 0) {
-            attempt();
+            attempt(newest);
         } else if (nowNanos - holdNanos > ASK_AGAIN_NANOS) {
             tell(ExportAsk.Action.HOLD);
             if (nowNanos - fetchNanos > ASK_AGAIN_NANOS) {
@@ -111,19 +114,22 @@ final class Exporter {
         }
     }
 
-    private void attempt() {
-        long floor = news.floorAfter(startNanos);
+    private void attempt(long newest) {
+        if (!barrier.hasPassed(startNanos)) {
+            barrier.want();
+            return;
+        }
         shardsByNode.clear();
         held.clear();
         for (int each = 0; each < Shards.COUNT; each++) {
-            var node = news.primaryNode(each);
-            if (floor == 0 || node.isEmpty()) {
+            var node = keepers.reader(each, attempts);
+            if (node.isEmpty()) {
                 return;
             }
             shardsByNode.computeIfAbsent(node.get(), key -> new ArrayList<>()).add(each);
         }
         token = env.random().nextLong();
-        snapshot = Math.max(floor, news.snapshot()) + (FIRST_LEAD_MICROS << attempts++);
+        snapshot = newest + (FIRST_LEAD_MICROS << attempts++);
         tell(ExportAsk.Action.HOLD);
     }
 

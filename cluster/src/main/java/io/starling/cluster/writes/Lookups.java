@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.Ids;
 import io.starling.cluster.port.Reply;
@@ -13,14 +14,15 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Looks up single objects: waits for a read barrier, and then asks the primary until one answers. */
+/** Looks up single objects: waits for a read barrier, and then asks the shard's copies in turn. */
 final class Lookups {
     private static final int MOST_OPEN = 10_000;
-    private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Env env;
-    private final ClusterNews news;
+    private final Keepers keepers;
+    private final ReadBarrier barrier;
     private final Map<Long, Open> byToken = new LinkedHashMap<>();
 
     private static final class Open {
@@ -32,6 +34,7 @@ final class Lookups {
         long floor;
 
         long askedNanos;
+        int asks;
 
         Open(ByteString id, long arrivedNanos, Reply<GetReply> reply) {
             this.id = id;
@@ -40,9 +43,10 @@ final class Lookups {
         }
     }
 
-    Lookups(Env env, ClusterNews news) {
+    Lookups(Env env, Keepers keepers, ReadBarrier barrier) {
         this.env = env;
-        this.news = news;
+        this.keepers = keepers;
+        this.barrier = barrier;
     }
 
     boolean isIdle() {
@@ -55,7 +59,7 @@ final class Lookups {
             return;
         }
         byToken.put(env.random().nextLong(), new Open(ByteString.copyFromUtf8(id), env.nanos(), reply));
-        news.wantBarrier();
+        barrier.want();
     }
 
     void onResult(LookupResult result) {
@@ -69,9 +73,11 @@ final class Lookups {
         long nowNanos = env.nanos();
         byToken.forEach((token, open) -> {
             if (open.floor == 0) {
-                open.floor = news.floorAfter(open.arrivedNanos);
-                if (open.floor != 0) {
+                if (barrier.hasPassed(open.arrivedNanos)) {
+                    open.floor = barrier.floor();
                     ask(token, open, nowNanos);
+                } else {
+                    barrier.want();
                 }
             } else if (nowNanos - open.askedNanos > ASK_AGAIN_NANOS) {
                 ask(token, open, nowNanos);
@@ -99,7 +105,7 @@ final class Lookups {
     private void ask(long token, Open open, long nowNanos) {
         open.askedNanos = nowNanos;
         var lookup = Lookup.newBuilder().setToken(token).setId(open.id).setFloor(open.floor);
-        news.primaryNode(Ids.shard(open.id.toByteArray()))
+        keepers.reader(Ids.shard(open.id.toByteArray()), open.asks++)
                 .ifPresent(node ->
                         Mail.toLedger(env, node, LedgerMessage.newBuilder().setLookup(lookup)));
     }

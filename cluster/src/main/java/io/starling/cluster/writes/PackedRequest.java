@@ -1,64 +1,69 @@
 package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.Room;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.RowResult;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
-/** An admitted request: its rows grouped by shard, and the outcomes that it has so far. */
+/** An admitted request, with its rows in the order of their shards. They all go into one batch, and share its fate. */
 final class PackedRequest {
     static final int RETRY_AFTER_MS = 100;
 
-    final Door.Ticket ticket;
-    final List<Chunk> chunks = new ArrayList<>();
+    final Arrival arrival;
+    final long admittedNanos;
 
     private final EncodedReply outcomes;
     private final Consumer<ByteString> reply;
     private final Listener listener;
     private final byte[] rows;
+    /** Shard {@code s} has the rows, and the bytes, from element {@code s} up to the next. */
+    private final int[] firstRows = new int[Shards.COUNT + 1];
 
+    private final int[] firstBytes = new int[Shards.COUNT + 1];
     /** For each row, the index of its write. */
     private final int[] writeOfRow;
 
-    private int failedWrites;
-    private int unanswered;
-    private int unsettled;
-
     interface Listener {
-        /** Comes just before the reply. */
-        void onAnswered(Door.Ticket ticket, int writes, int failedWrites);
-
-        void onSettled(Door.Ticket ticket);
+        /** Comes just before the reply. The snapshot is 0 unless the ledger gave the outcomes. */
+        void onAnswered(PackedRequest request, long snapshot);
     }
 
     /** Checks and packs the writes. */
-    PackedRequest(Writes request, Door.Ticket ticket, Packer packer, Listener listener, Consumer<ByteString> reply) {
-        this.ticket = ticket;
+    PackedRequest(
+            Writes request,
+            Arrival arrival,
+            long nowNanos,
+            Packer packer,
+            Listener listener,
+            Consumer<ByteString> reply) {
+        this.arrival = arrival;
         this.listener = listener;
         this.reply = reply;
+        admittedNanos = nowNanos;
         int count = request.count();
         outcomes = new EncodedReply(request);
         packer.pack(request, outcomes);
         RowWriter writer = packer.rows;
         byte[] shards = packer.shards;
         int[] ends = packer.ends;
-        int[] nextRow = new int[Shards.COUNT];
-        int[] nextByte = new int[Shards.COUNT];
         for (int i = 0; i < count; i++) {
             if (shards[i] != Packer.INVALID) {
-                nextRow[shards[i]]++;
-                nextByte[shards[i]] += ends[i + 1] - ends[i];
+                firstRows[shards[i] + 1]++;
+                firstBytes[shards[i] + 1] += ends[i + 1] - ends[i];
             }
         }
-        layOutChunks(nextRow, nextByte);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            firstRows[shard + 1] += firstRows[shard];
+            firstBytes[shard + 1] += firstBytes[shard];
+        }
+        int[] nextRow = firstRows.clone();
+        int[] nextByte = firstBytes.clone();
         rows = new byte[writer.size()];
         writeOfRow = new int[count];
         for (int i = 0; i < count; i++) {
@@ -69,121 +74,68 @@ final class PackedRequest {
                 writeOfRow[nextRow[shards[i]]++] = i;
             }
         }
-        unanswered = chunks.size();
-        unsettled = chunks.size();
+    }
+
+    boolean isLive() {
+        return arrival.kind() == Arrival.Kind.LIVE;
+    }
+
+    /** The invalid ones too. */
+    int writes() {
+        return writeOfRow.length;
     }
 
     int bytes() {
         return rows.length;
     }
 
-    /** Ends a request that has no valid write. */
-    void finishEmpty() {
-        listener.onSettled(ticket);
-        reply();
+    int rows(int shard) {
+        return firstRows[shard + 1] - firstRows[shard];
     }
 
-    /** Makes the chunks, and turns each shard's sizes into the positions at which it starts. */
-    private void layOutChunks(int[] rowCounts, int[] byteCounts) {
-        int row = 0;
-        int offset = 0;
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            if (rowCounts[shard] > 0) {
-                var chunk = new Chunk(shard, row, rowCounts[shard], offset, byteCounts[shard]);
-                chunks.add(chunk);
-                rowCounts[shard] = row;
-                byteCounts[shard] = offset;
-                row += chunk.rowCount;
-                offset += chunk.bytes;
-            }
+    /** Copies one shard's rows, and returns the offset after them. */
+    int copyTo(int shard, byte[] into, int offset) {
+        int length = firstBytes[shard + 1] - firstBytes[shard];
+        System.arraycopy(rows, firstBytes[shard], into, offset, length);
+        return offset + length;
+    }
+
+    /** Gives all rows the usual outcome. */
+    void applied(long snapshot) {
+        fill(Outcome.APPLIED, snapshot);
+    }
+
+    /** Gives another to one of the shard's rows. */
+    void except(int shard, int row, RowResult result) {
+        int index = writeOfRow[firstRows[shard] + row];
+        outcomes.set(index, result.getOutcomeValue(), result.getSnapshot());
+        if (result.getOutcome() == Outcome.SUPERSEDED || result.getOutcome() == Outcome.INVALID) {
+            outcomes.add(WriteDetail.newBuilder()
+                    .setIndex(index)
+                    .setEpoch(result.getEpoch())
+                    .setSeq(result.getSeq())
+                    .setError(result.getError()));
+        } else if (result.getOutcome() == Outcome.REFUSED) {
+            outcomes.setFailure(Room.REFUSAL, Room.RETRY_AFTER_MS);
         }
     }
 
-    private void reply() {
-        listener.onAnswered(ticket, writeOfRow.length, failedWrites);
+    void reply(long snapshot) {
+        listener.onAnswered(this, snapshot);
         reply.accept(outcomes.finish());
     }
 
-    /** The request's writes for one shard. They are never parted, so they apply in order and share their fate. */
-    final class Chunk {
-        final int shard;
-        final int rowCount;
-        final int bytes;
-        private final int firstRow;
-        private final int offset;
-        private boolean answered;
+    /** Replies with {@code REFUSED} or {@code UNKNOWN}. */
+    void fail(Outcome outcome, String why) {
+        fill(outcome, 0);
+        outcomes.setFailure(why, RETRY_AFTER_MS);
+        reply(0);
+    }
 
-        private Chunk(int shard, int firstRow, int rowCount, int offset, int bytes) {
-            this.shard = shard;
-            this.firstRow = firstRow;
-            this.rowCount = rowCount;
-            this.offset = offset;
-            this.bytes = bytes;
-        }
-
-        long arrivedNanos() {
-            return ticket.arrivedNanos;
-        }
-
-        boolean answered() {
-            return answered;
-        }
-
-        ByteString rows() {
-            return UnsafeByteOperations.unsafeWrap(rows, offset, bytes);
-        }
-
-        /** Gives the outcomes. The exceptions count rows from the start of a batch, in which this chunk starts later. */
-        void applied(long snapshot, List<RowResult> exceptions, int firstRowInBatch) {
-            if (answered) {
-                return;
-            }
-            fill(Outcome.APPLIED, snapshot);
-            for (RowResult result : exceptions) {
-                int index = writeOfRow[firstRow + result.getRow() - firstRowInBatch];
-                outcomes.set(index, result.getOutcomeValue(), result.getSnapshot());
-                if (result.getOutcome() == Outcome.SUPERSEDED || result.getOutcome() == Outcome.INVALID) {
-                    outcomes.add(WriteDetail.newBuilder()
-                            .setIndex(index)
-                            .setEpoch(result.getEpoch())
-                            .setSeq(result.getSeq())
-                            .setError(result.getError()));
-                } else if (result.getOutcome() == Outcome.REFUSED) {
-                    outcomes.setFailure(Room.REFUSAL, Room.RETRY_AFTER_MS);
-                }
-            }
-            markAnswered();
-        }
-
-        /** Answers with {@code REFUSED} or {@code UNKNOWN}, unless the chunk has had its answer. */
-        void fail(Outcome outcome, String why) {
-            if (!answered) {
-                fill(outcome, 0);
-                outcomes.setFailure(why, RETRY_AFTER_MS);
-                failedWrites += rowCount;
-                markAnswered();
-            }
-        }
-
-        /** Called once, when the chunk can no longer apply at a later snapshot. */
-        void settle() {
-            if (--unsettled == 0) {
-                listener.onSettled(ticket);
-            }
-        }
-
-        private void fill(Outcome outcome, long snapshot) {
-            int value = outcome.getNumber();
-            for (int row = firstRow; row < firstRow + rowCount; row++) {
-                outcomes.set(writeOfRow[row], value, snapshot);
-            }
-        }
-
-        private void markAnswered() {
-            answered = true;
-            if (--unanswered == 0) {
-                reply();
-            }
+    private void fill(Outcome outcome, long snapshot) {
+        int value = outcome.getNumber();
+        for (int row = 0; row < firstRows[Shards.COUNT]; row++) {
+            outcomes.set(writeOfRow[row], value, snapshot);
         }
     }
 }

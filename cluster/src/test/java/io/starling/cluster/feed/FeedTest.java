@@ -10,13 +10,12 @@ import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.feed.FakeShards.Row;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.FeedData;
-import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +24,6 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class FeedTest {
@@ -42,7 +40,6 @@ class FeedTest {
     private long snapshot = 1_000_000;
     private long announced;
     private long lastId;
-    private long feedMicros;
     private int checked;
     private int changesPerCut = 20;
 
@@ -57,7 +54,7 @@ class FeedTest {
         world.network().loss(0.02);
         for (int cut = 0; cut < 500; cut++) {
             if (cut % 40 == 0) {
-                onHost(() -> reader.onView(view(snapshot)));
+                onHost(() -> reader.onView(view()));
             }
             if (cut % 25 == 0) {
                 onHost(this::replaceRegion);
@@ -72,44 +69,11 @@ class FeedTest {
         assertThat(announced).isEqualTo(snapshot);
     }
 
-    @ParameterizedTest(name = "{0} slots")
-    @CsvSource({"5, false", "4000, true"})
-    void onlyALargeShareLoadsAroundTheRelayAndThenReturnsToIt(int slots, boolean large) {
-        start(1);
-        shards.slots = slots;
-        List<FeedData> sent = new ArrayList<>();
-        world.network().tap((from, to, message) -> {
-            if (from.node().equals("a")) {
-                sent.add(message.getFeed().getData());
-            }
-            return message;
-        });
-        onHost(() -> reader.onView(view(1)));
-        onHost(this::replaceRegion);
-        cutFor(150);
-
-        assertThat(sent)
-                .filteredOn(data -> data.getRowsList().stream().anyMatch(rows -> rows.getContentsOf() != 0))
-                .isNotEmpty()
-                .allMatch(data -> data.getDirect() == large);
-        assertThat(sent.stream().map(data -> !data.getDirect())).isSorted().endsWith(true);
-        assertThat(announced).isEqualTo(snapshot);
-    }
-
     @Test
-    void aHostThatCannotReachAPrimaryReadsABackup() {
+    void aSilentSourceIsLeftWithinATenthOfASecond() {
         startWithRegion();
         world.network().cut("a", "host");
-        cutFor(150);
-
-        assertThat(announced).isEqualTo(snapshot);
-    }
-
-    @Test
-    void aSilentPrimaryIsLeftBeforeTheSequencerWouldRemoveIt() {
-        startWithRegion();
-        world.network().cut("a", "host");
-        cutFor(30);
+        cutFor(10);
 
         assertThat(announced).isEqualTo(snapshot);
     }
@@ -122,7 +86,7 @@ class FeedTest {
         long stuckAt = announced;
         Held region = new Held(new Box(0, 0, 9, 9));
         onHost(() -> open(region));
-        cutFor(10);
+        cutFor(3);
 
         assertThat(announced).isEqualTo(stuckAt);
         assertThat(region.rows).isNotEmpty();
@@ -135,7 +99,7 @@ class FeedTest {
     void aHostThatResumesPassesOverTheSnapshotsThatItGetsAsOne() {
         startWithRegion();
         world.network().cut("a", "host");
-        cutFor(10);
+        cutFor(5);
         int checkedBefore = checked;
         world.network().heal();
         cutFor(5);
@@ -149,7 +113,7 @@ class FeedTest {
         startWithRegion();
         Box box = regions.get(lastId).box;
         changesPerCut = 0;
-        // One of them is the primary of the object's shard.
+        // One of them is the source of the object's shard.
         for (String node : LEDGERS) {
             world.network().cut(node, "host");
             shards.put(
@@ -166,30 +130,11 @@ class FeedTest {
     void aRegionIsLostWhenItsChangesAreForgotten() {
         startWithRegion();
         world.network().isolate(List.of("host"));
-        cutFor(400);
+        cutFor(500);
         world.network().heal();
         cutFor(150);
 
         assertThat(regions.values()).singleElement().matches(region -> region.lost);
-    }
-
-    @Test
-    void aHostThatIsFedSeldomMissesNoFeedWhenItsRegionsChange() {
-        feedMicros = 200_000;
-        start(1);
-        onHost(() -> reader.onView(view(1).toBuilder().setExtraPeriods(4).build()));
-        onHost(this::replaceRegion);
-        cutFor(60);
-
-        // Each change comes one cut later in the round of feeds than the last.
-        for (int change = 0; change < 20; change++) {
-            onHost(this::replaceRegion);
-            cutFor(61);
-            assertThat(regions.values()).allMatch(region -> region.ready);
-        }
-
-        assertThat(fed).hasSizeGreaterThan(60);
-        assertThat(reached).containsAll(fed.subList(2, fed.size()));
     }
 
     @Test
@@ -209,7 +154,7 @@ class FeedTest {
     }
 
     @Test
-    void aLostPrimarysShardsJoinTheSessionsThatThereAre() {
+    void aLostSourcesShardsJoinTheSessionsThatThereAre() {
         startWithRegion();
         List<String> renewed = new ArrayList<>();
         world.network().tap((from, to, message) -> {
@@ -226,33 +171,9 @@ class FeedTest {
         assertThat(renewed).isEmpty();
     }
 
-    @Test
-    void nodesThatIgnoreAmendmentsGetNewSessions() {
-        start(1);
-        world.network().tap((from, to, message) -> {
-            var old = message.toBuilder();
-            if (message.getFeed().hasData()) {
-                old.getFeedBuilder().getDataBuilder().clearAmendable().clearAmendment();
-            }
-            old.getFeedBuilder().clearAmendment();
-            return old.build();
-        });
-        onHost(() -> reader.onView(view(1)));
-        onHost(this::replaceRegion);
-        cutFor(20);
-
-        onHost(this::replaceRegion);
-        cutFor(10);
-        assertThat(regions.values()).hasSize(2).allMatch(region -> region.ready);
-
-        world.network().cut("a", "host");
-        cutFor(35);
-        assertThat(announced).isEqualTo(snapshot);
-    }
-
     private void startWithRegion() {
         start(1);
-        onHost(() -> reader.onView(view(1)));
+        onHost(() -> reader.onView(view()));
         onHost(this::replaceRegion);
         cutFor(20);
         assertThat(regions.values()).singleElement().matches(region -> region.ready);
@@ -265,7 +186,6 @@ class FeedTest {
         for (String name : LEDGERS) {
             world.node(name).boot().spawn(Address.LEDGER, env -> {
                 FeedPublisher publisher = new FeedPublisher(env);
-                publisher.feedEvery(feedMicros);
                 shards.attach(publisher, 0);
                 return (from, message) -> publisher.onMessage(from, message.getFeed());
             });
@@ -298,23 +218,19 @@ class FeedTest {
     }
 
     private void cut() {
-        long previous = snapshot;
         snapshot = Snapshots.next(snapshot, snapshot + 10_000);
-        if (Snapshots.isFed(previous, snapshot, feedMicros)) {
-            fed.add(snapshot);
-        }
+        fed.add(snapshot);
         shards.cut(snapshot, changesPerCut);
         truth.put(snapshot, List.copyOf(shards.rows.values()));
         world.runFor(World.millis(10));
     }
 
-    private View view(long epoch) {
+    private View view() {
         View.Builder view = View.newBuilder();
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-            view.addShards(Shard.newBuilder()
-                    .setEpoch(epoch)
-                    .addAllReplicas(LEDGERS)
-                    .setPrimary(Peer.newBuilder().setNode(LEDGERS.get(random.nextInt(3)))));
+            List<String> replicas = new ArrayList<>(LEDGERS);
+            Collections.rotate(replicas, random.nextInt(3));
+            view.addShards(Shard.newBuilder().addAllReplicas(replicas));
         }
         return view.build();
     }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class HistoryTest {
     @Test
-    void holdsTwoSecondsOfChangesWhileItsRingGrowsAndShrinks() {
+    void holdsThreeSecondsOfChangesWhileItsRingGrowsAndShrinks() {
         var random = new SplittableRandom(1);
         var history = new History(0);
         List<Long> snapshots = new ArrayList<>();
@@ -21,9 +21,9 @@ class HistoryTest {
                 snapshots.add(snapshot);
             }
             history.reach(snapshot);
-            history.trim(0);
+            history.trim();
 
-            assertThat(history.start()).isLessThanOrEqualTo(Math.max(0, snapshot - 2_000_000));
+            assertThat(history.start()).isLessThanOrEqualTo(Math.max(0, snapshot - 3_000_000));
             long since = random.nextLong(history.start(), snapshot + 1);
             List<Long> later = snapshots.stream().filter(at -> at > since).toList();
             long first = history.firstAfter(since);
@@ -37,6 +37,6 @@ class HistoryTest {
                         .isTrue();
             }
         }
-        assertThat(history.start()).isGreaterThan(26_000_000);
+        assertThat(history.start()).isGreaterThan(25_000_000);
     }
 }

@@ -2,41 +2,56 @@ package io.starling.cluster.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.agent.Agent;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.manager.Manager;
+import io.starling.cluster.node.Node;
+import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
+import io.starling.cluster.sequencer.Sequencer;
+import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
-import io.starling.cluster.writes.WriteRouter;
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Envelope;
 import io.starling.model.ObjectState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Four ledgers and a gateway under a steady load, with a record of all that was sent, answered and applied. */
+/** Four ledger nodes, of which three vote, and a gateway under a steady load, with a record of all that was sent, answered and applied. */
 final class LedgerCluster {
     static final List<String> LEDGERS = List.of("a", "b", "c", "d");
 
     final World world;
-    final FakeSequencer sequencer;
-    final WriteRouter router;
+    final WritePort router;
+    final AdminPort admin;
     final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
     int objects = 300;
     int writesPerRequest = 10;
     boolean loaded = true;
+    long longestAckNanos;
+    Network.Tap tap = (from, to, message) -> message;
 
     private final Map<Report, Applied> applied = new HashMap<>();
     private final Map<Report, Sent> sent = new HashMap<>();
@@ -48,7 +63,7 @@ final class LedgerCluster {
     private record Applied(long snapshot, int key) {}
 
     private static final class Sent {
-        long afterSnapshot;
+        long nanos;
         long settledSnapshot = Long.MAX_VALUE;
         Outcome outcome = Outcome.UNRECOGNIZED;
         long snapshot;
@@ -56,33 +71,64 @@ final class LedgerCluster {
 
     LedgerCluster(long seed) {
         world = new World(seed);
-        sequencer = new FakeSequencer(world, LEDGERS);
+        world.network().tap(this::pass);
         LEDGERS.forEach(this::boot);
-        SimNode gateway = world.node("gateway").boot();
-        router = gateway.spawn(Address.WRITES, WriteRouter::new);
-        sequencer.join(gateway, true);
-        run(100);
+        Node gateway = Node.start(
+                settings("gateway", "api", EnumSet.of(Role.REGIONS)),
+                world.node("gateway").boot());
+        router = gateway.ports().orElseThrow().writes();
+        admin = gateway.admin();
+        awaitHealth();
+        run(300);
         load();
     }
 
     void boot(String name) {
         SimNode node = world.node(name).boot();
-        sequencer.join(node, false);
-        node.spawn(Address.LEDGER, env -> new Ledger(env, new Recorder()));
+        NodeSettings settings = settings(name, "", EnumSet.of(Role.LEDGER, Role.VOTER));
+        node.spawn(Address.MANAGER, env -> new Manager(env, settings));
+        node.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
+        node.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), Recorder::new));
+        node.spawn(Address.AGENT, env -> new Agent(env, settings, node));
+    }
+
+    private static NodeSettings settings(String name, String api, Set<Role> roles) {
+        return new NodeSettings(name, LEDGERS.subList(0, 3), api, name, "", 1, roles);
+    }
+
+    /** Notes the first cut that calls each write covered. */
+    private Envelope pass(Address from, Address to, Envelope message) {
+        Cut cut = message.getCut();
+        while (cut.hasCoveredNanos()
+                && !unsettled.isEmpty()
+                && unsettled.getFirst().nanos - cut.getCoveredNanos() < 0) {
+            unsettled.removeFirst().settledSnapshot = cut.getSnapshot();
+        }
+        return tap.pass(from, to, message);
     }
 
     void run(long millis) {
         world.runFor(World.millis(millis));
     }
 
-    /** Under load a cut waits for two copies only, so the third is often just behind it. Without load it must be level. */
-    void awaitHealth() {
-        int holders = loaded ? 2 : 3;
-        long[] lengths = sequencer.lengths();
-        for (int i = 0; i < 400 && sequencer.trouble(lengths, holders).isPresent(); i++) {
-            run(50);
+    ClusterStatus awaitHealth() {
+        for (int i = 0; ; i++) {
+            run(500); // What the leader says may rest on reports this old.
+            ClusterStatus status = this.<ClusterStatus>ask(admin::status)
+                    .exceptionally(failure -> null)
+                    .join();
+            if (status != null && status.getNodesCount() == 5 && status.getProblemsCount() == 0) {
+                return status;
+            }
+            assertThat(i)
+                    .as("%s", status == null ? "no status" : status.getProblemsList())
+                    .isLessThan(40);
         }
-        assertThat(sequencer.trouble(lengths, holders)).isEmpty();
+    }
+
+    void drain(String node, boolean undo) {
+        var unused = ask((Reply<ClusterStatus> reply) -> admin.drain(
+                DrainRequest.newBuilder().setNode(node).setUndo(undo).build(), reply));
     }
 
     WriteReply write(Write... writes) {
@@ -92,6 +138,10 @@ final class LedgerCluster {
     }
 
     <T> T call(Consumer<Reply<T>> request) {
+        return ask(request).join();
+    }
+
+    private <T> CompletableFuture<T> ask(Consumer<Reply<T>> request) {
         var future = new CompletableFuture<T>();
         request.accept(new Reply<>() {
             @Override
@@ -104,7 +154,8 @@ final class LedgerCluster {
                 future.completeExceptionally(new IllegalStateException(reason));
             }
         });
-        return await(future);
+        await(future.handle((value, failure) -> true));
+        return future;
     }
 
     /** Exports, and compares with the newest report of each id that was applied by the export's snapshot. */
@@ -160,9 +211,6 @@ final class LedgerCluster {
 
     private void load() {
         world.after(World.millis(world.random().nextInt(1, 10)), this::load);
-        while (!unsettled.isEmpty() && unsettled.getFirst().afterSnapshot < sequencer.writes.getSettled()) {
-            unsettled.removeFirst().settledSnapshot = sequencer.snapshot;
-        }
         if (!loaded) {
             return;
         }
@@ -176,12 +224,14 @@ final class LedgerCluster {
                     .setLon(1)
                     .setLat(2));
             var write = new Sent();
-            write.afterSnapshot = sequencer.snapshot;
+            write.nanos = router.nanos();
             sent.put(report, write);
             writes.add(write);
         }
         unsettled.addAll(writes);
+        long sentNanos = world.nanos();
         router.write(request.build(), reply -> {
+            longestAckNanos = Math.max(longestAckNanos, world.nanos() - sentNanos);
             for (int i = 0; i < writes.size(); i++) {
                 assertThat(writes.get(i).outcome).isEqualTo(Outcome.UNRECOGNIZED);
                 writes.get(i).outcome = reply.getOutcomes(i);
@@ -196,20 +246,38 @@ final class LedgerCluster {
         private final Map<Integer, Long> reached = new HashMap<>();
         private final Map<Integer, Contents> tables = new HashMap<>();
         private final List<ObjectState> told = new ArrayList<>();
+        private final ShardWatcher feeds;
+
+        Recorder(ShardWatcher feeds) {
+            this.feeds = feeds;
+        }
+
+        @Override
+        public boolean isFeeding(int shard) {
+            return feeds.isFeeding(shard);
+        }
+
+        @Override
+        public void onThread(int shard, int thread) {
+            feeds.onThread(shard, thread);
+        }
 
         @Override
         public void opened(int shard, Contents contents, long snapshot) {
+            feeds.opened(shard, contents, snapshot);
             reached.put(shard, snapshot);
             tables.put(shard, contents);
         }
 
         @Override
         public void closed(int shard) {
+            feeds.closed(shard);
             reached.remove(shard);
         }
 
         @Override
         public void placed(int key, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
+            feeds.placed(key, labelsChanged, wasPresent, oldLonE7, oldLatE7);
             var now = new ObjectState();
             tables.get(key % 64).readReport(key / 64, now);
             tables.get(key % 64).readIdAndLabels(key / 64, now);
@@ -219,10 +287,13 @@ final class LedgerCluster {
         }
 
         @Override
-        public void removed(int key, int oldLonE7, int oldLatE7) {}
+        public void removed(int key, int oldLonE7, int oldLatE7) {
+            feeds.removed(key, oldLonE7, oldLatE7);
+        }
 
         @Override
         public void reached(int shard, long snapshot) {
+            feeds.reached(shard, snapshot);
             assertThat(snapshot > reached.put(shard, snapshot)).isTrue();
             for (ObjectState now : told) {
                 assertThat(now.key % 64 == shard && now.reported == snapshot).isTrue();
@@ -235,9 +306,13 @@ final class LedgerCluster {
         }
 
         @Override
-        public void passed(int shard, long micros) {}
+        public void passed(int shard, long micros) {
+            feeds.passed(shard, micros);
+        }
 
         @Override
-        public void flush() {}
+        public void flush() {
+            feeds.flush();
+        }
     }
 }

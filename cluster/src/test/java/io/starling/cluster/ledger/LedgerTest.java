@@ -4,6 +4,7 @@ import static io.starling.cluster.ledger.LedgerCluster.LEDGERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
@@ -18,7 +19,6 @@ import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.storage.Records;
-import io.starling.cluster.wire.Envelope;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerTest {
     /** {@code -Dledger.seeds=N} runs more. */
@@ -41,7 +42,8 @@ class LedgerTest {
     void outcomesStayTrueUnderFaults(long seed) {
         var cluster = new LedgerCluster(seed);
         SplittableRandom random = cluster.world.random();
-        cluster.sequencer.cutLoss = random.nextDouble(0.3);
+        double cutLoss = random.nextDouble(0.3);
+        cluster.tap = (from, to, message) -> message.hasCuts() && random.nextDouble() < cutLoss ? null : message;
         cluster.world.network().loss(random.nextDouble(0.01));
         cluster.world.network().stalls(0.001, World.millis(400));
         for (int fault = 0; fault < 6; fault++) {
@@ -55,6 +57,8 @@ class LedgerTest {
             cluster.run(random.nextInt(20, 300));
         }
         cluster.world.network().loss(0);
+        cluster.tap = (from, to, message) -> message;
+        LEDGERS.forEach(node -> cluster.drain(node, true));
         cluster.finish();
         assertThat(cluster.outcomes.get(Outcome.APPLIED)).isPositive();
     }
@@ -64,21 +68,13 @@ class LedgerTest {
             case 0 -> node.crash();
             case 1 -> node.powerLoss();
             case 2 -> LEDGERS.forEach(name -> cluster.world.node(name).powerLoss());
-            case 3 -> {
-                cluster.world.network().isolate(List.of(node.name()));
-                cluster.run(random.nextInt(200));
-                cluster.sequencer.handOver(node.name());
-            }
-            case 4 -> {
-                node.pause();
-                cluster.sequencer.handOver(node.name());
-            }
+            case 3 -> cluster.world.network().isolate(List.of(node.name()));
+            case 4 -> node.pause();
             case 5 -> cluster.world.network().hold("gateway", node.name());
-            case 6 -> cluster.sequencer.move(node.name(), LEDGERS.get(random.nextInt(LEDGERS.size())));
+            case 6 -> cluster.drain(node.name(), random.nextBoolean());
             default -> {
                 // Only one disk at a time may forget.
                 Runnable rollBack = node.backUp();
-                cluster.run(500);
                 cluster.awaitHealth();
                 List.<Runnable>of(rollBack, node::wipe, node::corrupt)
                         .get(random.nextInt(3))
@@ -88,65 +84,69 @@ class LedgerTest {
     }
 
     @Test
-    void aPlannedChangeOfPrimaryLeavesNoWriteInDoubt() {
+    void copiesMoveWithNoWriteInDoubt() {
         var cluster = new LedgerCluster(1);
-        for (String node : LEDGERS) {
-            cluster.run(200);
-            cluster.sequencer.handOver(node);
+        for (String node : LEDGERS.subList(0, 2)) {
+            cluster.drain(node, false);
+            cluster.run(8000);
+            assertThat(cluster.awaitHealth().getShardsList())
+                    .noneMatch(shard -> shard.getReplicasList().contains(node));
+            cluster.drain(node, true);
         }
         cluster.finish();
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
     }
 
-    @Test
-    void aBackupWithALateViewTakesNoImageFromALaterEpoch() {
+    @ParameterizedTest(name = "towards the ledger node: {0}")
+    @ValueSource(booleans = {true, false})
+    void aBrokenLinkToALedgerNodeDelaysNoWrite(boolean towards) {
         var cluster = new LedgerCluster(1);
-        cluster.run(2500);
-        cluster.world.node("d").wipe();
-        cluster.run(50);
-        List<Envelope> lateNews = new ArrayList<>();
-        cluster.boot("d");
-        var ledger = new Address("d", Address.LEDGER);
-        // From its first ask on, which is lost, the backup hears nothing from the sequencer.
-        cluster.world.network().tap((from, to, message) -> {
-            if (message.getLedger().hasImageAsk()) {
-                cluster.world.network().tap((source, target, later) -> {
-                    boolean news = target.equals(ledger) && source.slot() == Address.AGENT;
-                    if (news) {
-                        lateNews.add(later);
-                    }
-                    return news ? null : later;
-                });
-                return null;
-            }
-            return message;
-        });
-        assertThat(cluster.world.runUntil(() -> !lateNews.isEmpty(), World.millis(1000)))
-                .isTrue();
-        for (String node : List.of("a", "b", "c")) {
-            cluster.sequencer.handOver(node);
-            cluster.run(20);
-        }
-        cluster.run(1500);
-
-        cluster.world.network().tap((from, to, message) -> message);
-        lateNews.forEach(news -> cluster.world.node("d").env(Address.AGENT).send(ledger, news));
-
+        String node = cluster.awaitHealth().getLeader().equals("a") ? "b" : "a";
+        cluster.world.network().cut(towards ? "gateway" : node, towards ? node : "gateway");
+        cluster.run(6000);
+        assertThat(cluster.longestAckNanos).isLessThan(World.millis(40));
+        ClusterStatus status = cluster.call(cluster.admin::status);
+        assertThat(status.getShardsList()).allMatch(shard -> shard.getCopies() == 3);
+        assertThat(status.getProblemsList())
+                .anyMatch(problem -> problem.matches("The link .*ledger node " + node + " .*"));
+        cluster.world.network().heal();
         cluster.finish();
+        assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
     }
 
     @Test
-    void writesWaitOutAnElectionButNotALostMajority() {
+    void aLostNodeOfAnyRoleLeavesNoWriteInDoubtOrLate() {
         var cluster = new LedgerCluster(2);
-        cluster.sequencer.stalled = true;
-        cluster.run(600);
-        cluster.sequencer.stalled = false;
-        cluster.run(300);
+        for (String node : LEDGERS) {
+            cluster.world.node(node).pause();
+            cluster.run(1500);
+            cluster.world.node(node).resume();
+            cluster.awaitHealth();
+        }
+        cluster.finish();
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
-        cluster.sequencer.stalled = true;
+        assertThat(cluster.longestAckNanos).isLessThan(World.millis(500));
+    }
+
+    @Test
+    void aGatewayThatWakesRefusesWhatTheOthersHaveCalledSettled() {
+        var cluster = new LedgerCluster(2);
+        cluster.world.node("gateway").stall(Address.WRITES, World.millis(600));
         cluster.run(1000);
-        assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.UNKNOWN, Outcome.REFUSED);
-        cluster.sequencer.stalled = false;
+        cluster.finish();
+        assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.REFUSED);
+    }
+
+    @Test
+    void writesWaitOutAPauseInTheCutsButNotALostMajority() {
+        var cluster = new LedgerCluster(2);
+        for (int millis : List.of(500, 1000)) {
+            LEDGERS.forEach(node -> cluster.world.node(node).pause());
+            cluster.run(millis);
+            LEDGERS.forEach(node -> cluster.world.node(node).resume());
+            cluster.run(300);
+            assertThat(cluster.outcomes.keySet()).hasSize(millis == 500 ? 1 : 3);
+        }
         cluster.finish();
     }
 
@@ -164,7 +164,6 @@ class LedgerTest {
         for (String node : LEDGERS) {
             cluster.world.node(node).wipe();
             cluster.boot(node);
-            cluster.run(50);
             cluster.awaitHealth();
         }
         WriteReply again = cluster.write(claim("ride-2"), claim("ride-1"), update);
@@ -199,54 +198,10 @@ class LedgerTest {
         for (String node : LEDGERS) {
             cluster.world.node(node).wipe();
             cluster.boot(node);
-            cluster.run(50);
             cluster.awaitHealth();
         }
+        cluster.world.network().loss(0);
         cluster.finish();
-        assertThat(cluster.sequencer.writes.getShedding()).isFalse();
-    }
-
-    @Test
-    void aSilentBackupIsSentNoMoreOnceItNeedsAnImage() {
-        var cluster = new LedgerCluster(7);
-        cluster.loaded = false;
-        cluster.run(200);
-        int shard = Ids.shard("car".getBytes(StandardCharsets.UTF_8));
-        List<String> backups = new ArrayList<>();
-        cluster.world.network().tap((from, to, message) -> {
-            if (message.getLedger().getAppends().getShardsList().stream()
-                    .anyMatch(append -> append.getEntries().getShard() == shard)) {
-                backups.add(to.node());
-            }
-            return message;
-        });
-        cluster.write(reports(0, 1));
-        cluster.run(50);
-        SimNode silent = cluster.world.node(backups.get(0));
-        silent.pause();
-        cluster.run(600);
-        // More than is kept for it, in entries of which the last are still held.
-        for (int seq = 1; seq < 80_000; seq += 10_000) {
-            cluster.write(reports(seq, 10_000));
-        }
-        cluster.run(100);
-
-        backups.clear();
-        cluster.write(reports(80_001, 1));
-        assertThat(backups).isNotEmpty().doesNotContain(silent.name());
-        silent.resume();
-        cluster.finish();
-    }
-
-    private static Write[] reports(int firstSeq, int count) {
-        return IntStream.range(firstSeq, firstSeq + count)
-                .mapToObj(seq -> Write.newBuilder()
-                        .setId("car")
-                        .setSeq(seq)
-                        .setLon(1)
-                        .setLat(2)
-                        .build())
-                .toArray(Write[]::new);
     }
 
     @Test
@@ -272,14 +227,14 @@ class LedgerTest {
         for (int round = 0; round < 60; round++) {
             var disk = new SimDisk();
             original.list().forEach(name -> copyWithFlips(original.open(name), disk.open(name), random));
-            var recovery = new Recovery(disk, round, 0);
+            var recovery = new Recovery(disk, round, 1 << 20);
             try {
                 recovery.run();
             } catch (IllegalStateException stop) {
-                assertThat(stop).hasMessageContaining("has format");
+                assertThat(stop).hasMessageFindingMatch("has format|Step .* was at|cannot follow");
             }
             for (Copy copy : recovery.copies) {
-                assertThat(copy.applied()).isBetween(copy.log.base(), copy.log.length());
+                assertThat(copy.stored).isLessThanOrEqualTo(copy.step);
             }
         }
     }
@@ -291,7 +246,7 @@ class LedgerTest {
             SplittableRandom random = cluster.world.random();
             List<Address> targets = new ArrayList<>();
             cluster.loaded = false;
-            cluster.world.network().tap((from, to, message) -> {
+            cluster.tap = (from, to, message) -> {
                 if (!message.hasLedger() || random.nextInt(4) != 0) {
                     return message;
                 }
@@ -303,7 +258,7 @@ class LedgerTest {
                 } catch (InvalidProtocolBufferException e) {
                     return null;
                 }
-            });
+            };
             for (int i = 0; i < 150; i++) {
                 cluster.write(claim("key-" + i));
             }

@@ -223,11 +223,7 @@ final class Rig {
     }
 
     private void publishView() {
-        Shard shard = Shard.newBuilder()
-                .setEpoch(1)
-                .setPrimary(peer(LEDGER, Address.LEDGER))
-                .addReplicas(LEDGER)
-                .build();
+        Shard shard = Shard.newBuilder().addReplicas(LEDGER).build();
         Envelope view = Envelope.newBuilder()
                 .setView(View.newBuilder()
                         .setVersion(++version)

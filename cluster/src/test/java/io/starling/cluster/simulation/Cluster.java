@@ -100,7 +100,6 @@ final class Cluster {
     final boolean large;
 
     private final SplittableRandom random;
-    private final long feedMicros;
     private final List<String> seeds = new ArrayList<>();
     private final Map<String, NodeSettings> settings = new LinkedHashMap<>();
     private final Map<String, Node> running = new LinkedHashMap<>();
@@ -118,7 +117,6 @@ final class Cluster {
         large = size > MOST_WHEN_SMALL;
         sharesMachines = random.nextInt(4) == 0;
         mostVoters = sharesMachines || random.nextBoolean() ? mostVoters : 4;
-        feedMicros = random.nextInt(8) == 0 ? random.nextInt(1, 3) * 100_000 : 0;
         for (int i = 0; i < Math.min(size, 3); i++) {
             seeds.add("n" + i);
         }
@@ -134,7 +132,6 @@ final class Cluster {
         prices = new Prices(world, 1);
         large = true;
         sharesMachines = nodesEach > 1;
-        feedMicros = 0;
         seeds.addAll(List.of("n0", "n1", "n2"));
         for (int node = 0; node < machines * nodesEach; node++) {
             join(node < machines, node % machines, "z" + node % machines % 3, 1, ALL_ROLES);
@@ -149,7 +146,6 @@ final class Cluster {
         world.charge(prices);
         large = layout.nodes() > MOST_WHEN_SMALL;
         sharesMachines = layout.nodes() > layout.machines();
-        feedMicros = layout.feedMicros();
         seeds.addAll(List.of("n0", "n1", "n2"));
         List<Machine> machines = IntStream.range(0, layout.machines())
                 .mapToObj(machine -> new Machine(
@@ -174,9 +170,7 @@ final class Cluster {
     private String join(boolean gateway, int machine, String zone, int hosts, Set<NodeSettings.Role> roles) {
         String name = "n" + settings.size();
         settings.put(
-                name,
-                new NodeSettings(
-                        name, seeds, gateway ? name + PORT : "", "m" + machine, zone, hosts, roles, feedMicros));
+                name, new NodeSettings(name, seeds, gateway ? name + PORT : "", "m" + machine, zone, hosts, roles));
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
         start(name);
         return name;
@@ -194,8 +188,7 @@ final class Cluster {
         NodeSettings old = settings.get(name);
         settings.put(
                 name,
-                new NodeSettings(
-                        name, given, old.api(), old.machine(), old.zone(), old.regionHosts(), old.roles(), feedMicros));
+                new NodeSettings(name, given, old.api(), old.machine(), old.zone(), old.regionHosts(), old.roles()));
     }
 
     List<String> names() {
@@ -303,9 +296,19 @@ final class Cluster {
         long copies = Math.min(3, settings.size());
         // Two nodes cannot keep three copies, and a node that was silent rests for a while with no harm done.
         return status.getProblemsList().stream()
-                        .allMatch(problem -> problem.contains("up-to-date copies") || problem.contains("gets no work"))
+                        .allMatch(problem -> problem.contains("up-to-date copies")
+                                || problem.contains("gets no work")
+                                || (problem.contains("another zone") && zonesInUse() < 3))
                 && status.getNodesCount() == settings.size()
                 && status.getShardsList().stream().allMatch(shard -> shard.getCopies() >= copies);
+    }
+
+    private long zonesInUse() {
+        return status.getNodesList().stream()
+                .filter(node -> !node.getDraining())
+                .map(NodeStatus::getZone)
+                .distinct()
+                .count();
     }
 
     /** Whether each shard's copies, and the votes, are on as many machines as they can be, up to three. */

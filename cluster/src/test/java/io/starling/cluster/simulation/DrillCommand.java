@@ -44,9 +44,6 @@ final class DrillCommand implements Callable<Integer> {
     @Option(names = "--region-nodes", description = "Lets only so many nodes have regions.")
     int regionNodes = Integer.MAX_VALUE;
 
-    @Option(names = "--feed-every", description = "As for a node, in ms.")
-    long feedMillis;
-
     public static void main(String[] args) {
         System.exit(new CommandLine(new DrillCommand()).execute(args));
     }
@@ -85,7 +82,7 @@ final class DrillCommand implements Callable<Integer> {
                 "a second",
                 "a second",
                 "at");
-        var drill = new Drill(seed, new Layout(nodes, regionNodes, feedMillis * 1_000), standsFor);
+        var drill = new Drill(seed, new Layout(nodes, regionNodes), standsFor);
         print(drill.calm(seconds));
         parsed.forEach(mishap -> drill.suffer(mishap, seconds).forEach(DrillCommand::print));
         return 0;

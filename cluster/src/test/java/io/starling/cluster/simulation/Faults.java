@@ -287,7 +287,6 @@ final class Faults {
                 DrainRequest.newBuilder().setNode(node.name()).setBrief(true);
         cluster.drainAt(node.name(), request.build());
         world.runFor(random.nextLong(millis(600)));
-        cluster.drainAt(node.name(), request.setLast(true).build());
         world.runFor(random.nextLong(millis(100)));
         node.crash();
     }

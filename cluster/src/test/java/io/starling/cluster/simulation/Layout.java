@@ -9,9 +9,8 @@ import java.util.Set;
  * The first 27 have four cores and one node. The others have two cores, and share the rest of the nodes.
  *
  * @param regionNodes unless it is all of them, roles are pinned: 15 nodes do the rest, so many have regions, and the others idle
- * @param feedMicros as in the nodes' settings
  */
-record Layout(int nodes, int regionNodes, long feedMicros) {
+record Layout(int nodes, int regionNodes) {
     private static final int LARGE_MACHINES = 27;
     private static final int MOST_MACHINES = 200;
     private static final int GATEWAYS = 6;
@@ -19,7 +18,7 @@ record Layout(int nodes, int regionNodes, long feedMicros) {
     private static final int CENTRAL_NODES = 15;
 
     Layout(int nodes) {
-        this(nodes, nodes, 0);
+        this(nodes, nodes);
     }
 
     int machines() {

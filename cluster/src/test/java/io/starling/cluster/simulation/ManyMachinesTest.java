@@ -17,11 +17,11 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /**
- * Loses a machine of each role, and then a zone, from a cluster with relays and stretched timers. Times are simulated.
+ * Loses a machine of each role, and then a zone, from a cluster with relays. Times are simulated.
  * {@code -Dmachines=200 -DnodesEach=5 -Dseed=N} tries the largest size.
  */
 class ManyMachinesTest {
-    private static final int MACHINES = Integer.getInteger("machines", 39);
+    private static final int MACHINES = Integer.getInteger("machines", 72);
     private static final int NODES_EACH = Integer.getInteger("nodesEach", 1);
     private static final long LOSS_NANOS = millis(NODES_EACH == 1 ? 1_000 : 2_000);
     private static final long ZONE_NANOS = millis(5_000);
@@ -60,7 +60,7 @@ class ManyMachinesTest {
                         .findFirst()
                         .orElseThrow()));
         lose(
-                "a primary",
+                "a ledger node",
                 LOSS_NANOS,
                 status -> cluster.onMachineOf(status.getShards(0).getReplicas(0)));
         lose("a relay", LOSS_NANOS, status -> cluster.onMachineOf(relays.first()));

@@ -30,12 +30,12 @@ class SimulationTest {
         }
     }
 
-    /** The early ack trips one of the product's own checks before any client can see the loss. */
+    /** After an early ack the cluster finds that it has lost a batch, and refuses before any client can see the loss. */
     @ParameterizedTest
     @CsvSource({
-        "ACK_BEFORE_SECOND_SYNC, named primary",
+        "ACK_BEFORE_SECOND_SYNC, No member has the committed data",
         "RESULT_WITHOUT_CERTIFICATE, EXACT:",
-        "OLD_PRIMARY_GOES_ON, DURABLE:"
+        "OLD_WRITES_AFTER_A_SEAL, FRESH"
     })
     void catchesAPlantedBug(PlantedBug bug, String complaint) {
         assertThat(LongStream.range(0, 200)

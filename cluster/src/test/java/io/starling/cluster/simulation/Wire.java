@@ -78,15 +78,9 @@ final class Wire {
         switch (message.getBodyCase()) {
             case LEDGER -> {
                 var ledger = message.getLedger();
-                ledger.getWrites()
-                        .getBatchesList()
-                        .forEach(batch ->
-                                scales.add(Cargo.WRITES, batch.getRows().size()));
-                ledger.getAppends()
-                        .getShardsList()
-                        .forEach(shard -> shard.getEntries()
-                                .getEntriesList()
-                                .forEach(entry -> scales.add(Cargo.WRITES, entry.size())));
+                ledger.getBatches().getBatchesList().stream()
+                        .flatMap(batch -> batch.getEntriesList().stream())
+                        .forEach(rows -> scales.add(Cargo.WRITES, rows.size()));
                 scales.add(Cargo.IMAGE, ledger.getImageChunk().getSerializedSize());
             }
             case FEED -> {
@@ -118,11 +112,7 @@ final class Wire {
     private static void weigh(Bundle bundle, Scales scales) {
         for (Parcel parcel : bundle.getParcelsList()) {
             scales.add(Cargo.PARCELS, 1);
-            if (parcel.getRepeats().isEmpty()) {
-                weigh(open(Envelope.parser(), parcel.getEnvelope()), scales);
-            } else {
-                weigh(open(Bundle.parser(), parcel.getRepeats()), scales);
-            }
+            weigh(open(Envelope.parser(), parcel.getEnvelope()), scales);
         }
     }
 

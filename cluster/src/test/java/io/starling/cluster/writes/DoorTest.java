@@ -2,7 +2,6 @@ package io.starling.cluster.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.cluster.port.Arrival;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +10,8 @@ class DoorTest {
     private static final int ROWS = 500;
 
     private final Door door = new Door(0);
-    private final ArrayDeque<Door.Ticket> queue = new ArrayDeque<>();
+    private final Refusals refusals = new Refusals();
+    private final ArrayDeque<Long> queue = new ArrayDeque<>();
     private long nowNanos;
     private int served;
     private int refused;
@@ -36,21 +36,20 @@ class DoorTest {
                 reportedSnapshot = regionLagNanos() > 100 * MILLI ? feed.element() - 1 : 0;
             }
             nowNanos += MILLI;
-            door.onCut(nowNanos, reportedSnapshot == 0 ? nowNanos : reportedSnapshot, nowNanos);
-            door.onHanded(nowNanos);
+            door.onAbsorbed(reportedSnapshot == 0 ? nowNanos : reportedSnapshot, nowNanos);
             for (int j = 0; j < offered; j++) {
-                Door.Ticket ticket = door.admit(ROWS, Arrival.live(nowNanos), nowNanos);
-                if (ticket == null) {
-                    refused++;
+                if (door.admit(ROWS, true)) {
+                    queue.add(nowNanos);
                 } else {
-                    queue.add(ticket);
+                    refused++;
+                    refusals.onRefused(nowNanos);
                 }
             }
             for (int j = 0; j < capacity && !queue.isEmpty(); j++, served++) {
-                Door.Ticket ticket = queue.remove();
-                lastWaitNanos = nowNanos - ticket.arrivedNanos;
-                door.onSettled(ticket);
-                door.onReplied(ticket, true);
+                long admittedNanos = queue.remove();
+                lastWaitNanos = nowNanos - admittedNanos;
+                door.onReplied(ROWS, 0, admittedNanos, nowNanos);
+                refusals.onApplied();
                 feed.add(nowNanos);
             }
         }
@@ -66,9 +65,9 @@ class DoorTest {
         run(3000, 2, 1, 8);
         assertThat(served).isEqualTo(3000);
         assertThat(lastWaitNanos).isLessThan(300 * MILLI);
-        assertThat(door.shedding()).isTrue();
+        assertThat(refusals.keepComing(nowNanos)).isTrue();
         run(1000, 1, 2, 8);
-        assertThat(door.shedding()).isFalse();
+        assertThat(refusals.keepComing(nowNanos)).isFalse();
     }
 
     @Test
@@ -76,10 +75,8 @@ class DoorTest {
         run(1000, 1, 4, 8);
         run(700, 1, 0, 8);
         assertThat(refused).isZero();
-        assertThat(door.settled()).isEqualTo(1001 * MILLI);
         run(2000, 1, 4, 8);
         assertThat(refused).isZero();
-        assertThat(door.settled()).isEqualTo(nowNanos);
     }
 
     @Test
@@ -89,9 +86,9 @@ class DoorTest {
         assertThat(indexed).isGreaterThan(9800);
         assertThat(refused).isGreaterThan(9000);
         assertThat(regionLagNanos()).isLessThan(500 * MILLI);
-        assertThat(door.shedding()).isTrue();
+        assertThat(refusals.keepComing(nowNanos)).isTrue();
         run(1000, 1, 8, 2);
-        assertThat(door.shedding()).isFalse();
+        assertThat(refusals.keepComing(nowNanos)).isFalse();
         assertThat(regionLagNanos()).isZero();
     }
 
@@ -99,12 +96,25 @@ class DoorTest {
     void theBacklogOfALostGatewayIsLetInButAnOverloadThatOutlastsItIsNot() {
         run(1000, 1, 4, 4);
         run(450, 1, 4, 0);
-        door.onGatewayLost(nowNanos);
-        run(600, 2, 4, 1);
+        run(600, 2, 4, 3);
         assertThat(refused).isZero();
         run(3000, 2, 4, 1);
-        assertThat(door.shedding()).isTrue();
+        assertThat(refusals.keepComing(nowNanos)).isTrue();
         assertThat(regionLagNanos()).isLessThan(500 * MILLI);
+    }
+
+    @Test
+    void oneBurstOfRefusalsMakesNobodyStaleButASenderThatIsAlwaysRefusedDoes() {
+        refusals.onRefused(0);
+        refusals.onRefused(200 * MILLI);
+        refusals.onApplied();
+        assertThat(refusals.keepComing(210 * MILLI)).isFalse();
+        refusals.onRefused(1000 * MILLI);
+        assertThat(refusals.keepComing(1010 * MILLI)).isFalse();
+        refusals.onRefused(2000 * MILLI);
+        assertThat(refusals.keepComing(2900 * MILLI)).isTrue();
+        refusals.onApplied();
+        assertThat(refusals.keepComing(2900 * MILLI)).isFalse();
     }
 
     @Test

@@ -17,7 +17,7 @@ final class Handover {
     /** Leaves room within the 15 s that the files in deploy/ give a node to stop. */
     private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(11);
 
-    /** It gives up sooner if no region has left for this long. */
+    /** It gives up sooner if no region or query has left for this long. */
     private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Clients that move their watches by themselves have done so by then. Others never will. */
@@ -40,7 +40,7 @@ final class Handover {
     String run() {
         long startNanos = clock.getAsLong();
         long progressNanos = startNanos;
-        long fewestRegions = Long.MAX_VALUE;
+        long leastWork = Long.MAX_VALUE;
         DrainRequest request =
                 DrainRequest.newBuilder().setNode(node).setBrief(true).build();
         Optional<ClusterStatus> status = ask(reply -> admin.drain(request, reply));
@@ -52,19 +52,18 @@ final class Handover {
                 return "there is nobody to hand work to";
             }
             long nowNanos = clock.getAsLong();
-            long regions = status.get().getRegionsList().stream()
+            long work = status.get().getRegionsList().stream()
                     .filter(region -> region.getOwner().equals(node))
-                    .count();
-            if (regions < fewestRegions) {
-                fewestRegions = regions;
+                    .mapToLong(region -> 1 + region.getQueries())
+                    .sum();
+            if (work < leastWork) {
+                leastWork = work;
                 progressNanos = nowNanos;
             }
             long waitedNanos = nowNanos - startNanos;
             boolean streamsGone = self.get().getGateway().getStreams() == 0 || waitedNanos > STREAMS_LIMIT_NANOS;
             boolean done = self.get().getDrained() && streamsGone;
             if (done || nowNanos - progressNanos > STUCK_NANOS || waitedNanos > LIMIT_NANOS) {
-                // Or every result would be stale until the leader has given up waiting for this gateway's writes.
-                ask(reply -> admin.drain(request.toBuilder().setLast(true).build(), reply));
                 return done
                         ? "the work was handed over in " + TimeUnit.NANOSECONDS.toMillis(waitedNanos) + " ms"
                         : "the handover took too long, so the other nodes will take the rest as after a crash";

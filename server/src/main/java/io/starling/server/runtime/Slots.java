@@ -11,6 +11,7 @@ final class Slots {
         return switch (slot) {
             case Address.AGENT -> "agent";
             case Address.SEQUENCER -> "sequencer";
+            case Address.MANAGER -> "manager";
             case Address.LEDGER -> "ledger";
             case Address.WRITES -> "writes";
             case Address.QUERIES -> "queries";
@@ -20,12 +21,10 @@ final class Slots {
     }
 
     /**
-     * With one core, more threads would only add wake-ups. Three actors still need their own: the agent, whose silence
-     * gets the node removed, the sequencer, which blocks on its disk, and the relay, which a whole group waits for.
+     * With one core, more threads would only add wake-ups. The actors that others wait for still need their own, and so
+     * does the manager, whose turns are long.
      */
     static String thread(int slot, int cores) {
-        return cores > 1 || slot == Address.AGENT || slot == Address.SEQUENCER || slot == Address.RELAY
-                ? name(slot)
-                : "work";
+        return cores > 1 || slot < Address.LEDGER || slot == Address.RELAY ? name(slot) : "work";
     }
 }

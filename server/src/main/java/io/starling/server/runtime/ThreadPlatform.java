@@ -25,7 +25,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     final Function<String, Meters> metersOf;
     final long incarnation = new SecureRandom().nextLong() | 1;
 
-    private final int cores;
+    final int cores;
     private final BiConsumer<String, Throwable> onFailure;
     private final ProcessUsage process = new ProcessUsage();
     private final Map<String, ActorLoop> loops = new ConcurrentHashMap<>();
@@ -66,6 +66,12 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Override
     public long heapBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    /** A local cluster gives each JVM only its share of the cores, and their true number in this property. */
+    @Override
+    public int machineCores() {
+        return Integer.getInteger("starling.machine.cores", cores);
     }
 
     @Override

@@ -17,7 +17,6 @@ class HandoverTest implements AdminPort {
     private int seconds;
     private int regions;
     private int leavingPerSecond;
-    private boolean saidLast;
 
     @ParameterizedTest
     @CsvSource({"8, 1, 8, was handed over", "8, 0, 6, took too long", "50, 1, 12, took too long"})
@@ -28,7 +27,6 @@ class HandoverTest implements AdminPort {
         assertThat(new Handover(this, "a", () -> TimeUnit.SECONDS.toNanos(seconds)).run())
                 .contains(ending);
         assertThat(seconds).isEqualTo(expectedSeconds);
-        assertThat(saidLast).isTrue();
     }
 
     @Override
@@ -40,7 +38,6 @@ class HandoverTest implements AdminPort {
 
     @Override
     public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
-        saidLast = request.getLast();
         reply.done(status());
     }
 

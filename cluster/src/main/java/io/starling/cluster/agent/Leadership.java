@@ -1,0 +1,105 @@
+package io.starling.cluster.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.MemberMessage;
+import io.starling.cluster.wire.Poll;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Which node leads, as far as this one knows. While none polls it, it asks the seeds and the voters. */
+final class Leadership {
+    private static final long LOST_NANOS = MILLISECONDS.toNanos(1_200);
+    private static final long DEPOSED_NANOS = MILLISECONDS.toNanos(500);
+
+    private final Env env;
+    private final List<String> seeds;
+    private final Map<String, Long> answeredNanos = new HashMap<>();
+
+    private List<String> voters = List.of();
+    private @Nullable String leader;
+    private boolean polled;
+    private long polledNanos;
+    private long step;
+
+    Leadership(Env env, List<String> seeds) {
+        this.env = env;
+        this.seeds = seeds;
+    }
+
+    boolean isLost() {
+        return !polled || env.nanos() - polledNanos >= LOST_NANOS;
+    }
+
+    /** Returns false if the sender has been deposed, and does not know it yet. */
+    boolean onPoll(String from, Poll poll) {
+        if (polled && !from.equals(leader) && poll.getStep() < step && env.nanos() - polledNanos < DEPOSED_NANOS) {
+            return false;
+        }
+        leader = from;
+        step = poll.getStep();
+        polled = true;
+        polledNanos = env.nanos();
+        voters = poll.getVotersList();
+        return true;
+    }
+
+    void seek() {
+        known().forEach(node -> send(
+                new Address(node, Address.AGENT), MemberMessage.newBuilder().setSeek(true)));
+    }
+
+    void onSeek(Address from) {
+        send(from, MemberMessage.newBuilder().setLeader(leader == null || isLost() ? "" : leader));
+    }
+
+    /** Returns whether to introduce this node to the one named. */
+    boolean onHint(String from, String hinted) {
+        answeredNanos.put(from, env.nanos());
+        if (hinted.isEmpty() || !isLost()) {
+            return false;
+        }
+        leader = hinted;
+        return true;
+    }
+
+    void send(MemberMessage.Builder message) {
+        if (leader != null) {
+            send(new Address(leader, Address.MANAGER), message);
+        }
+    }
+
+    /** This node's own view, for when no leader answers. */
+    String describe() {
+        long now = env.nanos();
+        List<String> silent = known().filter(
+                        node -> !answeredNanos.containsKey(node) || now - answeredNanos.get(node) > LOST_NANOS)
+                .toList();
+        String heard = polled
+                ? "last heard from a leader " + NANOSECONDS.toMillis(now - polledNanos) + " ms ago"
+                : "has not heard from a leader since it started";
+        String waiting = !isLost()
+                ? "The leader, " + leader + ", does not answer."
+                : silent.isEmpty()
+                        ? "All the voters and seeds that it knows of answer it, so they may be cut off from each other."
+                        : "It waits for " + String.join(", ", silent) + ". To elect a leader, most voters must be up;"
+                                + " after a restart, all three, or four of five.";
+        return "%s cannot reach a leader that hears from a majority of the cluster. It %s. %s"
+                .formatted(env.self().node(), heard, waiting);
+    }
+
+    private Stream<String> known() {
+        return Stream.concat(seeds.stream(), voters.stream()).distinct();
+    }
+
+    private void send(Address to, MemberMessage.Builder message) {
+        env.send(to, Envelope.newBuilder().setMember(message).build());
+    }
+}

@@ -1,0 +1,31 @@
+package io.starling.cluster.feed;
+
+import io.starling.cluster.wire.FeedProgress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/** Says in few words how far some shards are. */
+final class Progress {
+    private Progress() {}
+
+    /** Groups the shards by their snapshot. Mostly they all have the same one. */
+    static List<FeedProgress> of(long shards, IntToLongFunction snapshotOfShard) {
+        List<FeedProgress> groups = new ArrayList<>(1);
+        for (long rest = shards; rest != 0; ) {
+            long snapshot = snapshotOfShard.applyAsLong(Long.numberOfTrailingZeros(rest));
+            long same = 0;
+            for (long others = rest; others != 0; others &= others - 1) {
+                if (snapshotOfShard.applyAsLong(Long.numberOfTrailingZeros(others)) == snapshot) {
+                    same |= Long.lowestOneBit(others);
+                }
+            }
+            groups.add(FeedProgress.newBuilder()
+                    .setShards(same)
+                    .setSnapshot(snapshot)
+                    .build());
+            rest &= ~same;
+        }
+        return groups;
+    }
+}

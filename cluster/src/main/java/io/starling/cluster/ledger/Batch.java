@@ -1,0 +1,65 @@
+package io.starling.cluster.ledger;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Masks;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.WriteBatch;
+
+/** What this node has of one batch of one writer. A batch never changes, so its parts may come from anywhere. */
+final class Batch {
+    private static final int OVERHEAD_BYTES = 600;
+
+    final long writer;
+    final long number;
+    /** The step that opened the writer. */
+    final long opened;
+    /** The node that waits for the outcomes. */
+    final String gateway;
+
+    /** The shards whose rows are here, if only to know that there are none. */
+    long shards;
+    /** Those that are on disk too. */
+    long synced;
+
+    private final ByteString[] entries = new ByteString[Shards.COUNT];
+    private long bytes = OVERHEAD_BYTES;
+
+    Batch(WriteBatch part) {
+        writer = part.getWriter();
+        number = part.getNumber();
+        opened = part.getOpened();
+        gateway = part.getGateway();
+    }
+
+    /** Takes the part's shards that are new, and returns whether there were any. */
+    boolean merge(WriteBatch part) {
+        long fresh = part.getShards() & ~shards;
+        Masks.forEach(fresh, shard -> {
+            entries[shard] = part.getEntries(Masks.rank(part.getShards(), shard));
+            bytes += entries[shard].size();
+        });
+        shards |= fresh;
+        return fresh != 0;
+    }
+
+    /** The rows of a shard that is here. */
+    ByteString entry(int shard) {
+        return entries[shard];
+    }
+
+    /** Those of the wanted shards that are here. */
+    WriteBatch part(long wanted) {
+        var part = WriteBatch.newBuilder()
+                .setWriter(writer)
+                .setNumber(number)
+                .setOpened(opened)
+                .setGateway(gateway)
+                .setShards(wanted & shards);
+        Masks.forEach(wanted & shards, shard -> part.addEntries(entries[shard]));
+        return part.build();
+    }
+
+    long bytes() {
+        return bytes;
+    }
+}

@@ -1,0 +1,84 @@
+package io.starling.cluster.ledger;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Masks;
+import io.starling.cluster.wire.CopiesAt;
+import io.starling.cluster.wire.CutMessage;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.HeldBatch;
+import io.starling.cluster.wire.Holdings;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the cutter what this node has on disk. The cutter is whoever sent the newest step. */
+final class CutterLink {
+    /** In case a report was lost. */
+    private static final long REPEAT_NANOS = MILLISECONDS.toNanos(120);
+
+    private final Env env;
+    private final Copies copies;
+    private final Backlog backlog;
+
+    private @Nullable Address cutter;
+    private long cluster;
+    private long sentNanos;
+
+    CutterLink(Env env, Copies copies, Backlog backlog) {
+        this.env = env;
+        this.copies = copies;
+        this.backlog = backlog;
+    }
+
+    /** Follows a step that is newer than all before it. */
+    void onHead(Address from, long ofCluster, boolean afterGap) {
+        boolean changed = !from.equals(cutter);
+        cutter = from;
+        cluster = ofCluster;
+        if (changed || afterGap) {
+            report();
+        }
+    }
+
+    void tick() {
+        if (env.nanos() - sentNanos > REPEAT_NANOS) {
+            report();
+        }
+    }
+
+    void report() {
+        if (cutter == null) {
+            return;
+        }
+        sentNanos = env.nanos();
+        long head = backlog.head().getNumber();
+        long needsAfter = Math.min(head, copies.needsAfter());
+        var holdings = Holdings.newBuilder()
+                .setApplied(Math.min(head, copies.applied()))
+                .setNeedsAfter(needsAfter)
+                .setLacks(backlog.firstMissingAfter(
+                        Math.max(needsAfter, backlog.head().getKept())));
+        for (Batch batch : backlog.undecided()) {
+            holdings.addBatches(HeldBatch.newBuilder()
+                    .setWriter(batch.writer)
+                    .setNumber(batch.number)
+                    .setShards(batch.synced));
+        }
+        Map<Long, Long> shardsByStep = new TreeMap<>();
+        for (Copy copy : copies) {
+            if (copy.stored != Copy.NONE) {
+                shardsByStep.merge(copy.stored, Masks.of(copy.shard), Masks::or);
+            }
+        }
+        shardsByStep.forEach((step, shards) ->
+                holdings.addStored(CopiesAt.newBuilder().setStep(step).setShards(shards)));
+        var message = CutMessage.newBuilder()
+                .setCluster(cluster)
+                .setIncarnation(env.incarnation())
+                .setHoldings(holdings);
+        env.send(cutter, Envelope.newBuilder().setCuts(message).build());
+    }
+}

@@ -1,0 +1,153 @@
+package io.starling.cluster.ledger;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Masks;
+import io.starling.cluster.wire.BatchesWanted;
+import io.starling.cluster.wire.HeldBatch;
+import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.Step;
+import io.starling.cluster.wire.WriteBatch;
+import io.starling.cluster.wire.WriteBatches;
+import io.starling.cluster.wire.WriterRun;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.DoubleConsumer;
+
+/**
+ * Gets from peers the committed batches that did not come from their gateway, and serves the peers in turn. Two nodes
+ * have each of them, so this covers a lost message, a restart and a link that stays broken alike.
+ */
+final class Gaps {
+    /** The third copy of a batch is often just a little later than the cut. */
+    private static final long WAIT_NANOS = MILLISECONDS.toNanos(8);
+
+    private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(60);
+    private static final int STEPS_AT_ONCE = 16;
+    private static final int MOST_PATIENCE_DOUBLINGS = 4;
+
+    private final Env env;
+    private final Copies copies;
+    private final Backlog backlog;
+    private final DoubleConsumer pulled;
+
+    private Map<Name, Ask> asks = new HashMap<>();
+    /** Which of each shard's peers to ask. It moves on whenever one has not answered. */
+    private int turn;
+
+    private boolean scheduled;
+
+    private record Name(long writer, long number) {}
+
+    private record Ask(long nanos, int times) {
+        boolean isDue(long nowNanos) {
+            return nowNanos - nanos >= ASK_AGAIN_NANOS << Math.min(MOST_PATIENCE_DOUBLINGS, (times - 1) / 2);
+        }
+    }
+
+    Gaps(Env env, Copies copies, Backlog backlog) {
+        this.env = env;
+        this.copies = copies;
+        this.backlog = backlog;
+        pulled = env.meters().counter("ledger_pulled_batches_total", "Batches that had to be asked of another copy.");
+    }
+
+    /** All that can be applied has been, so a copy that is behind lacks something. */
+    void review() {
+        if (!scheduled && copies.applied() < backlog.head().getNumber()) {
+            scheduled = true;
+            env.schedule(WAIT_NANOS, () -> {
+                scheduled = false;
+                ask();
+            });
+        }
+    }
+
+    void onWanted(Address from, BatchesWanted wanted) {
+        var reply = WriteBatches.newBuilder();
+        int bytes = 0;
+        for (HeldBatch name : wanted.getBatchesList()) {
+            Batch batch = backlog.batch(name.getWriter(), name.getNumber());
+            if (batch != null && (batch.shards & name.getShards()) != 0) {
+                WriteBatch part = batch.part(name.getShards());
+                reply.addBatches(part);
+                bytes += part.getSerializedSize();
+            }
+            if (bytes >= Mail.ENOUGH_BYTES) {
+                Mail.send(env, from, LedgerMessage.newBuilder().setBatches(reply));
+                reply.clear();
+                bytes = 0;
+            }
+        }
+        if (bytes > 0) {
+            Mail.send(env, from, LedgerMessage.newBuilder().setBatches(reply));
+        }
+    }
+
+    private void ask() {
+        long now = env.nanos();
+        Map<Name, Long> missing = missing();
+        Map<Name, Ask> before = asks;
+        asks = new HashMap<>();
+        if (missing.keySet().stream().map(before::get).anyMatch(ask -> ask != null && ask.isDue(now))) {
+            turn++;
+        }
+        Map<String, BatchesWanted.Builder> byPeer = new TreeMap<>();
+        missing.forEach((name, shards) -> {
+            Ask last = before.get(name);
+            if (last != null && !last.isDue(now)) {
+                asks.put(name, last);
+                return;
+            }
+            asks.put(name, new Ask(now, last == null ? 1 : last.times + 1));
+            pulled.accept(1);
+            shardsByPeer(shards)
+                    .forEach((peer, own) -> byPeer.computeIfAbsent(peer, key -> BatchesWanted.newBuilder())
+                            .addBatches(HeldBatch.newBuilder()
+                                    .setWriter(name.writer)
+                                    .setNumber(name.number)
+                                    .setShards(own)));
+        });
+        byPeer.forEach((peer, wanted) ->
+                Mail.toLedger(env, peer, LedgerMessage.newBuilder().setWanted(wanted)));
+    }
+
+    private Map<String, Long> shardsByPeer(long shards) {
+        Map<String, Long> byPeer = new TreeMap<>();
+        for (Copy copy : copies) {
+            if (Masks.has(shards, copy.shard) && !copy.peers.isEmpty()) {
+                byPeer.merge(copy.peers.get(Math.floorMod(turn, copy.peers.size())), Masks.of(copy.shard), Masks::or);
+            }
+        }
+        return byPeer;
+    }
+
+    /** For each batch of the copies' next steps, the shards that lack it. */
+    private Map<Name, Long> missing() {
+        Map<Long, Long> shardsByStep = new TreeMap<>();
+        for (Copy copy : copies) {
+            long last = copy.stranded ? 0 : Math.min(backlog.head().getNumber(), copy.step + STEPS_AT_ONCE);
+            for (long number = copy.step + 1; number <= last; number++) {
+                shardsByStep.merge(number, Masks.of(copy.shard), Masks::or);
+            }
+        }
+        Map<Name, Long> missing = new LinkedHashMap<>();
+        shardsByStep.forEach((number, shards) -> {
+            Step step = backlog.step(number);
+            for (WriterRun run : (step == null ? Step.getDefaultInstance() : step).getWritersList()) {
+                for (long each = run.getAfter() + 1; each <= run.getThrough(); each++) {
+                    Batch batch = backlog.batch(run.getWriter(), each);
+                    long lacking = batch == null ? shards : shards & ~batch.shards;
+                    if (lacking != 0) {
+                        missing.put(new Name(run.getWriter(), each), lacking);
+                    }
+                }
+            }
+        });
+        return missing;
+    }
+}

@@ -1,0 +1,74 @@
+package io.starling.cluster.ledger.files;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.storage.Records;
+import io.starling.cluster.wire.ImagePart;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads checkpoints and segments of the log, as far as every format lays them out alike. */
+public final class StoredFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(StoredFiles.class);
+
+    /** Takes a checkpoint's first record and its table. */
+    public interface CheckpointReader {
+        void read(ByteBuffer head, Table table) throws InvalidProtocolBufferException;
+    }
+
+    /** Takes one record of a segment, and returns whether more should follow. */
+    public interface RecordReader {
+        boolean read(ByteBuffer record) throws InvalidProtocolBufferException;
+    }
+
+    private StoredFiles() {}
+
+    /** A checkpoint that is damaged is set aside. */
+    public static void readCheckpoint(Disk disk, String name, int shard, long hashSeed, CheckpointReader into) {
+        try (Disk.File file = disk.open(name)) {
+            var reader = new Records.Reader(file, 0);
+            ByteBuffer head = reader.next();
+            if (head == null) {
+                throw new Malformed("it has no head");
+            }
+            List<ImagePart> parts = new ArrayList<>();
+            for (ByteBuffer record = reader.next(); record != null; record = reader.next()) {
+                parts.add(ImagePart.parseFrom(record));
+            }
+            into.read(head, TableImage.load(shard, hashSeed, parts));
+        } catch (Malformed | InvalidProtocolBufferException e) {
+            LOG.error(
+                    "The checkpoint {} is damaged ({}). It is set aside, and the shard must come from another node.",
+                    name,
+                    e.getMessage());
+            disk.rename(name, name + ".damaged");
+        }
+    }
+
+    /** Reads up to the first damage. */
+    public static void readSegment(Disk disk, String name, RecordReader into) {
+        try (Disk.File file = disk.open(name)) {
+            // A process that was killed leaves writes that can be read, but that a power cut would still lose.
+            file.sync();
+            var reader = new Records.Reader(file, 0);
+            for (ByteBuffer record = reader.next(); record != null; record = reader.next()) {
+                if (!into.read(record)) {
+                    return;
+                }
+            }
+            LOG.info(
+                    "{} ends at byte {} of {} without a last record: the node stopped there, or the rest is damaged.",
+                    name,
+                    reader.offset(),
+                    file.size());
+        } catch (InvalidProtocolBufferException e) {
+            LOG.error("{} holds a record that cannot be read ({}). The rest of it is skipped.", name, e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Reads and writes the ledger's files, those of earlier releases too. It all blocks, and runs off the actor's thread. */
+@NullMarked
+package io.starling.cluster.ledger.files;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,45 @@
+package io.starling.cluster.manager;
+
+import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.manager.roles.Replicas;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.CutNews;
+import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
+
+/** The metrics of the cluster as a whole. Only the leader's are not 0. */
+final class ClusterMeters {
+    private final DoubleConsumer leading;
+    private final DoubleConsumer members;
+    private final DoubleConsumer regions;
+    private final DoubleConsumer thinShards;
+    private final DoubleConsumer fullness;
+    private final DoubleConsumer paceSeconds;
+
+    ClusterMeters(Meters meters) {
+        leading = meters.gauge("leader", "1 on the node that leads the sequencer.");
+        members = meters.gauge("members", "Member nodes, on the leader.");
+        regions = meters.gauge("cluster_regions", "Regions in any phase, on the leader.");
+        thinShards = meters.gauge("thin_shards", "Shards with fewer than three up-to-date copies, on the leader.");
+        fullness = meters.gauge(
+                "memory_fullness_ratio", "The fullest node's data, on the leader. New ids are refused at 1.");
+        paceSeconds = meters.gauge("pace_seconds", "The recent time between cuts, on the leader.");
+    }
+
+    void update(Configuration configuration, Planner planner, CutNews news) {
+        leading.accept(1);
+        fullness.accept(planner.fullness.share());
+        members.accept(configuration.members().size());
+        regions.accept(configuration.regions().size());
+        thinShards.accept((double) IntStream.range(0, Shards.COUNT)
+                .filter(shard -> planner.replicas.upToDate(shard).size() < Replicas.COPIES)
+                .count());
+        paceSeconds.accept(news.getPaceNanos() / 1e9);
+    }
+
+    void clear() {
+        List.of(leading, members, regions, thinShards, fullness, paceSeconds).forEach(gauge -> gauge.accept(0));
+    }
+}

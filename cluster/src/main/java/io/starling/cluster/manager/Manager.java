@@ -1,0 +1,54 @@
+package io.starling.cluster.manager;
+
+import io.starling.cluster.env.Actor;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Knocks;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.LeaderMessage;
+import org.jspecify.annotations.Nullable;
+
+/** The actor that runs the cluster while its node leads, and else sleeps. */
+public final class Manager implements Actor {
+    private final Env env;
+    private final NodeSettings settings;
+    private final ClusterMeters meters;
+    private @Nullable Term term;
+
+    public Manager(Env env, NodeSettings settings) {
+        this.env = env;
+        this.settings = settings;
+        meters = new ClusterMeters(env.meters());
+    }
+
+    @Override
+    public void onMessage(Address from, Envelope message) {
+        if (message.hasLeader()) {
+            onSequencer(message.getLeader());
+        } else if (message.hasKnock()) {
+            Knocks.send(env, from);
+        } else if (term != null && message.hasMember()) {
+            term.onMember(from.node(), message.getMember());
+        }
+    }
+
+    @Override
+    public void onIdle() {
+        if (term != null) {
+            term.onIdle();
+        }
+    }
+
+    private void onSequencer(LeaderMessage message) {
+        if (message.hasNews() && term != null) {
+            term.onNews(message.getNews());
+            return;
+        }
+        if (term != null) {
+            term.stop();
+            meters.clear();
+        }
+        term = message.hasElected() ? new Term(env, settings, message.getTerm(), message.getElected(), meters) : null;
+    }
+}

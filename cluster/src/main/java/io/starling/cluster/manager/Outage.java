@@ -1,0 +1,92 @@
+package io.starling.cluster.manager;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.placement.Round;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Says why the cluster cannot serve although it has a majority. */
+final class Outage {
+    private static final Logger LOG = LoggerFactory.getLogger(Outage.class);
+
+    private final Configuration configuration;
+    private final Roll roll;
+
+    Outage(Configuration configuration, Roll roll) {
+        this.configuration = configuration;
+        this.roll = roll;
+    }
+
+    void review(Reconfiguration.Builder change, Round regions) {
+        List<Integer> unserved = IntStream.range(0, Shards.COUNT)
+                .filter(shard -> !isServed(shard))
+                .boxed()
+                .toList();
+        boolean out = !configuration.outage().isEmpty();
+        String outage = "";
+        if (!unserved.isEmpty() && isStarting()) {
+            outage = Configuration.STARTING;
+        } else if (!unserved.isEmpty()) {
+            outage =
+                    "No member has the committed data of %d of the %d shards. Shard %d is kept by %s; one of them must return with its disk, or finish reading it."
+                            .formatted(
+                                    unserved.size(),
+                                    Shards.COUNT,
+                                    unserved.get(0),
+                                    String.join(
+                                            ", ",
+                                            configuration
+                                                    .shards()
+                                                    .get(unserved.get(0))
+                                                    .getReplicasList()));
+        } else if (regions.holes() && (out || servesNothing())) {
+            outage = "The regions are loading.";
+        }
+        if (!outage.equals(configuration.outage())) {
+            LOG.info(outage.isEmpty() ? "The cluster serves" : "The cluster does not serve: {}", outage);
+            change.setOutage(outage);
+        }
+    }
+
+    /** A copy that is merely behind starts no outage, and ends none. */
+    private boolean isServed(int shard) {
+        for (NodeRecord node :
+                configuration.membersAmong(configuration.shards().get(shard).getReplicasList())) {
+            Contact contact = roll.of(node).orElse(null);
+            if (contact != null
+                    && node.getHealth() != NodeRecord.Health.SILENT
+                    && (configuration.outage().isEmpty()
+                            ? contact.copy(shard)
+                                    .filter(copy -> !copy.getStuck())
+                                    .isPresent()
+                            : contact.isUpToDate(shard))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether every keeper is here, and has yet to take up its copies. */
+    private boolean isStarting() {
+        return configuration.outage().equals(Configuration.STARTING)
+                && configuration.keepers().stream()
+                        .allMatch(node -> roll.of(node)
+                                .filter(contact -> contact.beat().getLedger().getCopiesList().stream()
+                                        .noneMatch(copy -> copy.getStuck()))
+                                .isPresent());
+    }
+
+    private boolean servesNothing() {
+        return configuration.members().stream().allMatch(node -> node.getHosts() == 0)
+                || configuration.regions().stream()
+                        .noneMatch(record ->
+                                configuration.isMember(record.getRegion().getOwner()));
+    }
+}

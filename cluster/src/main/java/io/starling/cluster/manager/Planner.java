@@ -1,0 +1,143 @@
+package io.starling.cluster.manager;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Membership;
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.Gateways;
+import io.starling.cluster.manager.roles.Replicas;
+import io.starling.cluster.manager.roles.Voters;
+import io.starling.cluster.memory.Fullness;
+import io.starling.cluster.memory.MemoryGauge;
+import io.starling.cluster.memory.NodeMemory;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Advice;
+import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.random.RandomGenerator;
+
+/** Decides each change of configuration: first who the members are, and then a few times a second what they do. */
+final class Planner {
+    private static final long ROUND_NANOS = MILLISECONDS.toNanos(200);
+    /** After a restart of the whole cluster, the time for the slower nodes to come back before work is given out. */
+    private static final long GATHER_NANOS = SECONDS.toNanos(3);
+
+    final Membership membership;
+    final Replicas replicas;
+    final Voters voters;
+    final Regions regions;
+    final Pace pace = new Pace();
+    Fullness fullness = Fullness.UNKNOWN;
+
+    private final Configuration configuration;
+    private final Roll roll;
+    private final Views views;
+    private final Gateways gateways;
+    private final Outage outage;
+    private final MemoryGauge memory = new MemoryGauge();
+    private final RandomGenerator random;
+    private final long startNanos;
+    private final boolean restarted;
+    private final String self;
+    private long roundNanos;
+    private boolean roundWasLast = true;
+
+    Planner(
+            Configuration configuration,
+            Roll roll,
+            Views views,
+            String self,
+            long incarnation,
+            RandomGenerator random,
+            long nowNanos) {
+        this.configuration = configuration;
+        this.roll = roll;
+        this.views = views;
+        this.self = self;
+        this.random = random;
+        startNanos = nowNanos;
+        roundNanos = nowNanos - ROUND_NANOS;
+        restarted = !configuration.isMember(self, incarnation);
+        membership = new Membership(configuration, roll, nowNanos);
+        replicas = new Replicas(configuration, roll, nowNanos);
+        voters = new Voters(configuration, self);
+        regions = new Regions(configuration, roll, nowNanos);
+        gateways = new Gateways(configuration, roll, nowNanos);
+        outage = new Outage(configuration, roll);
+    }
+
+    /** Whether each member has been heard from, or found to be silent. */
+    private boolean hasHeardAll() {
+        return configuration.members().stream()
+                .allMatch(member -> member.getHealth() == NodeRecord.Health.SILENT
+                        || roll.of(member).isPresent());
+    }
+
+    /** Returns an empty change when all can stay as it is. Who should vote or lead goes into the advice. */
+    Reconfiguration plan(CutNews news, Advice.Builder advice, long timeMicros, long nowNanos) {
+        Reconfiguration.Builder change = Reconfiguration.newBuilder();
+        if (configuration.cluster() == 0) {
+            return change.setCluster(random.nextLong() | 1)
+                    .setSolo(news.getVotersCount() == 1)
+                    .build();
+        }
+        // Rounds come quicker while the cluster does not serve. Nodes that keep coming and going must not hold them up.
+        long periodNanos = configuration.outage().isEmpty() ? ROUND_NANOS : ROUND_NANOS / 5;
+        boolean due = nowNanos - roundNanos >= periodNanos && isAssembled(news, nowNanos);
+        if (!due || roundWasLast) {
+            planMembers(change, timeMicros, nowNanos);
+        }
+        roundWasLast = due && change.getJoinedCount() + change.getRemovedCount() == 0;
+        if (roundWasLast) {
+            planDuties(change, news, advice, nowNanos);
+        }
+        return change.build();
+    }
+
+    private void planMembers(Reconfiguration.Builder change, long timeMicros, long nowNanos) {
+        membership.plan(change, timeMicros, nowNanos);
+        gateways.admit(change);
+        if (restarted && roll.of(self).isEmpty() && isAllNew(change)) {
+            change.setOutage(Configuration.STARTING);
+        }
+    }
+
+    private void planDuties(Reconfiguration.Builder change, CutNews news, Advice.Builder advice, long nowNanos) {
+        roundNanos = nowNanos;
+        pace.review(configuration, roll, news.getTimeOffsetMicros());
+        fullness = memory.review(
+                configuration.members().stream().map(this::memoryOf).toList());
+        gateways.plan(change, nowNanos);
+        replicas.plan(change, news, nowNanos);
+        regions.plan(change, views.relays(), nowNanos);
+        outage.review(change, regions.round);
+        advice.setRoom(fullness.room()).addAllVoters(voters.wanted(news.getVotersList()));
+        voters.successor(news.getVotersList(), news.getLaggingVotersList()).ifPresent(advice::setSuccessor);
+    }
+
+    private NodeMemory memoryOf(NodeRecord member) {
+        return roll.of(member)
+                .map(Contact::memory)
+                .orElseGet(() -> NodeMemory.unheard(Configuration.name(member), member.getHosts()));
+    }
+
+    /** Whether no process that owns a region is left, as after a restart of all nodes. */
+    private boolean isAllNew(Reconfiguration.Builder change) {
+        return change.getJoinedCount() > 0
+                && configuration.regions().stream()
+                        .noneMatch(region ->
+                                roll.of(region.getRegion().getOwner().getNode()).isPresent());
+    }
+
+    private boolean isAssembled(CutNews news, long nowNanos) {
+        if (configuration.keepers().isEmpty()) {
+            return configuration.membersAmong(news.getVotersList()).size() == news.getVotersCount();
+        }
+        boolean anySilent = configuration.members().stream()
+                .anyMatch(member -> roll.of(member).isEmpty());
+        return hasHeardAll() && !(restarted && anySilent && nowNanos - startNanos < GATHER_NANOS);
+    }
+}

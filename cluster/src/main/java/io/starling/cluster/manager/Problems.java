@@ -1,0 +1,150 @@
+package io.starling.cluster.manager;
+
+import io.starling.api.v1.ClusterStatusOrBuilder;
+import io.starling.api.v1.NodeStatus;
+import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.Replicas;
+import io.starling.cluster.manager.roles.Spread;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.NodeRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Puts what is wrong with the cluster into words, the gravest first. */
+final class Problems {
+    private static final long LATE_MS = 100;
+    private static final int MOST_PROBLEMS = 40;
+    private static final int MOST_NAMES = 12;
+
+    private final Configuration configuration;
+    private final Roll roll;
+    private final CutNews news;
+    private final List<String> found = new ArrayList<>();
+
+    Problems(Configuration configuration, Roll roll, CutNews news) {
+        this.configuration = configuration;
+        this.roll = roll;
+        this.news = news;
+    }
+
+    /** Why a leader cannot act, and whom it waits for. */
+    static String ofNoMajority(Configuration configuration, Roll roll, int recentSize, String leader, long nowNanos) {
+        List<String> answering = roll.answering(nowNanos).stream()
+                .map(contact -> Configuration.name(contact.node()))
+                .toList();
+        List<String> silent = configuration.recentMembers().stream()
+                .map(Configuration::name)
+                .filter(node -> !answering.contains(node))
+                .distinct()
+                .toList();
+        return "%s leads, but hears from only %d nodes. It needs a majority of the %d that the cluster has had in the last ten minutes. It waits for %s."
+                .formatted(
+                        leader,
+                        answering.size(),
+                        Math.max(recentSize, configuration.members().size()),
+                        some(silent));
+    }
+
+    List<String> of(ClusterStatusOrBuilder status, List<String> wantedVoters, List<String> ofData) {
+        if (!configuration.outage().isEmpty()) {
+            found.add(configuration.outage());
+        }
+        news.getRefusingList()
+                .forEach(node -> found.add("Gateway " + node + " keeps refusing writes, so results are stale."));
+        long thin = status.getShardsList().stream()
+                .filter(shard -> shard.getCopies() < Replicas.COPIES)
+                .count();
+        if (thin > 0 && !configuration.solo()) {
+            found.add(thin + " shards have fewer than " + Replicas.COPIES + " up-to-date copies.");
+        }
+        addVoters(wantedVoters, status.getLostCount());
+        addSpread("machine", NodeRecord::getMachine);
+        addSpread("zone", NodeRecord::getZone);
+        found.addAll(ofData);
+        configuration.members().forEach(this::addHealth);
+        status.getNodesList().forEach(this::addLateHosts);
+        return found.subList(0, Math.min(found.size(), MOST_PROBLEMS));
+    }
+
+    private void addVoters(List<String> wanted, int lost) {
+        List<String> voters = news.getVotersList();
+        for (String voter : voters) {
+            NodeRecord member = configuration.member(voter);
+            if (member == null || member.getHealth() == NodeRecord.Health.SILENT) {
+                found.add("Voter " + voter + " is down.");
+            } else if (news.getLaggingVotersList().contains(voter)) {
+                found.add("Voter " + voter + " is not up to date yet.");
+            }
+        }
+        wanted.stream()
+                .filter(node -> !voters.contains(node))
+                .forEach(node -> found.add("Voter " + node + " is not up to date yet."));
+        int size = configuration.members().size();
+        if (voters.size() < 5 && size < 5 && size + lost >= 5) {
+            found.add("The cluster has lost nodes, and has " + voters.size() + " voters in place of 5.");
+        }
+    }
+
+    /** A cluster on one machine, or in one zone, is not meant to outlive it. */
+    private void addSpread(String kind, Function<NodeRecord, String> domain) {
+        if (Spread.count(configuration.recentMembers(), domain) == 1) {
+            return;
+        }
+        String remedy = " If that lasts, add a node " + (kind.equals("zone") ? "in" : "on") + " another " + kind + ".";
+        long lopsided = configuration.shards().stream()
+                .filter(shard -> Spread.isLopsided(configuration.membersAmong(shard.getReplicasList()), domain))
+                .count();
+        if (lopsided > 0) {
+            found.add(lopsided + " shards have half of their copies or more in one " + kind + "." + remedy);
+        }
+        if (Spread.isLopsided(configuration.membersAmong(news.getVotersList()), domain)) {
+            found.add("One " + kind + " has half of the votes or more." + remedy);
+        }
+    }
+
+    private void addHealth(NodeRecord member) {
+        String name = Configuration.name(member);
+        if (member.getHealth() == NodeRecord.Health.SILENT) {
+            found.add("Node " + name + " does not answer the leader.");
+        } else if (member.getHealth() == NodeRecord.Health.SLOW) {
+            found.add("Node " + name + " has been short of CPU, so it gets no work for now.");
+        }
+        roll.of(member).filter(contact -> isAnswering(name)).ifPresent(contact -> addLinks(name, contact));
+    }
+
+    /** A link to a node that answers nobody needs no word of its own. */
+    private void addLinks(String node, Contact contact) {
+        contact.beat().getLedger().getUnheardGatewaysList().stream()
+                .filter(this::isAnswering)
+                .forEach(gateway -> found.add("The link from gateway " + gateway + " to ledger node " + node
+                        + " is bad. Its writes come by way of other copies."));
+        contact.beat().getHostsList().stream()
+                .flatMap(host -> host.getReport().getUnreachableLedgersList().stream())
+                .distinct()
+                .filter(this::isAnswering)
+                .forEach(ledger -> found.add("The link between ledger node " + ledger + " and region node " + node
+                        + " is bad or slow. Its regions are fed by other copies."));
+    }
+
+    private void addLateHosts(NodeStatus node) {
+        for (int thread = 0; thread < node.getHostsCount() && isAnswering(node.getName()); thread++) {
+            int behindMs = node.getHosts(thread).getBehindMs();
+            if (behindMs > LATE_MS) {
+                found.add("Region host " + thread + " of " + node.getName() + " is " + behindMs + " ms behind.");
+            }
+        }
+    }
+
+    private boolean isAnswering(String node) {
+        NodeRecord member = configuration.member(node);
+        return member != null && member.getHealth() != NodeRecord.Health.SILENT;
+    }
+
+    private static String some(List<String> names) {
+        String first = String.join(", ", names.subList(0, Math.min(MOST_NAMES, names.size())));
+        return names.size() > MOST_NAMES ? first + " and " + (names.size() - MOST_NAMES) + " more" : first;
+    }
+}

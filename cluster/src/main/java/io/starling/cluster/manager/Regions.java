@@ -1,0 +1,102 @@
+package io.starling.cluster.manager;
+
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.Relays;
+import io.starling.cluster.manager.roles.Spread;
+import io.starling.cluster.placement.Host;
+import io.starling.cluster.placement.Placement;
+import io.starling.cluster.placement.Round;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Tells placement who the hosts are, and keeps what its last round found. */
+final class Regions {
+    /** Below this, a host's part would not be worth its messages. */
+    private static final double LEAST_CAPACITY = 0.25;
+
+    Round round = new Round(Reconfiguration.getDefaultInstance(), true, List.of(), Set.of());
+
+    private final Configuration configuration;
+    private final Roll roll;
+    private final Placement placement;
+    /** Those that the last round knew of. */
+    private final Map<Peer, NodeRecord.Drain> drains = new HashMap<>();
+
+    Regions(Configuration configuration, Roll roll, long nowNanos) {
+        this.configuration = configuration;
+        this.roll = roll;
+        placement = new Placement(nowNanos);
+    }
+
+    void plan(Reconfiguration.Builder change, Relays relays, long nowNanos) {
+        round = placement.plan(
+                configuration.regions(),
+                configuration.lastRegion(),
+                hosts(relays),
+                configuration.keepers().size(),
+                nowNanos);
+        change.mergeFrom(round.edits());
+        drains.clear();
+        configuration.members().stream()
+                .filter(node -> node.getDrain() != NodeRecord.Drain.NONE)
+                .forEach(node -> drains.put(node.getPeer(), node.getDrain()));
+    }
+
+    /** Whether a round has seen the node drain, and found nothing more to take from it. */
+    boolean hasEmptied(NodeRecord node) {
+        return node.getHosts() == 0
+                || (drains.get(node.getPeer()) == node.getDrain()
+                        && !round.undrained().contains(Configuration.name(node)));
+    }
+
+    RegionReport reportOf(Region region) {
+        return roll.of(region.getOwner().getNode()).map(owner -> owner.host(region.getHost())).stream()
+                .flatMap(host -> host.getRegionsList().stream())
+                .filter(report -> report.getId() == region.getId())
+                .findAny()
+                .orElse(RegionReport.getDefaultInstance());
+    }
+
+    /** The more hosts have no other duty, the less is left to those that do: nothing, once the others are 1.5 times as many. */
+    private List<Host> hosts(Relays relays) {
+        List<NodeRecord> able = configuration.members().stream()
+                .filter(node -> node.getHosts() > 0 && node.getHealth() != NodeRecord.Health.SILENT)
+                .toList();
+        Predicate<NodeRecord> central = node -> Relays.isCentral(node, configuration);
+        double centralHosts =
+                able.stream().filter(central).mapToInt(NodeRecord::getHosts).sum();
+        double freeHosts = able.stream()
+                .filter(central.negate().and(Spread::isFit))
+                .mapToInt(NodeRecord::getHosts)
+                .sum();
+        double left = 1 - freeHosts / Math.max(1, 2 * centralHosts);
+        boolean zoned = Spread.count(able, NodeRecord::getZone) > 1;
+        List<Host> hosts = new ArrayList<>();
+        for (NodeRecord node : able) {
+            boolean slow = node.getDrain() == NodeRecord.Drain.NONE && node.getHealth() == NodeRecord.Health.SLOW;
+            for (int thread = 0; thread < node.getHosts(); thread++) {
+                int own = thread;
+                hosts.add(new Host(
+                        node.getPeer(),
+                        thread,
+                        node.getMachine(),
+                        zoned ? node.getZone() : relays.groupOf(Configuration.name(node)),
+                        !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left,
+                        slow ? NodeRecord.Drain.BRIEF : node.getDrain(),
+                        node.getHealth() == NodeRecord.Health.SILENT,
+                        roll.of(node).map(contact -> contact.host(own)).orElse(null)));
+            }
+        }
+        return hosts;
+    }
+}

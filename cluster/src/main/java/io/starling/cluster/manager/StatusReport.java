@@ -1,0 +1,155 @@
+package io.starling.cluster.manager;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.HostStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.RegionStatus;
+import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.HostReport;
+import io.starling.cluster.wire.Loss;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionReport;
+import io.starling.cluster.wire.Vitals;
+import io.starling.model.geo.Degrees;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Describes the cluster as its leader sees it. */
+final class StatusReport {
+    private final Configuration configuration;
+    private final Roll roll;
+    private final Planner planner;
+    private final CutNews news;
+    private final String leader;
+    private final long nowNanos;
+    private final List<String> wantedVoters;
+
+    StatusReport(Configuration configuration, Roll roll, Planner planner, CutNews news, String leader, long nowNanos) {
+        this.configuration = configuration;
+        this.roll = roll;
+        this.planner = planner;
+        this.news = news;
+        this.leader = leader;
+        this.nowNanos = nowNanos;
+        wantedVoters = planner.voters.wanted(news.getVotersList());
+    }
+
+    ClusterStatus build() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder()
+                .setClusterId(Long.toHexString(configuration.cluster()))
+                .setLeader(leader)
+                .setSnapshot(news.getSnapshot())
+                .setPaceMicros((int) NANOSECONDS.toMicros(news.getPaceNanos()));
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            status.addShards(describe(shard));
+        }
+        configuration.regions().forEach(region -> status.addRegions(describe(region.getRegion())));
+        configuration.members().forEach(member -> status.addNodes(describe(member)));
+        for (Loss loss : configuration.losses()) {
+            if (configuration.member(Configuration.name(loss.getNode())) == null) {
+                status.addLost(identify(loss.getNode())
+                        .setSilentMs((int) Math.max(0, (news.getSnapshot() - loss.getSnapshot()) / 1000)));
+            }
+        }
+        List<String> problems = new Problems(configuration, roll, news)
+                .of(
+                        status,
+                        wantedVoters,
+                        Stream.concat(planner.fullness.problems().stream(), planner.regions.round.problems().stream())
+                                .toList());
+        return status.addAllProblems(problems).build();
+    }
+
+    private ShardStatus describe(int shard) {
+        ShardStatus.Builder status = ShardStatus.newBuilder()
+                .addAllReplicas(configuration.shards().get(shard).getReplicasList());
+        for (NodeRecord node : planner.replicas.upToDate(shard)) {
+            status.setCopies(status.getCopies() + 1);
+            roll.of(node)
+                    .flatMap(contact -> contact.copy(shard))
+                    .ifPresent(copy -> status.setIds(Math.max(status.getIds(), copy.getIds()))
+                            .setLength(Math.max(status.getLength(), copy.getStep())));
+        }
+        return status.build();
+    }
+
+    private RegionStatus describe(Region region) {
+        RegionReport report = planner.regions.reportOf(region);
+        return RegionStatus.newBuilder()
+                .setId(region.getId())
+                .setOwner(region.getOwner().getNode())
+                .setHost(region.getHost())
+                .setPhase(region.getPhase().name().toLowerCase(Locale.ROOT))
+                .setShare(region.getShare())
+                .setWest(Degrees.fromE7(region.getBounds().getWest()))
+                .setSouth(Degrees.fromE7(region.getBounds().getSouth()))
+                .setEast(Degrees.fromE7(region.getBounds().getEast()))
+                .setNorth(Degrees.fromE7(region.getBounds().getNorth()))
+                .setObjects(report.getObjects())
+                .setQueries(report.getQueries())
+                .setBusy(report.getBusy())
+                .build();
+    }
+
+    private static NodeStatus.Builder identify(NodeRecord node) {
+        return NodeStatus.newBuilder()
+                .setName(Configuration.name(node))
+                .setApi(node.getApi())
+                .setMachine(node.getMachine())
+                .setZone(node.getZone());
+    }
+
+    private NodeStatus describe(NodeRecord member) {
+        String name = Configuration.name(member);
+        NodeStatus.Builder status = identify(member)
+                .setStandby(member.getDuty() != NodeRecord.Duty.LISTED)
+                .setVoter(news.getVotersList().contains(name))
+                .setDraining(member.getDrain() != NodeRecord.Drain.NONE)
+                .setDrained(isDrained(member))
+                .setSilentMs((int) NANOSECONDS.toMillis(roll.silentNanos(name, nowNanos)));
+        roll.of(name).ifPresent(contact -> addReports(contact, status));
+        return status.build();
+    }
+
+    private void addReports(Contact contact, NodeStatus.Builder status) {
+        Vitals vitals = contact.beat().getVitals();
+        status.setCpuMicros(vitals.getCpuMicros())
+                .setResidentBytes(vitals.getResidentBytes())
+                .setMessagesSent(vitals.getMessagesSent());
+        if (vitals.hasGateway()) {
+            status.setGateway(vitals.getGateway());
+        }
+        for (int thread = 0; thread < contact.node().getHosts(); thread++) {
+            HostReport host = Objects.requireNonNullElse(contact.host(thread), HostReport.getDefaultInstance());
+            status.addHosts(HostStatus.newBuilder()
+                    .setBusy(host.getBusy())
+                    .setCpu(host.getCpu())
+                    .setBehindMs((int) (Pace.lateMicros(contact, thread, news.getTimeOffsetMicros()) / 1000)));
+        }
+    }
+
+    private boolean isDrained(NodeRecord member) {
+        String name = Configuration.name(member);
+        if (member.getDrain() == NodeRecord.Drain.NONE
+                || name.equals(leader)
+                || !planner.regions.hasEmptied(member)
+                || configuration.shards().stream()
+                        .anyMatch(shard -> shard.getReplicasList().indexOf(name) == 0)) {
+            return false;
+        }
+        // What no other node could take stays where it is.
+        boolean copiesToMove = configuration.keepers().contains(name) && !planner.replicas.isIrreplaceable(name);
+        boolean voteToMove = news.getVotersList().contains(name) && !wantedVoters.contains(name);
+        return member.getDrain() == NodeRecord.Drain.BRIEF || (!copiesToMove && !voteToMove);
+    }
+}

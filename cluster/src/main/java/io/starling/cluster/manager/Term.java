@@ -1,0 +1,200 @@
+package io.starling.cluster.manager;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.AdminAnswer;
+import io.starling.cluster.wire.AdminCall;
+import io.starling.cluster.wire.Advice;
+import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.Elected;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Heartbeat;
+import io.starling.cluster.wire.LeaderMessage;
+import io.starling.cluster.wire.MemberMessage;
+import io.starling.cluster.wire.Poll;
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One spell of managing: polls the members, advises the cutter, and has one change of configuration under way at most. */
+final class Term {
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+    private static final long STATUS_NANOS = MILLISECONDS.toNanos(100);
+    /** The status takes a tenth of the thread's time at most. */
+    private static final int REST_PER_STATUS = 10;
+
+    private final Env env;
+    private final NodeSettings settings;
+    private final long id;
+    private final Configuration configuration;
+    private final Roll roll;
+    private final ClusterTime time;
+    private final Planner planner;
+    private final Views views;
+    private final ClusterMeters meters;
+
+    private CutNews news;
+    private OptionalLong majorityNanos = OptionalLong.empty();
+    private boolean changing;
+    private boolean hurried;
+    private @Nullable ByteString status;
+    private long statusDueNanos;
+    private boolean stopped;
+
+    Term(Env env, NodeSettings settings, long id, Elected elected, ClusterMeters meters) {
+        this.env = env;
+        this.settings = settings;
+        this.id = id;
+        this.meters = meters;
+        long now = env.nanos();
+        configuration = Configuration.of(elected.getConfiguration(), elected.getVersion());
+        news = elected.getNews();
+        roll = new Roll(configuration, env.random(), id, now);
+        roll.onReconfigured(now);
+        time = new ClusterTime(roll, news, now);
+        views = new Views(configuration);
+        // The cuts wait for the first answers, and for nothing else.
+        poll();
+        planner = new Planner(configuration, roll, views, settings.name(), env.incarnation(), env.random(), now);
+        env.schedule(TICK_NANOS, this::tick);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    void onNews(CutNews next) {
+        news = next;
+        time.onNews(next);
+        if (next.hasChange()) {
+            configuration.apply(next.getChange());
+            roll.onReconfigured(env.nanos());
+            views.update().forEach(node -> roll.hurry(node, env.nanos()));
+            changing = false;
+            hurried = true;
+            statusDueNanos = env.nanos();
+        }
+    }
+
+    void onMember(String node, MemberMessage message) {
+        if (message.hasHeartbeat()) {
+            onHeartbeat(node, message.getHeartbeat());
+        } else if (message.hasCall()) {
+            onCall(node, message.getCall());
+        }
+    }
+
+    void onIdle() {
+        if (hurried) {
+            work();
+        }
+    }
+
+    private void onHeartbeat(String node, Heartbeat beat) {
+        if (beat.getCluster() != 0 && beat.getCluster() != configuration.cluster()) {
+            send(node, MemberMessage.newBuilder().setForeign(configuration.cluster()));
+        } else {
+            roll.onHeartbeat(node, beat, env.nanos());
+            hurried |= majorityNanos.isEmpty() || !news.hasTimeOffsetMicros();
+        }
+    }
+
+    private void onCall(String node, AdminCall call) {
+        long now = env.nanos();
+        var answer = AdminAnswer.newBuilder().setId(call.getId());
+        if (majorityNanos.isEmpty()) {
+            answer.setRefusal(Problems.ofNoMajority(configuration, roll, recentSize(now), settings.name(), now));
+        } else if (news.hasTimeOffsetMicros()) {
+            if (call.hasDrain()) {
+                planner.membership.drain(call.getDrain());
+            }
+            if (status == null || now - statusDueNanos >= 0) {
+                status = new StatusReport(configuration, roll, planner, news, settings.name(), now)
+                        .build()
+                        .toByteString();
+                statusDueNanos = now + Math.max(STATUS_NANOS, REST_PER_STATUS * (env.nanos() - now));
+            }
+            answer.setStatus(status);
+        } else {
+            return; // The caller asks again.
+        }
+        send(node, MemberMessage.newBuilder().setAnswer(answer));
+    }
+
+    private void tick() {
+        if (!stopped) {
+            env.schedule(TICK_NANOS, this::tick);
+            work();
+        }
+    }
+
+    private void work() {
+        hurried = false;
+        poll();
+        long now = env.nanos();
+        majorityNanos = roll.majorityNanos(recentSize(now), now);
+        var advice =
+                Advice.newBuilder().setGatherNanos(planner.pace.gatherNanos()).setRoom(planner.fullness.room());
+        majorityNanos.ifPresent(advice::setMajorityNanos);
+        time.advise(advice, news.getVotersList(), now);
+        advice.setHostLagMicros(planner.pace.hostLagMicros());
+        tell(advice);
+        if (majorityNanos.isPresent() && news.hasTimeOffsetMicros() && !changing) {
+            Reconfiguration change = planner.plan(news, advice, time.micros(now), now);
+            changing = !change.equals(Reconfiguration.getDefaultInstance());
+            if (changing) {
+                advice.setChange(change).setVersion(configuration.version());
+            }
+            if (changing || advice.getVotersCount() > 0) {
+                tell(advice);
+                meters.update(configuration, planner, news);
+            }
+        }
+    }
+
+    private int recentSize(long nowNanos) {
+        return planner.membership.recentSize(time.micros(nowNanos));
+    }
+
+    private void poll() {
+        // A restarted node knows only the seeds, so a sole seed has nobody to ask.
+        Set<String> others = new HashSet<>(settings.seeds());
+        others.addAll(news.getVotersList());
+        for (String node : roll.takeDue(others, env.nanos())) {
+            var poll = Poll.newBuilder()
+                    .setCluster(configuration.cluster())
+                    .setTerm(id)
+                    .setSentNanos(env.nanos())
+                    .setStep(news.getStep())
+                    .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
+                    .addAllVoters(news.getVotersList());
+            roll.of(node)
+                    .ifPresent(member -> views.newerThan(node, member.beat().getView())
+                            .ifPresent(view -> poll.setView(view)
+                                    .setIncarnation(member.node().getPeer().getIncarnation())));
+            send(node, MemberMessage.newBuilder().setPoll(poll));
+        }
+    }
+
+    private void tell(Advice.Builder advice) {
+        env.send(
+                new Address(settings.name(), Address.SEQUENCER),
+                Envelope.newBuilder()
+                        .setLeader(LeaderMessage.newBuilder().setTerm(id).setAdvice(advice))
+                        .build());
+    }
+
+    private void send(String node, MemberMessage.Builder message) {
+        env.send(
+                new Address(node, Address.AGENT),
+                Envelope.newBuilder().setMember(message).build());
+    }
+}

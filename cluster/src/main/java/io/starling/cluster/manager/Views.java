@@ -1,0 +1,116 @@
+package io.starling.cluster.manager;
+
+import io.starling.cluster.manager.roles.Relays;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Format1End;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.Relay;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.View;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the configuration that each member needs, and the version at which that part last changed. */
+final class Views {
+    private final Configuration configuration;
+    private final Map<String, Versioned> byNode = new HashMap<>();
+    private @Nullable Relays relays;
+
+    private record Content(
+            Peer peer,
+            List<Shard> shards,
+            List<Region> regions,
+            List<Peer> gateways,
+            List<Relay> relays,
+            Format1End format1,
+            String outage,
+            String standby,
+            boolean draining) {}
+
+    private record Versioned(Content content, long version) {}
+
+    Views(Configuration configuration) {
+        this.configuration = configuration;
+    }
+
+    Relays relays() {
+        return relays == null ? relaysAnew() : relays;
+    }
+
+    /** The member's view, unless it has that already. */
+    Optional<View> newerThan(String node, long version) {
+        if (byNode.isEmpty()) {
+            update();
+        }
+        return Optional.ofNullable(byNode.get(node))
+                .filter(view -> view.version > version)
+                .map(this::build);
+    }
+
+    /** Works out the views anew, and returns the members whose view has changed. */
+    List<String> update() {
+        byNode.keySet().removeIf(node -> configuration.member(node) == null);
+        Relays groups = relaysAnew();
+        List<Region> regions =
+                configuration.regions().stream().map(RegionRecord::getRegion).toList();
+        Map<String, List<Region>> regionsByOwner = regions.stream()
+                .collect(Collectors.groupingBy(region -> region.getOwner().getNode()));
+        List<Peer> gateways =
+                configuration.gateways().stream().map(NodeRecord::getPeer).toList();
+        String standby = configuration.gateways().stream()
+                .filter(node -> node.getDuty() == NodeRecord.Duty.LISTED)
+                .map(NodeRecord::getApi)
+                .collect(Collectors.joining(", ", "This node is not a gateway for now. Use one of these: ", "."));
+        List<String> changed = new ArrayList<>();
+        for (NodeRecord member : configuration.members()) {
+            String name = Configuration.name(member);
+            var content = new Content(
+                    member.getPeer(),
+                    configuration.shards(),
+                    Configuration.isGateway(member) ? regions : regionsByOwner.getOrDefault(name, List.of()),
+                    gateways,
+                    Relays.isCentral(member, configuration) ? groups.all() : groups.of(name),
+                    configuration.format1(),
+                    configuration.outage(),
+                    member.getDuty() == NodeRecord.Duty.STANDBY ? standby : "",
+                    member.getDrain() != NodeRecord.Drain.NONE);
+            Versioned before = byNode.get(name);
+            if (before == null || !before.content.equals(content)) {
+                byNode.put(name, new Versioned(content, configuration.version()));
+                changed.add(name);
+            }
+        }
+        return changed;
+    }
+
+    private Relays relaysAnew() {
+        relays = new Relays(configuration);
+        return relays;
+    }
+
+    private View build(Versioned versioned) {
+        Content content = versioned.content;
+        View.Builder view = View.newBuilder()
+                .setVersion(versioned.version)
+                .setCluster(configuration.cluster())
+                .addAllShards(content.shards)
+                .addAllRegions(content.regions)
+                .addAllGateways(content.gateways)
+                .addAllRelays(content.relays)
+                .setOutage(content.outage)
+                .setStandby(content.standby)
+                .setDraining(content.draining);
+        if (content.format1.getStep() != 0) {
+            view.setFormat1(content.format1);
+        }
+        return view.build();
+    }
+}

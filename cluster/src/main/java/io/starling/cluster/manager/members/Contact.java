@@ -1,0 +1,125 @@
+package io.starling.cluster.manager.members;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.memory.NodeMemory;
+import io.starling.cluster.wire.CopyReport;
+import io.starling.cluster.wire.Heartbeat;
+import io.starling.cluster.wire.HostReport;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.NumberedHostReport;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard from the newest process of one name. */
+public final class Contact {
+    /** About a second of steps under load. */
+    private static final long NEAR_STEPS = 50;
+
+    private final @Nullable CopyReport[] copies = new CopyReport[Shards.COUNT];
+
+    private Heartbeat beat = Heartbeat.getDefaultInstance();
+    private long heardNanos;
+    private boolean answered;
+    private long answeredNanos;
+    private long roundTripNanos;
+
+    long pollNanos;
+
+    Contact(long pollNanos) {
+        this.pollNanos = pollNanos;
+        heardNanos = pollNanos;
+    }
+
+    void onHeartbeat(Heartbeat next, boolean ofThisTerm, long nowNanos) {
+        beat = next;
+        heardNanos = nowNanos;
+        if (ofThisTerm && (!answered || next.getPolledNanos() - answeredNanos > 0)) {
+            answered = true;
+            answeredNanos = next.getPolledNanos();
+            roundTripNanos = nowNanos - answeredNanos;
+        }
+        Arrays.fill(copies, null);
+        next.getLedger().getCopiesList().forEach(copy -> copies[copy.getShard()] = copy);
+    }
+
+    /** Whether it has answered a poll that was sent since then, which proves the way there and back. */
+    boolean hasAnsweredSince(long nanos) {
+        return answered && answeredNanos - nanos >= 0;
+    }
+
+    boolean hasAnswered() {
+        return answered;
+    }
+
+    /** When the newest poll that it has answered was sent. */
+    long answeredNanos() {
+        return answeredNanos;
+    }
+
+    long heardNanos() {
+        return heardNanos;
+    }
+
+    long roundTripNanos() {
+        return roundTripNanos;
+    }
+
+    public Heartbeat beat() {
+        return beat;
+    }
+
+    /** As the node describes itself. */
+    public NodeRecord node() {
+        return beat.getNode();
+    }
+
+    /** A time that it gave in its heartbeat, less the leader's monotonic time. */
+    public long offsetOf(long micros) {
+        return micros - NANOSECONDS.toMicros(heardNanos);
+    }
+
+    public NodeMemory memory() {
+        return new NodeMemory(
+                node().getPeer().getNode(),
+                node().getHosts(),
+                beat.getVitals().getHeapBytes(),
+                beat.getLedger().getCopiesList(),
+                beat.getHostsList().stream().map(NumberedHostReport::getReport).toList());
+    }
+
+    public Optional<CopyReport> copy(int shard) {
+        return Optional.ofNullable(copies[shard]);
+    }
+
+    public boolean isUpToDate(int shard) {
+        CopyReport copy = copies[shard];
+        return copy != null && !copy.getStuck() && copy.hasBehind() && copy.getBehind() <= NEAR_STEPS;
+    }
+
+    public @Nullable HostReport host(int thread) {
+        NumberedHostReport host = numbered(thread);
+        return host == null ? null : host.getReport();
+    }
+
+    /** How long after its snapshot the host made its report, or 0. Takes the snapshot time less monotonic time. */
+    public long lagMicros(int thread, long timeOffsetMicros) {
+        NumberedHostReport host = numbered(thread);
+        if (host == null || host.getReport().getSnapshot() == 0) {
+            return 0;
+        }
+        long madeMicros = NANOSECONDS.toMicros(heardNanos - roundTripNanos - host.getAgeNanos()) + timeOffsetMicros;
+        return Math.max(0, madeMicros - host.getReport().getSnapshot());
+    }
+
+    private @Nullable NumberedHostReport numbered(int thread) {
+        for (NumberedHostReport host : beat.getHostsList()) {
+            if (host.getHost() == thread) {
+                return host;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,138 @@
+package io.starling.cluster.manager.members;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.starling.api.v1.DrainRequest;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Loss;
+import io.starling.cluster.wire.Losses;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits new processes, removes lost ones, and records drains and health. */
+public final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+    /** For this long, a majority must also be one of the cluster as it was before a loss. */
+    private static final long LOSS_MICROS = MINUTES.toMicros(10);
+
+    private final Configuration configuration;
+    private final Roll roll;
+    private final Health health;
+    private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
+    private final Set<String> leavers = new HashSet<>();
+
+    public Membership(Configuration configuration, Roll roll, long nowNanos) {
+        this.configuration = configuration;
+        this.roll = roll;
+        health = new Health(configuration, roll, nowNanos);
+    }
+
+    /** A brief drain of a node that is fully drained is its word that it stops. */
+    public void drain(DrainRequest request) {
+        for (NodeRecord member : configuration.members()) {
+            String name = Configuration.name(member);
+            if (!request.getNode().equals(name)
+                    && (member.getApi().isEmpty() || !request.getNode().equals(member.getApi()))) {
+                continue;
+            }
+            if (request.getBrief() && member.getDrain() == NodeRecord.Drain.FULL) {
+                leavers.add(name);
+            } else {
+                NodeRecord.Drain drain = request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL;
+                drains.put(name, request.getUndo() ? NodeRecord.Drain.NONE : drain);
+            }
+        }
+    }
+
+    /** The most members that the cluster has had lately, less those that were drained. */
+    public int recentSize(long timeMicros) {
+        int most = recentLosses(timeMicros).stream()
+                .mapToInt(Loss::getMembers)
+                .max()
+                .orElse(0);
+        return most == 0
+                ? 0
+                : most
+                        - (int) configuration.members().stream()
+                                .filter(NodeRecord::getLeaving)
+                                .count();
+    }
+
+    public void plan(Reconfiguration.Builder change, long timeMicros, long nowNanos) {
+        health.survey(nowNanos);
+        List<Loss> losses = new ArrayList<>(recentLosses(timeMicros));
+        int size = configuration.members().size();
+        for (NodeRecord member : configuration.members()) {
+            String name = Configuration.name(member);
+            if (health.isLost(member, nowNanos)) {
+                LOG.warn(
+                        "Removing {}, which has been silent for {} ms",
+                        name,
+                        roll.silentNanos(name, nowNanos) / 1_000_000);
+                change.addRemoved(name);
+                if (member.getDrain() == NodeRecord.Drain.FULL) {
+                    size--;
+                    losses.replaceAll(loss ->
+                            loss.toBuilder().setMembers(loss.getMembers() - 1).build());
+                } else {
+                    losses.add(loss(member, timeMicros, size, losses));
+                }
+            } else if (roll.heardFrom(name).isEmpty() || roll.of(name).isPresent()) {
+                review(member, change, nowNanos);
+            }
+        }
+        drains.clear();
+        leavers.clear();
+        if (!losses.equals(configuration.losses())) {
+            change.setLosses(Losses.newBuilder().addAllLosses(losses));
+        }
+        for (Contact contact : roll.answering(nowNanos)) {
+            if (!configuration.isMember(contact.node().getPeer())) {
+                LOG.info("Admitting {}", Configuration.name(contact.node()));
+                change.addJoined(contact.node().toBuilder().setAdmission(configuration.version() + 1));
+            }
+        }
+    }
+
+    /** A node that keeps coming and going has one entry, with the largest size. */
+    private static Loss loss(NodeRecord member, long timeMicros, int size, List<Loss> losses) {
+        int most = size;
+        for (Loss earlier : List.copyOf(losses)) {
+            if (Configuration.name(earlier.getNode()).equals(Configuration.name(member))) {
+                most = Math.max(most, earlier.getMembers());
+                losses.remove(earlier);
+            }
+        }
+        return Loss.newBuilder()
+                .setNode(member)
+                .setSnapshot(timeMicros)
+                .setMembers(most)
+                .build();
+    }
+
+    private List<Loss> recentLosses(long timeMicros) {
+        return configuration.losses().stream()
+                .filter(loss -> timeMicros - loss.getSnapshot() < LOSS_MICROS)
+                .toList();
+    }
+
+    private void review(NodeRecord member, Reconfiguration.Builder change, long nowNanos) {
+        String name = Configuration.name(member);
+        NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
+        NodeRecord.Health now = health.of(member, nowNanos);
+        boolean leaving = drain == NodeRecord.Drain.FULL && (member.getLeaving() || leavers.contains(name));
+        if (drain != member.getDrain() || now != member.getHealth() || leaving != member.getLeaving()) {
+            LOG.info("{} is {}, and its drain is {}{}", name, now, drain, leaving ? ". It stops" : "");
+            change.addJoined(member.toBuilder().setDrain(drain).setHealth(now).setLeaving(leaving));
+        }
+    }
+}

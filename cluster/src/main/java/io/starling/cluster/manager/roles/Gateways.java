@@ -1,0 +1,122 @@
+package io.starling.cluster.manager.roles;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Heartbeat;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.NodeRecord.Duty;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses the gateways among the nodes that have a port. */
+public final class Gateways {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateways.class);
+
+    static final int LEAST = 8;
+    /** Of the thread for queries, which is the one part of a gateway that more cores do not help. */
+    private static final double MOST_BUSY = 0.45;
+
+    private static final double MOST_WRITES_PER_SECOND = 500_000;
+    /** A gateway that is no longer listed stands by once it has had no client for this long. */
+    private static final long UNUSED_NANOS = SECONDS.toNanos(10);
+
+    private final Configuration configuration;
+    private final Roll roll;
+    private final Headcount headcount;
+    private final Map<Peer, Long> usedNanos = new HashMap<>();
+    private int count;
+
+    public Gateways(Configuration configuration, Roll roll, long nowNanos) {
+        this.configuration = configuration;
+        this.roll = roll;
+        headcount = new Headcount(LEAST, nowNanos);
+        count = Math.max(LEAST, listed().size());
+    }
+
+    /** A new process has the duty of the one before it. A new node stands by if there are enough gateways. */
+    public void admit(Reconfiguration.Builder change) {
+        int listed = listed().size();
+        for (NodeRecord.Builder node : change.getJoinedBuilderList()) {
+            NodeRecord before = configuration.member(node.getPeer().getNode());
+            if (before != null && !before.getApi().isEmpty() && !configuration.isMember(node.getPeer())) {
+                node.setDuty(before.getDuty());
+            } else if (!configuration.isMember(node.getPeer()) && !node.getApi().isEmpty() && node.getHosts() > 0) {
+                node.setDuty(listed++ < count ? Duty.LISTED : Duty.STANDBY);
+            }
+        }
+    }
+
+    public void plan(Reconfiguration.Builder change, long nowNanos) {
+        List<NodeRecord> able = configuration.members().stream()
+                .filter(node -> !node.getApi().isEmpty())
+                .toList();
+        List<String> wanted = Spread.names(wanted(able, nowNanos));
+        usedNanos.keySet().removeIf(peer -> !configuration.isMember(peer));
+        for (NodeRecord node : able) {
+            Duty duty = wanted.contains(Configuration.name(node))
+                    ? Duty.LISTED
+                    : mayStandBy(node, wanted.size() >= count, nowNanos) ? Duty.STANDBY : Duty.UNLISTED;
+            if (duty != node.getDuty()) {
+                LOG.info("Setting the gateway duty of {} to {}", Configuration.name(node), duty);
+                change.addJoined(node.toBuilder().setDuty(duty));
+            }
+        }
+    }
+
+    /** Nodes with a port and no regions are there to be gateways, and are used alone once they are on three machines. */
+    private List<NodeRecord> wanted(List<NodeRecord> able, long nowNanos) {
+        List<NodeRecord> fit = able.stream().filter(Spread::isFit).toList();
+        List<NodeRecord> pinned =
+                fit.stream().filter(node -> node.getHosts() == 0).toList();
+        if (Spread.count(pinned, NodeRecord::getMachine) >= 3) {
+            return pinned;
+        }
+        count = headcount.review(count, listed(), fit, this::load, nowNanos);
+        return Spread.pick(
+                fit.isEmpty() ? able : fit,
+                count,
+                node -> Spread.Fitness.FIT,
+                Spread.LARGEST
+                        .thenComparing(NodeRecord::getDuty)
+                        .thenComparing(Spread.among(configuration.keepers()).reversed()));
+    }
+
+    private double load(NodeRecord node) {
+        Heartbeat beat = beatOf(node);
+        return Math.max(
+                beat.getVitals().getGateway().getBusy() / MOST_BUSY,
+                beat.getWrites().getPerSecond() / MOST_WRITES_PER_SECOND);
+    }
+
+    private boolean mayStandBy(NodeRecord node, boolean enoughOthers, long nowNanos) {
+        Heartbeat beat = beatOf(node);
+        if (node.getDuty() == Duty.STANDBY) {
+            usedNanos.remove(node.getPeer());
+            return true;
+        } else if (node.getDuty() == Duty.LISTED
+                || beat.getVitals().getGateway().getStreams() > 0
+                || beat.getWrites().getPerSecond() > 0) {
+            usedNanos.put(node.getPeer(), nowNanos);
+        }
+        return enoughOthers
+                && node.getHosts() > 0
+                && nowNanos - usedNanos.computeIfAbsent(node.getPeer(), peer -> nowNanos) > UNUSED_NANOS;
+    }
+
+    private Heartbeat beatOf(NodeRecord node) {
+        return roll.of(node).map(contact -> contact.beat()).orElse(Heartbeat.getDefaultInstance());
+    }
+
+    private List<NodeRecord> listed() {
+        return configuration.gateways().stream()
+                .filter(node -> node.getDuty() == Duty.LISTED)
+                .toList();
+    }
+}

@@ -1,0 +1,59 @@
+package io.starling.cluster.manager.roles;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.wire.NodeRecord;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * How many nodes should be gateways, or keep copies. Each of them costs every cut more messages, so their number follows
+ * the load and not the size of the cluster.
+ */
+final class Headcount {
+    private static final double SHRINK_BELOW = 0.25;
+    private static final int SMOOTHING_ROUNDS = 12;
+    /** New nodes take this long to get their share and compile their code. */
+    private static final long GROW_NANOS = SECONDS.toNanos(12);
+
+    private static final long SHRINK_NANOS = SECONDS.toNanos(30);
+    /** Gateways, ledger nodes and all else may each have this part of the large nodes. */
+    private static final int ROLES = 3;
+
+    private final int least;
+    private double load;
+    private long resizedNanos;
+
+    Headcount(int least, long nowNanos) {
+        this.least = least;
+        resizedNanos = nowNanos;
+    }
+
+    /**
+     * Returns the number that there should be now.
+     *
+     * @param loadOfNode is 1 for a node that has as much as it should take, with room for a burst and for a lost peer
+     */
+    int review(
+            int count,
+            List<NodeRecord> holders,
+            Collection<NodeRecord> able,
+            ToDoubleFunction<NodeRecord> loadOfNode,
+            long nowNanos) {
+        double[] loads = holders.stream().mapToDouble(loadOfNode).sorted().toArray();
+        load += ((loads.length == 0 ? 0 : loads[(loads.length - 1) / 2]) - load) / SMOOTHING_ROUNDS;
+        int next = Math.max(least, count);
+        if (load > 1 && nowNanos - resizedNanos > GROW_NANOS) {
+            NodeRecord smallest = holders.stream().max(Spread.LARGEST).orElse(NodeRecord.getDefaultInstance());
+            long asLarge = able.stream()
+                    .filter(node -> Spread.LARGEST.compare(node, smallest) <= 0)
+                    .count();
+            next = (int) Math.max(next, Math.min(asLarge / ROLES, (long) Math.ceil(next * Math.max(1.5, load))));
+        } else if (load < SHRINK_BELOW && nowNanos - resizedNanos > SHRINK_NANOS) {
+            next = Math.max(least, next - 1);
+        }
+        resizedNanos = next == Math.max(least, count) ? resizedNanos : nowNanos;
+        return next;
+    }
+}

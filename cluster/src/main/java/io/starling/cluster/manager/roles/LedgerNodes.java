@@ -1,0 +1,71 @@
+package io.starling.cluster.manager.roles;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/** Chooses the nodes that keep copies. */
+final class LedgerNodes {
+    /** Two in each of three zones. */
+    private static final int LEAST = 6;
+
+    private static final double MOST_BUSY = 0.5;
+    /** Of a node's memory for data, which its regions need too. */
+    private static final double MOST_FULL = 0.5;
+
+    private final Configuration configuration;
+    private final Roll roll;
+    private final Headcount headcount;
+    private Set<String> chosen;
+
+    LedgerNodes(Configuration configuration, Roll roll, long nowNanos) {
+        this.configuration = configuration;
+        this.roll = roll;
+        headcount = new Headcount(LEAST, nowNanos);
+        chosen = Set.copyOf(configuration.keepers());
+    }
+
+    /** Nodes that may do nothing else are there to keep copies, and are used alone once they are on three machines. */
+    List<NodeRecord> choose(Reconfiguration.Builder change, long nowNanos) {
+        List<NodeRecord> able = configuration.members().stream()
+                .filter(node -> node.getMayKeepCopies() && node.getDrain() != NodeRecord.Drain.FULL)
+                .toList();
+        List<NodeRecord> pinned = able.stream()
+                .filter(node -> node.getHosts() == 0 && node.getApi().isEmpty())
+                .toList();
+        if (Spread.count(pinned, NodeRecord::getMachine) >= 3) {
+            return pinned;
+        }
+        List<NodeRecord> holders = configuration.membersAmong(configuration.keepers());
+        int count = Math.min(
+                Shards.COUNT, headcount.review(configuration.ledgerNodes(), holders, able, this::load, nowNanos));
+        if (count != configuration.ledgerNodes()) {
+            change.setLedgerNodes(count);
+        }
+        List<NodeRecord> nodes = Spread.pick(
+                able,
+                count,
+                node -> Spread.Fitness.of(node, configuration.keepers()),
+                Comparator.<NodeRecord, Boolean>comparing(
+                                node -> node.getHosts() == 0 && !node.getApi().isEmpty())
+                        .thenComparing(Spread.LARGEST)
+                        .thenComparing(Configuration::isGateway)
+                        .thenComparing(Spread.among(chosen))
+                        .thenComparing(Spread.among(configuration.keepers())));
+        chosen = Set.copyOf(Spread.names(nodes));
+        return nodes;
+    }
+
+    private double load(NodeRecord node) {
+        return roll.of(node)
+                .map(contact -> Math.max(
+                        contact.beat().getLedger().getBusy() / MOST_BUSY,
+                        contact.memory().ledgerShare() / MOST_FULL))
+                .orElse(0.0);
+    }
+}

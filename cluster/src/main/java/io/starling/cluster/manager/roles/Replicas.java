@@ -1,0 +1,204 @@
+package io.starling.cluster.manager.roles;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.Format1End;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.ShardRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps three copies of each shard, spread over machines and zones and evenly over the ledger nodes.
+ *
+ * <p>A copy moves in three steps. The new one is listed, and catches up. The old one is then marked as leaving, and
+ * counts towards no commit. It is dropped once two of the others have stored all that it ever vouched for.
+ */
+public final class Replicas {
+    public static final int COPIES = 3;
+
+    /** Copying takes bandwidth from live writes, so only this many shards take a new copy at once. */
+    private static final int REPAIRS_AT_ONCE = 16;
+
+    private static final int MOVES_AT_ONCE = 8;
+
+    private final Configuration configuration;
+    private final Roll roll;
+    private final LedgerNodes ledgerNodes;
+    private final Feeders feeders;
+    private final Map<String, Integer> copiesByNode = new HashMap<>();
+    /** By shard, a step by which its present leavers had stopped counting. */
+    private final Map<Integer, Long> leftByStep = new HashMap<>();
+    /** The draining nodes whose copies no other node can take. */
+    private final Set<String> irreplaceable = new HashSet<>();
+    /** The shards that are taking a new copy. */
+    private int copying;
+
+    public Replicas(Configuration configuration, Roll roll, long nowNanos) {
+        this.configuration = configuration;
+        this.roll = roll;
+        ledgerNodes = new LedgerNodes(configuration, roll, nowNanos);
+        feeders = new Feeders(configuration, roll, nowNanos);
+    }
+
+    /** Whether all copies that the draining node still has are to stay on it. */
+    public boolean isIrreplaceable(String node) {
+        return irreplaceable.contains(node);
+    }
+
+    /** The members whose copies of the shard are up to date. */
+    public List<NodeRecord> upToDate(int shard) {
+        return configuration.membersAmong(configuration.shards().get(shard).getReplicasList()).stream()
+                .filter(node -> isUpToDate(node, shard))
+                .toList();
+    }
+
+    public void plan(Reconfiguration.Builder change, CutNews news, long nowNanos) {
+        List<NodeRecord> drained = configuration.members().stream()
+                .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL)
+                .toList();
+        irreplaceable.clear();
+        irreplaceable.addAll(Spread.names(drained));
+        List<NodeRecord> able = new ArrayList<>(drained);
+        able.addAll(ledgerNodes.choose(change, nowNanos));
+        countCopies();
+        List<Shard> next = new ArrayList<>();
+        for (int number = 0; number < Shards.COUNT; number++) {
+            Shard before = configuration.shards().get(number);
+            next.add(step(number, before, able, news));
+            count(before, -1);
+            count(next.get(number), 1);
+        }
+        feeders.order(next, copying == 0 && next.equals(configuration.shards()), nowNanos);
+        for (int number = 0; number < Shards.COUNT; number++) {
+            if (!next.get(number).equals(configuration.shards().get(number))) {
+                change.addShards(ShardRecord.newBuilder().setNumber(number).setShard(next.get(number)));
+            }
+        }
+        if (configuration.solo() && hasSecondCopies(news)) {
+            change.setSolo(false);
+        }
+        if (configuration.format1().getStep() != 0
+                && news.getStored() > configuration.format1().getStep()) {
+            change.setFormat1(Format1End.getDefaultInstance());
+        }
+    }
+
+    private Shard step(int number, Shard shard, List<NodeRecord> able, CutNews news) {
+        List<String> replicas = shard.getReplicasList();
+        shard.getLeavingList().forEach(irreplaceable::remove);
+        if (shard.getLeavingCount() > 0 && answering(shard).size() >= 2) {
+            if (news.getStored() < leftByStep.computeIfAbsent(number, key -> news.getStep())) {
+                return shard;
+            }
+            leftByStep.remove(number);
+            return shardOn(without(replicas, shard.getLeavingList()));
+        }
+        leftByStep.remove(number);
+        List<NodeRecord> wanted = wanted(shard, able);
+        List<String> missing = without(Spread.names(wanted), replicas);
+        List<String> surplus = without(replicas, Spread.names(wanted));
+        surplus.forEach(irreplaceable::remove);
+        if (replicas.isEmpty()) {
+            return shardOn(missing);
+        } else if (!missing.isEmpty() && mayAdd(number, shard, missing.get(0))) {
+            copying++;
+            return shardOn(replicas).toBuilder().addReplicas(missing.get(0)).build();
+        } else if (missing.isEmpty()
+                && replicas.size() > COPIES
+                && wanted.size() >= 2
+                && wanted.stream().allMatch(node -> isUpToDate(node, number))) {
+            return shardOn(replicas).toBuilder()
+                    .addAllLeaving(surplus.subList(0, replicas.size() - COPIES))
+                    .build();
+        }
+        return shard.getLeavingCount() > 0 ? shardOn(replicas) : shard;
+    }
+
+    /** The copy of a silent node waits for it, unless the shard cannot commit meanwhile. */
+    private List<NodeRecord> wanted(Shard shard, List<NodeRecord> able) {
+        List<String> replicas = shard.getReplicasList();
+        List<NodeRecord> answering = answering(shard);
+        List<String> holders = answering.size() < 2 ? Spread.names(answering) : replicas;
+        // A copy moves only to a node that would still have fewer than the one that it leaves.
+        Comparator<NodeRecord> lightest = Comparator.comparingDouble(node -> {
+            String name = Configuration.name(node);
+            return copiesByNode.getOrDefault(name, 0) - (replicas.contains(name) ? 1.5 : 0);
+        });
+        Comparator<NodeRecord> awaited =
+                Comparator.comparing(node -> Spread.isFit(node) || !holders.contains(Configuration.name(node)));
+        return Spread.pick(able, COPIES, node -> Spread.Fitness.of(node, holders), awaited.thenComparing(lightest));
+    }
+
+    private boolean mayAdd(int number, Shard shard, String node) {
+        int answering = answering(shard).size();
+        int limit = answering < 2 ? Shards.COUNT : answering < COPIES ? REPAIRS_AT_ONCE : MOVES_AT_ONCE;
+        // A leftover copy must be gone first, or its report might vouch for data that the node is about to delete.
+        return copying < limit
+                && (answering < COPIES || !isCopying(number, shard))
+                && roll.of(node)
+                        .filter(contact -> contact.beat().hasLedger()
+                                && contact.copy(number).isEmpty())
+                        .isPresent();
+    }
+
+    private boolean hasSecondCopies(CutNews news) {
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            if (upToDate(shard).size() < 2) {
+                return false;
+            }
+        }
+        return news.getStored() > 0;
+    }
+
+    private void countCopies() {
+        copiesByNode.clear();
+        copying = 0;
+        for (int number = 0; number < Shards.COUNT; number++) {
+            Shard shard = configuration.shards().get(number);
+            count(shard, 1);
+            copying += isCopying(number, shard) ? 1 : 0;
+        }
+    }
+
+    private void count(Shard shard, int sign) {
+        without(shard.getReplicasList(), shard.getLeavingList())
+                .forEach(node -> copiesByNode.merge(node, sign, Integer::sum));
+    }
+
+    /** A node that is too slow for its copies must not hold up the moves that would relieve it. */
+    private boolean isCopying(int number, Shard shard) {
+        return answering(shard).stream()
+                .anyMatch(node -> node.getHealth() == NodeRecord.Health.FIT && !isUpToDate(node, number));
+    }
+
+    /** The members whose copies count, unless they are silent. */
+    private List<NodeRecord> answering(Shard shard) {
+        return configuration.membersAmong(without(shard.getReplicasList(), shard.getLeavingList())).stream()
+                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
+                .toList();
+    }
+
+    private boolean isUpToDate(NodeRecord node, int shard) {
+        return node.getHealth() != NodeRecord.Health.SILENT
+                && roll.of(node).filter(contact -> contact.isUpToDate(shard)).isPresent();
+    }
+
+    private static Shard shardOn(List<String> replicas) {
+        return Shard.newBuilder().addAllReplicas(replicas).build();
+    }
+
+    private static List<String> without(List<String> nodes, Collection<String> others) {
+        return nodes.stream().filter(node -> !others.contains(node)).toList();
+    }
+}

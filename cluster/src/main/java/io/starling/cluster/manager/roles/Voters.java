@@ -1,0 +1,61 @@
+package io.starling.cluster.manager.roles;
+
+import io.starling.cluster.manager.roles.Spread.Fitness;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.NodeRecord;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Chooses the Raft group's voters, and who should lead it in place of a node that rests. */
+public final class Voters {
+    private static final int FEW = 3;
+    /** Five outlive the loss of two, and restart with one missing. */
+    private static final int MANY = 5;
+
+    private final Configuration configuration;
+    private final String self;
+
+    public Voters(Configuration configuration, String self) {
+        this.configuration = configuration;
+        this.self = self;
+    }
+
+    public Optional<String> successor(List<String> voters, List<String> lagging) {
+        NodeRecord own = configuration.member(self);
+        return configuration.membersAmong(voters).stream()
+                .filter(voter -> own != null && !Spread.isFit(own) && Spread.isFit(voter))
+                .map(Configuration::name)
+                .filter(voter -> !lagging.contains(voter))
+                .findFirst();
+    }
+
+    public List<String> wanted(List<String> voters) {
+        List<NodeRecord> able =
+                configuration.members().stream().filter(NodeRecord::getMayVote).toList();
+        // Any voter may come to lead, and a leader that shares its cores with other duties makes every cut late.
+        Comparator<NodeRecord> preference = Spread.LARGEST
+                .thenComparing(node -> Relays.isCentral(node, configuration))
+                .thenComparing(Spread.among(voters))
+                .thenComparing(Spread.among(List.of(self)));
+        List<NodeRecord> fit = able.stream()
+                .filter(node -> Fitness.of(node, voters) == Fitness.FIT)
+                .toList();
+        List<NodeRecord> picked = Spread.pick(fit, MANY, node -> Fitness.FIT, preference);
+        if (picked.size() < MANY
+                || (Spread.isLopsided(picked, NodeRecord::getMachine) && Spread.count(able, NodeRecord::getMachine) > 1)
+                || (Spread.isLopsided(picked, NodeRecord::getZone) && Spread.count(able, NodeRecord::getZone) > 2)) {
+            picked = Spread.pick(able, FEW, node -> Fitness.of(node, voters), preference);
+        }
+        Set<String> wanted = new TreeSet<>(Spread.names(picked));
+        // A lost voter that nobody can replace keeps its seat, for when it returns.
+        for (String voter : voters) {
+            if (wanted.size() < FEW && configuration.member(voter) == null) {
+                wanted.add(voter);
+            }
+        }
+        return List.copyOf(wanted);
+    }
+}

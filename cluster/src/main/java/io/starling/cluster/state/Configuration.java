@@ -1,0 +1,189 @@
+package io.starling.cluster.state;
+
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.Format1End;
+import io.starling.cluster.wire.Loss;
+import io.starling.cluster.wire.Losses;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.ShardRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Who the members are and what each is to do. The manager changes it, and the cutter only reads it. */
+public final class Configuration {
+    public static final String STARTING = "The cluster is starting.";
+
+    private final Map<String, NodeRecord> members = new TreeMap<>();
+    private final Map<Long, RegionRecord> regions = new TreeMap<>();
+
+    private List<Shard> shards = Collections.nCopies(Shards.COUNT, Shard.getDefaultInstance());
+    private Set<String> keepers = Set.of();
+    private List<NodeRecord> gateways = List.of();
+    private Losses losses = Losses.getDefaultInstance();
+    private Format1End format1 = Format1End.getDefaultInstance();
+    private long cluster;
+    private long version;
+    private long lastRegion;
+    private int ledgerNodes;
+    private boolean solo;
+    private String outage = STARTING;
+
+    /** Takes what {@link #whole} gave at that version. */
+    public static Configuration of(Reconfiguration whole, long version) {
+        var configuration = new Configuration();
+        configuration.apply(whole);
+        configuration.version = version;
+        return configuration;
+    }
+
+    public static String name(NodeRecord node) {
+        return node.getPeer().getNode();
+    }
+
+    /** Whether the node takes writes and queries itself. */
+    public static boolean isGateway(NodeRecord node) {
+        return !node.getApi().isEmpty() && node.getDuty() != NodeRecord.Duty.STANDBY;
+    }
+
+    /** The change that makes this configuration from nothing. */
+    public Reconfiguration whole() {
+        Reconfiguration.Builder all = Reconfiguration.newBuilder()
+                .setCluster(cluster)
+                .setSolo(solo)
+                .setOutage(outage)
+                .setLastRegion(lastRegion)
+                .setLedgerNodes(ledgerNodes)
+                .setLosses(losses)
+                .setFormat1(format1)
+                .addAllJoined(members.values())
+                .addAllRegions(regions.values());
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            all.addShards(ShardRecord.newBuilder().setNumber(shard).setShard(shards.get(shard)));
+        }
+        return all.build();
+    }
+
+    public void apply(Reconfiguration change) {
+        version++;
+        cluster = change.hasCluster() ? change.getCluster() : cluster;
+        solo = change.hasSolo() ? change.getSolo() : solo;
+        outage = change.hasOutage() ? change.getOutage() : outage;
+        lastRegion = change.hasLastRegion() ? change.getLastRegion() : lastRegion;
+        ledgerNodes = change.hasLedgerNodes() ? change.getLedgerNodes() : ledgerNodes;
+        losses = change.hasLosses() ? change.getLosses() : losses;
+        format1 = change.hasFormat1() ? change.getFormat1() : format1;
+        change.getDroppedRegionsList().forEach(regions::remove);
+        change.getRegionsList().forEach(region -> regions.put(region.getRegion().getId(), region));
+        if (change.getRemovedCount() + change.getJoinedCount() > 0) {
+            change.getRemovedList().forEach(members::remove);
+            change.getJoinedList().forEach(node -> members.put(name(node), node));
+            gateways =
+                    members.values().stream().filter(Configuration::isGateway).toList();
+        }
+        if (change.getShardsCount() > 0) {
+            List<Shard> next = new ArrayList<>(shards);
+            change.getShardsList().forEach(shard -> next.set(shard.getNumber(), shard.getShard()));
+            shards = List.copyOf(next);
+            keepers = new TreeSet<>();
+            shards.forEach(shard -> keepers.addAll(shard.getReplicasList()));
+        }
+    }
+
+    void setFormat1(Format1End end) {
+        format1 = end;
+    }
+
+    public Collection<NodeRecord> members() {
+        return Collections.unmodifiableCollection(members.values());
+    }
+
+    /** The members, and those that were lost lately. One that has come back is there twice. */
+    public List<NodeRecord> recentMembers() {
+        return Stream.concat(members.values().stream(), losses().stream().map(Loss::getNode))
+                .toList();
+    }
+
+    public @Nullable NodeRecord member(String name) {
+        return members.get(name);
+    }
+
+    /** Whether this very process is a member. */
+    public boolean isMember(String name, long incarnation) {
+        NodeRecord member = members.get(name);
+        return member != null && member.getPeer().getIncarnation() == incarnation;
+    }
+
+    public boolean isMember(Peer peer) {
+        return isMember(peer.getNode(), peer.getIncarnation());
+    }
+
+    public List<NodeRecord> membersAmong(Collection<String> names) {
+        return names.stream().map(members::get).filter(Objects::nonNull).toList();
+    }
+
+    public List<NodeRecord> gateways() {
+        return gateways;
+    }
+
+    /** By number. It stays the same list for as long as none changes. */
+    public List<Shard> shards() {
+        return shards;
+    }
+
+    /** The nodes that should keep a copy of some shard. */
+    public Set<String> keepers() {
+        return Collections.unmodifiableSet(keepers);
+    }
+
+    public Collection<RegionRecord> regions() {
+        return Collections.unmodifiableCollection(regions.values());
+    }
+
+    public List<Loss> losses() {
+        return losses.getLossesList();
+    }
+
+    /** Its step is 0 unless the shards have yet to leave format 1. */
+    public Format1End format1() {
+        return format1;
+    }
+
+    /** 0 until the cluster is founded. */
+    public long cluster() {
+        return cluster;
+    }
+
+    /** Rises with every change. */
+    public long version() {
+        return version;
+    }
+
+    public long lastRegion() {
+        return lastRegion;
+    }
+
+    public int ledgerNodes() {
+        return ledgerNodes;
+    }
+
+    public boolean solo() {
+        return solo;
+    }
+
+    public String outage() {
+        return outage;
+    }
+}

@@ -1,0 +1,69 @@
+package io.starling.cluster.writes;
+
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Turn;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+
+/**
+ * Converts between snapshots and times on this node's clock, so that no promise rests on clocks agreeing. A snapshot was
+ * made after the beat that it echoes was sent, and before it was heard of.
+ */
+final class Coverage {
+    private static final int MOST_KEPT = 500;
+
+    private final ArrayDeque<Moment> heard = new ArrayDeque<>();
+    private final ArrayDeque<Moment> asked = new ArrayDeque<>();
+    private final Cut.Builder cut = Cut.newBuilder();
+
+    private record Moment(long snapshot, long nanos) {}
+
+    /** Returns the cut with the newest barrier and coverage that are known. */
+    Cut onTurn(Turn turn, long nowNanos) {
+        add(heard, new Moment(turn.getSnapshot(), nowNanos));
+        if (turn.hasAskedNanos() && (cut.getFloor() == 0 || turn.getAskedNanos() - cut.getAskedNanos() > 0)) {
+            add(asked, new Moment(turn.getSnapshot(), turn.getAskedNanos()));
+            cut.setFloor(turn.getPrevious())
+                    .setAskedNanos(turn.getAskedNanos())
+                    .setMajorityAgeNanos(turn.getMajorityAgeNanos());
+        }
+        while (!asked.isEmpty() && asked.getFirst().snapshot <= turn.getSettled()) {
+            cut.setCoveredNanos(asked.removeFirst().nanos);
+        }
+        return cut.setSnapshot(turn.getSnapshot())
+                .setShedding(turn.getRefusing())
+                .build();
+    }
+
+    /** The newest snapshot that has been heard of, or 0. */
+    long newest() {
+        return cut.getSnapshot();
+    }
+
+    /** A snapshot that was made before this time, or 0. */
+    long madeBefore(long nanos) {
+        for (Iterator<Moment> older = heard.descendingIterator(); older.hasNext(); ) {
+            Moment moment = older.next();
+            if (moment.nanos - nanos <= 0) {
+                return moment.snapshot;
+            }
+        }
+        return 0;
+    }
+
+    /** A time by which this snapshot had been made. It must be no later than the newest. */
+    long madeBy(long snapshot) {
+        return heard.stream()
+                .filter(moment -> moment.snapshot >= snapshot)
+                .findFirst()
+                .orElseThrow()
+                .nanos;
+    }
+
+    private static void add(ArrayDeque<Moment> moments, Moment moment) {
+        moments.addLast(moment);
+        if (moments.size() > MOST_KEPT) {
+            moments.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.starling.cluster.writes;
+
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.GetReply;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Lease;
+import io.starling.cluster.env.ReadBarrier;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.WritePort;
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.LedgerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a gateway's lookups and exports. */
+final class LedgerReads {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final Env env;
+    private final Keepers keepers;
+    private final Lease lease;
+    private final ReadBarrier barrier;
+    private final Lookups lookups;
+    private final List<Exporter> exporters = new ArrayList<>();
+
+    private long snapshot;
+    private boolean ticking;
+
+    LedgerReads(Env env, Keepers keepers, Lease lease) {
+        this.env = env;
+        this.keepers = keepers;
+        this.lease = lease;
+        barrier = new ReadBarrier(env);
+        lookups = new Lookups(env, keepers, barrier);
+    }
+
+    /** Any thread may call it. */
+    void get(String id, Reply<GetReply> reply) {
+        env.execute(() -> {
+            lease.refusal(env.nanos()).ifPresentOrElse(reply::unavailable, () -> lookups.add(id, reply));
+            keepTicking();
+        });
+    }
+
+    /** Any thread may call it, and use the result. */
+    WritePort.Export export() {
+        return new WritePort.Export() {
+            private @Nullable Exporter exporter;
+
+            @Override
+            public void next(Reply<ExportPart> reply) {
+                env.execute(() -> started().next(reply));
+            }
+
+            @Override
+            public void close() {
+                env.execute(() -> started().fail("The export was closed."));
+            }
+
+            private Exporter started() {
+                if (exporter == null) {
+                    exporter = new Exporter(env, keepers, barrier);
+                    exporters.add(exporter);
+                    keepTicking();
+                }
+                return exporter;
+            }
+        };
+    }
+
+    void onCut(Cut cut) {
+        snapshot = cut.getSnapshot();
+        barrier.onCut(cut);
+        lookups.advance();
+    }
+
+    void onMessage(Address from, LedgerMessage message) {
+        if (message.hasLookupResult()) {
+            lookups.onResult(message.getLookupResult());
+        } else if (message.hasExportResult()) {
+            exporters.forEach(each -> each.onResult(from.node(), message.getExportResult()));
+        }
+    }
+
+    private void keepTicking() {
+        if (!ticking) {
+            ticking = true;
+            env.schedule(TICK_NANOS, this::tick);
+        }
+    }
+
+    private void tick() {
+        ticking = false;
+        lease.refusal(env.nanos()).ifPresent(reason -> {
+            lookups.fail(Long.MAX_VALUE, reason);
+            exporters.forEach(exporter -> exporter.fail(reason));
+        });
+        lookups.expire(env.nanos());
+        lookups.advance();
+        exporters.removeIf(Exporter::isOver);
+        exporters.forEach(exporter -> exporter.advance(snapshot));
+        if (!lookups.isIdle() || !exporters.isEmpty()) {
+            keepTicking();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.starling.cluster.writes;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.Masks;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.BatchOutcome;
+import io.starling.cluster.wire.RowResult;
+import io.starling.cluster.wire.ShardExceptions;
+import io.starling.cluster.wire.WriteBatch;
+import io.starling.cluster.wire.WriterRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A batch that has been sent, and waits for each shard's outcomes from any one of its copies. */
+final class OpenBatch {
+    final WriterRecord writer;
+    final long number;
+    final List<PackedRequest> requests;
+
+    long sentNanos;
+    int sends;
+
+    private final ByteString[] entries = new ByteString[Shards.COUNT];
+    private final List<ShardExceptions> exceptions = new ArrayList<>(0);
+    private long unanswered;
+
+    OpenBatch(WriterRecord writer, long number, List<PackedRequest> requests, int bytes) {
+        this.writer = writer;
+        this.number = number;
+        this.requests = requests;
+        byte[] rows = new byte[bytes];
+        int end = 0;
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            int start = end;
+            for (PackedRequest request : requests) {
+                end = request.copyTo(shard, rows, end);
+            }
+            entries[shard] = UnsafeByteOperations.unsafeWrap(rows, start, end - start);
+            unanswered |= end > start ? Masks.of(shard) : 0;
+        }
+    }
+
+    /** What the node that keeps these shards gets. */
+    WriteBatch part(long shards) {
+        var part = WriteBatch.newBuilder()
+                .setWriter(writer.getId())
+                .setOpened(writer.getOpened())
+                .setGateway(writer.getNode())
+                .setNumber(number)
+                .setShards(shards);
+        Masks.forEach(shards, shard -> part.addEntries(entries[shard]));
+        return part.build();
+    }
+
+    /** Returns whether that was the last word needed, and the requests have had their replies. */
+    boolean onOutcome(BatchOutcome outcome) {
+        for (ShardExceptions ofShard : outcome.getExceptionsList()) {
+            if (Shards.isValid(ofShard.getShard()) && Masks.has(unanswered, ofShard.getShard())) {
+                exceptions.add(ofShard);
+            }
+        }
+        unanswered &= ~outcome.getShards();
+        if (unanswered != 0) {
+            return false;
+        }
+        requests.forEach(request -> request.applied(outcome.getSnapshot()));
+        exceptions.forEach(this::except);
+        requests.forEach(request -> request.reply(outcome.getSnapshot()));
+        return true;
+    }
+
+    void failAsUnknown(String why) {
+        requests.forEach(request -> request.fail(Outcome.UNKNOWN, why));
+    }
+
+    /** The results count rows through all requests, in rising order. */
+    private void except(ShardExceptions ofShard) {
+        int shard = ofShard.getShard();
+        int first = 0;
+        int next = 0;
+        for (PackedRequest request : requests) {
+            int end = first + request.rows(shard);
+            for (; next < ofShard.getRowsCount() && ofShard.getRows(next).getRow() < end; next++) {
+                RowResult result = ofShard.getRows(next);
+                if (result.getRow() >= first) {
+                    request.except(shard, result.getRow() - first, result);
+                }
+            }
+            first = end;
+        }
+    }
+}

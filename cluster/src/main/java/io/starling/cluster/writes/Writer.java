@@ -1,0 +1,186 @@
+package io.starling.cluster.writes;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.wire.BatchOutcome;
+import io.starling.cluster.wire.Beat;
+import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.WriteBatches;
+import io.starling.cluster.wire.WriterRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This gateway's own log. It numbers its batches and sends each to every copy, and the cuts say how many are committed.
+ * A batch never changes, so it may be sent any number of times.
+ */
+final class Writer {
+    private static final int MOST_UNCOMMITTED = 64;
+    private static final long RESEND_NANOS = MILLISECONDS.toNanos(120);
+    private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
+
+    private final Env env;
+    private final Keepers keepers;
+    private final Coverage coverage;
+    private final ArrayDeque<PackedRequest> waiting = new ArrayDeque<>();
+    private final ArrayDeque<OpenBatch> open = new ArrayDeque<>();
+
+    /** Null while it waits for the cutter to open a log. */
+    private @Nullable WriterRecord log;
+
+    private long ended;
+    private long sent;
+    /** Results have been called fresh without waiting for what reached this machine before this time. */
+    private long floorNanos;
+
+    Writer(Env env, Keepers keepers, Coverage coverage) {
+        this.env = env;
+        this.keepers = keepers;
+        this.coverage = coverage;
+    }
+
+    boolean isIdle() {
+        return waiting.isEmpty() && open.isEmpty();
+    }
+
+    /** Whether it needs a cut, to commit a batch or to open a log. */
+    boolean wantsCut() {
+        return log == null || sent > log.getLength();
+    }
+
+    void add(PackedRequest request) {
+        waiting.addLast(request);
+    }
+
+    /** Takes the cutter's newest word on this gateway's log. */
+    void onRecord(WriterRecord record) {
+        if (record.getId() == ended || record.getId() == 0) {
+            return;
+        }
+        if (log == null || log.getId() != record.getId()) {
+            sent = 0;
+            floorNanos = coverage.madeBy(record.getFloor());
+        }
+        log = record;
+        if (record.getSealed()) {
+            takeBackVoid();
+            end();
+        }
+    }
+
+    void onOutcome(BatchOutcome outcome) {
+        for (Iterator<OpenBatch> all = open.iterator(); all.hasNext(); ) {
+            OpenBatch batch = all.next();
+            if (batch.number == outcome.getNumber() && batch.writer.getId() == outcome.getWriter()) {
+                if (batch.onOutcome(outcome)) {
+                    all.remove();
+                }
+                return;
+            }
+        }
+    }
+
+    /** Sends what waits, as far as it may. */
+    void send() {
+        WriterRecord own = log;
+        while (own != null && !waiting.isEmpty() && sent - own.getLength() < MOST_UNCOMMITTED) {
+            List<PackedRequest> requests = new ArrayList<>();
+            int bytes = 0;
+            while (!waiting.isEmpty() && bytes < Mail.ENOUGH_BYTES) {
+                PackedRequest request = waiting.removeFirst();
+                if (request.isLive() && request.arrival.earliestNanos() - floorNanos < 0) {
+                    request.fail(
+                            Outcome.REFUSED, "The writes waited while this node was out of touch. Send them again.");
+                } else {
+                    requests.add(request);
+                    bytes += request.bytes();
+                }
+            }
+            if (!requests.isEmpty()) {
+                open.addLast(new OpenBatch(own, ++sent, requests, bytes));
+                post(open.getLast());
+            }
+        }
+    }
+
+    /** A connection may have broken, or the copies may have moved. It waits twice as long each time, but for a move. */
+    void resend(boolean moved) {
+        long now = env.nanos();
+        for (OpenBatch batch : open) {
+            if (isUncommitted(batch) && (moved || now - batch.sentNanos > RESEND_NANOS << (batch.sends - 1))) {
+                batch.sends -= moved ? 1 : 0;
+                post(batch);
+            }
+        }
+    }
+
+    /** Takes a time before which every live write that reached the machine has been added, or refused. */
+    void describe(Beat.Builder beat, long handedNanos) {
+        long packedNanos = handedNanos;
+        for (PackedRequest request : waiting) {
+            if (request.isLive() && request.arrival.earliestNanos() - packedNanos < 0) {
+                packedNanos = request.arrival.earliestNanos();
+            }
+        }
+        beat.setWriter(log == null ? 0 : log.getId())
+                .setEnded(ended)
+                .setSent(sent)
+                .setPacked(coverage.madeBefore(packedNanos));
+    }
+
+    void expire() {
+        fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
+    }
+
+    /** Gives up on the requests that are at least this old. */
+    void fail(long ageNanos, String why) {
+        long now = env.nanos();
+        while (!open.isEmpty() && now - open.getFirst().requests.get(0).admittedNanos >= ageNanos) {
+            OpenBatch batch = open.removeFirst();
+            if (isUncommitted(batch)) {
+                end(); // Nobody would send it again, and no later batch can be committed without it.
+            }
+            batch.failAsUnknown(why);
+        }
+        while (!waiting.isEmpty() && now - waiting.getFirst().admittedNanos >= ageNanos) {
+            waiting.removeFirst().fail(Outcome.REFUSED, why);
+        }
+    }
+
+    private boolean isUncommitted(OpenBatch batch) {
+        return log != null && batch.writer.getId() == log.getId() && batch.number > log.getLength();
+    }
+
+    /** What a sealed log did not commit never applies, so it can go into the next one. */
+    private void takeBackVoid() {
+        while (!open.isEmpty() && isUncommitted(open.getLast())) {
+            List<PackedRequest> requests = open.removeLast().requests;
+            for (int i = requests.size() - 1; i >= 0; i--) {
+                waiting.addFirst(requests.get(i));
+            }
+        }
+    }
+
+    private void end() {
+        ended = log == null ? ended : log.getId();
+        log = null;
+    }
+
+    private void post(OpenBatch batch) {
+        batch.sentNanos = env.nanos();
+        batch.sends++;
+        keepers.shardsByNode()
+                .forEach((node, shards) -> Mail.toLedger(
+                        env,
+                        node,
+                        LedgerMessage.newBuilder()
+                                .setBatches(WriteBatches.newBuilder().addBatches(batch.part(shards)))));
+    }
+}

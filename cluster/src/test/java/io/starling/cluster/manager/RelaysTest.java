@@ -1,0 +1,58 @@
+package io.starling.cluster.manager;
+
+import static io.starling.cluster.manager.TestCluster.loadedNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.World;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class RelaysTest {
+    private static final int NODES = 110;
+
+    @Test
+    void manyHostsAreReachedThroughAFewRelaysThatMayFail() {
+        var cluster = new TestCluster(NODES, node -> "machine" + node / 2, node -> "");
+        cluster.place(3000, 10);
+        cluster.await(s -> loadedNodes(s) >= NODES - 9);
+        Set<String> relays = new TreeSet<>();
+        Map<String, Integer> heard = new TreeMap<>();
+        Map<String, Integer> sent = new TreeMap<>();
+        Set<Long> cuts = new TreeSet<>();
+        cluster.world.runFor(World.millis(3_000));
+        cluster.world.network().tap((from, to, message) -> {
+            if (to.slot() == Address.RELAY && message.hasBundle()) {
+                relays.add(to.node());
+            } else if (from.slot() == Address.RELAY && to.slot() >= Address.FIRST_HOST) {
+                heard.merge(to.node(), 1, Integer::sum);
+            } else if (message.hasCut()) {
+                cuts.add(message.getCut().getSnapshot());
+            }
+            if (from.slot() == Address.LEDGER && (message.hasBundle() || message.hasFeed())) {
+                sent.merge(from.node(), 1, Integer::sum);
+            }
+            return message;
+        });
+        cluster.world.runFor(World.millis(2_000));
+        assertThat(heard.values())
+                .as("messages to each host, from six ledger nodes")
+                .hasSizeGreaterThan(NODES * 3 / 4)
+                .allMatch(messages -> messages < 2 * cuts.size());
+        assertThat(sent.values()).hasSize(6).allMatch(messages -> messages < NODES / 3 * cuts.size());
+        assertThat(cluster.seqsNear(10)).hasSize(3000).containsOnly(1L);
+
+        String relay = relays.iterator().next();
+        cluster.world.node(relay).crash();
+        cluster.world.runFor(World.millis(1_500));
+        assertThat(cluster.place(3000, 10)).containsOnly(Outcome.APPLIED);
+        assertThat(cluster.seqsNear(10)).hasSize(3000).containsOnly(2L);
+        assertThat(cluster.await(s -> true).getNodesList())
+                .allMatch(
+                        node -> node.getName().equals(relay) || node.getHosts(0).getBehindMs() == 0);
+    }
+}

@@ -1,0 +1,208 @@
+package io.starling.cluster.manager;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.RegionStatus;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.Node;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Whole nodes in a simulated world, seen through their admin ports. The first three are seeds and gateways. */
+final class TestCluster {
+    final World world = new World(7);
+
+    private final Map<String, Node> nodes = new TreeMap<>();
+    private final IntFunction<String> machineOf;
+    private final IntFunction<String> zoneOf;
+    private final List<String> seeds;
+    private final int publicNodes;
+    private long seq;
+    String lastRefusal = "";
+
+    TestCluster(int size, IntFunction<String> machineOf, IntFunction<String> zoneOf) {
+        this(size, machineOf, zoneOf, 3);
+    }
+
+    TestCluster(int size, IntFunction<String> machineOf, IntFunction<String> zoneOf, int publicNodes) {
+        this.publicNodes = publicNodes;
+        this.machineOf = machineOf;
+        this.zoneOf = zoneOf;
+        seeds = IntStream.range(0, Math.min(3, size))
+                .mapToObj(TestCluster::name)
+                .toList();
+        IntStream.range(0, size).forEach(this::start);
+        await(status -> status.getNodesCount() == size && status.getProblemsCount() == 0);
+    }
+
+    TestCluster(int size) {
+        this(size, TestCluster::name, node -> "");
+    }
+
+    static String name(int node) {
+        return "n" + node;
+    }
+
+    static List<String> ledgerNodes(ClusterStatus status) {
+        return status.getShardsList().stream()
+                .flatMap(shard -> shard.getReplicasList().stream())
+                .distinct()
+                .toList();
+    }
+
+    static long loadedNodes(ClusterStatus status) {
+        return status.getRegionsList().stream()
+                .filter(region -> region.getPhase().equals("serving") && region.getObjects() > 0)
+                .map(RegionStatus::getOwner)
+                .distinct()
+                .count();
+    }
+
+    void start(int node) {
+        start(node, 1);
+    }
+
+    void start(int node, int hosts) {
+        var settings = new NodeSettings(
+                name(node),
+                seeds,
+                node < publicNodes ? "api" + node : "",
+                machineOf.apply(node),
+                zoneOf.apply(node),
+                hosts,
+                EnumSet.allOf(NodeSettings.Role.class));
+        nodes.put(name(node), Node.start(settings, world.node(name(node)).boot()));
+    }
+
+    /** Places objects along a diagonal, through node 0, and returns the outcomes. */
+    List<Outcome> place(int objects, double westLon) {
+        return place(name(0), objects, westLon);
+    }
+
+    List<Outcome> place(String gateway, int objects, double westLon) {
+        var request = WriteRequest.newBuilder();
+        seq++;
+        for (int i = 0; i < objects; i++) {
+            request.addWrites(Write.newBuilder()
+                    .setId("o" + i)
+                    .setSeq(seq)
+                    .setLon(westLon + i * 1e-4)
+                    .setLat(50 + i % 37 * 1e-4));
+        }
+        List<WriteReply> replies = new ArrayList<>();
+        nodes.get(gateway).ports().orElseThrow().writes().write(request.build(), replies::add);
+        world.runUntil(() -> !replies.isEmpty(), World.millis(10_000));
+        return replies.get(0).getOutcomesList();
+    }
+
+    /** Returns the seq of each object within 1,000 km of the diagonal's start, asked through node 0. */
+    List<Long> seqsNear(double lon) {
+        Query query = Query.newBuilder()
+                .setCircle(Circle.newBuilder().setLon(lon).setLat(50).setMeters(1e6))
+                .build();
+        List<Answer> answers = new ArrayList<>();
+        nodes.get(name(0)).ports().orElseThrow().queries().query(query, new Reply<>() {
+            @Override
+            public void done(Answers parts) {
+                answers.add(parts.decoded());
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                throw new AssertionError(reason);
+            }
+        });
+        world.runUntil(() -> !answers.isEmpty(), World.millis(10_000));
+        List<Long> seqs = new ArrayList<>();
+        answers.get(0).getMembersList().forEach(member -> seqs.add(member.getSeq()));
+        return seqs;
+    }
+
+    /** Opens a stream with no queries, whose frames nobody reads. */
+    void subscribe(int node) {
+        nodes.get(name(node)).ports().orElseThrow().queries().open(new QueryPort.Subscriber() {
+            @Override
+            public void frame(ByteString frame) {}
+
+            @Override
+            public long backlogBytes() {
+                return 0;
+            }
+
+            @Override
+            public void ended(String reason) {}
+        });
+    }
+
+    Optional<String> refusal(String node) {
+        return nodes.get(node).ports().orElseThrow().queries().unready();
+    }
+
+    void drain(int node) {
+        ask(name(0), DrainRequest.newBuilder().setNode(name(node)).build());
+    }
+
+    /** Says goodbye, as a node does on SIGTERM. */
+    void announceStop(int node) {
+        ask(
+                name(node),
+                DrainRequest.newBuilder().setNode(name(node)).setBrief(true).build());
+    }
+
+    Optional<ClusterStatus> status(int node) {
+        return ask(name(node), DrainRequest.getDefaultInstance());
+    }
+
+    /** Runs until node 0 gives a status that passes the test, for a minute at most. */
+    ClusterStatus await(Predicate<ClusterStatus> test) {
+        Optional<ClusterStatus> status = Optional.empty();
+        for (long end = world.nanos() + World.millis(60_000); world.nanos() < end; world.runFor(World.millis(200))) {
+            status = status(0);
+            if (status.filter(test).isPresent()) {
+                return status.get();
+            }
+        }
+        throw new AssertionError("The cluster never got there: " + status);
+    }
+
+    private Optional<ClusterStatus> ask(String node, DrainRequest request) {
+        List<Optional<ClusterStatus>> answers = new ArrayList<>();
+        nodes.get(node).admin().drain(request, collectInto(answers));
+        world.runUntil(() -> !answers.isEmpty(), World.millis(10_000));
+        return answers.get(0);
+    }
+
+    private Reply<ClusterStatus> collectInto(List<Optional<ClusterStatus>> answers) {
+        return new Reply<>() {
+            @Override
+            public void done(ClusterStatus status) {
+                answers.add(Optional.of(status));
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                lastRefusal = reason;
+                answers.add(Optional.empty());
+            }
+        };
+    }
+}
