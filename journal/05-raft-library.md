@@ -1,5 +1,7 @@
 # MicroRaft, on the sequencer's own thread
 
+MicroRaft has since been [replaced](110-a-raft-of-our-own.md).
+
 ## The problem
 
 Every snapshot is one Raft entry, so the library sets the floor of each ack and the pause after a leader dies. The
