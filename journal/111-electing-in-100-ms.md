@@ -35,6 +35,8 @@ takes 200 ms to notice. After a restart while one of five voters is away, the ne
 - The timeout first fell to twice the longest silence. Over links of 150 to 300 ms it ratcheted down to a lucky second, and 8 of 300 seeds
   lost their leader or stalled for a second. The margin is now four times what exceeds 50 ms.
 - It first doubled at every new term. A voter that had just returned then refused the next election for 150 ms, and 2 of 5,000 runs took over 200.
+- It first fell only at the end of a window of four timeouts, and one long silence spoilt the window. In a seed of the whole simulation, a loss
+  2.5 s after a run of partitions then took 1.2 s to notice. One calm second now ends any backing off.
 - A timer first counted as late from 25 ms. A leader that was stopped for 54 ms in every 60 was only 20 ms late, and stayed.
 - On real processes a killed leader cost 50 ms more than a paused one. That was the process's first log line, about the refused connection.
   A node has written one long before.

@@ -4,17 +4,21 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How long a leader may be silent. Each election doubles it, so that a slow group settles and a new leader has time
- * for its first steps. It then falls back as far as the leader's silences allow.
+ * for its first steps. It then falls back as far as the leader's silences allow, and all the way after a calm second.
  */
 final class ElectionTimeout {
     private static final long LEAST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MOST_NANOS = 64 * LEAST_NANOS;
-    private static final long LEAST_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long ORDINARY_SILENCE_NANOS = LEAST_NANOS / 2;
+    private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private long nanos = LEAST_NANOS;
     private long heardNanos;
+    private long calmSinceNanos;
     private long windowStartNanos;
-    private long longestSilenceNanos;
+
+    /** The most by which a silence in this window was longer than an ordinary one. */
+    private long excessNanos;
 
     long nanos() {
         return nanos;
@@ -31,24 +35,27 @@ final class ElectionTimeout {
 
     /** The time that it took to find a leader is not that leader's silence. */
     void onNewLeader(long nowNanos) {
+        heardNanos = nowNanos;
+        calmSinceNanos = nowNanos;
         startWindow(nowNanos);
     }
 
     void onHeard(long nowNanos) {
-        longestSilenceNanos = Math.max(longestSilenceNanos, silenceNanos(nowNanos));
+        if (silenceNanos(nowNanos) > ORDINARY_SILENCE_NANOS) {
+            excessNanos = Math.max(excessNanos, silenceNanos(nowNanos) - ORDINARY_SILENCE_NANOS);
+            calmSinceNanos = nowNanos;
+        }
         heardNanos = nowNanos;
-        long windowNanos = Math.max(LEAST_WINDOW_NANOS, Math.min(4 * nanos, 20 * longestSilenceNanos));
-        if (nowNanos - windowStartNanos >= windowNanos) {
-            // Half of the least timeout is an ordinary silence. What exceeds it varies, and gets a wide margin.
-            long excessNanos = Math.max(0, longestSilenceNanos - LEAST_NANOS / 2);
-            nanos = Math.min(nanos, LEAST_NANOS + 4 * excessNanos);
+        if (nowNanos - calmSinceNanos >= CALM_NANOS) {
+            nanos = LEAST_NANOS;
+        } else if (nowNanos - windowStartNanos >= Math.max(CALM_NANOS, 4 * nanos)) {
+            nanos = Math.min(nanos, LEAST_NANOS + 4 * excessNanos); // The excess varies, so it gets a wide margin.
             startWindow(nowNanos);
         }
     }
 
     private void startWindow(long nowNanos) {
-        heardNanos = nowNanos;
         windowStartNanos = nowNanos;
-        longestSilenceNanos = 0;
+        excessNanos = 0;
     }
 }

@@ -226,6 +226,27 @@ class FailoverTest {
         assertThat(group.longestGapMillis()).isLessThan(200);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSecondAfterAStormOfElectionsALossIsCheapAgain(long seed) {
+        Group group = steady(seed);
+        for (int round = 0; round < 4; round++) {
+            group.replicas.get(group.leader().orElseThrow()).consensus.handOver(round % 2 == 0 ? "b" : "a");
+            group.world.runFor(millis(100));
+        }
+        group.world.node("a").pause();
+        group.world.runFor(millis(1_000));
+        assertThat(group.elections).as("they bear that pause now").isEqualTo(5);
+        group.mend();
+        group.world.runFor(millis(1_100));
+        group.longestGapMillis();
+
+        group.world.node("a").crash();
+        group.world.runFor(millis(1_000));
+
+        assertThat(group.longestGapMillis()).isLessThan(200);
+    }
+
     @Test
     void theLeadDoesNotGoRoundWhenLeadingItselfMakesANodeLate() {
         Group group = steady(0);
