@@ -40,8 +40,8 @@ final class Ambush {
     }
 
     /** Takes a whole cluster, and leaves it harmed. */
-    void run() {
-        Kind first = random.nextInt(3) == 0 ? Kind.VOTERS : anyKind();
+    void run(@Nullable Kind aim) {
+        Kind first = aim != null ? aim : random.nextInt(3) == 0 ? Kind.VOTERS : anyKind();
         strikesLeft = random.nextBoolean() ? 2 : random.nextInt(1, 5);
         await(first);
         moments.listen(this::onMoment);

@@ -62,7 +62,7 @@ final class Moments implements Network.Tap, Wire.States {
         Seen before = seen.get(thing);
         if (before == null || version > before.version) {
             seen.put(thing, new Seen(version, state));
-            if (before == null || !before.state.equals(state)) {
+            if (before == null ? kind == Kind.REGIONS : !before.state.equals(state)) {
                 listener.accept(new Moment(kind, sender, nodes));
             }
         }

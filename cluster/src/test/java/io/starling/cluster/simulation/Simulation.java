@@ -32,6 +32,7 @@ final class Simulation {
     private static final long RECOVERY_NANOS = millis(20_000);
 
     private final long seed;
+    private final Moment.@Nullable Kind aim;
     private final World world;
     private final SplittableRandom random;
     private final Cluster cluster;
@@ -50,8 +51,18 @@ final class Simulation {
         this(seed, (from, to, message) -> message);
     }
 
+    /** A cluster of five or seven, whose every bout is an ambush that starts at this kind of moment. */
+    Simulation(long seed, Moment.Kind aim) {
+        this(seed, (from, to, message) -> message, aim);
+    }
+
     /** The tap may plant a bug, by rewriting messages. */
     Simulation(long seed, Network.Tap tap) {
+        this(seed, tap, null);
+    }
+
+    private Simulation(long seed, Network.Tap tap, Moment.@Nullable Kind aim) {
+        this.aim = aim;
         this.seed = seed;
         world = new World(seed);
         random = world.random().split();
@@ -62,8 +73,8 @@ final class Simulation {
         moments = new Moments(world);
         world.network()
                 .tap((from, to, message) -> tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message))));
-        cluster = new Cluster(
-                world, random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size())));
+        int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
+        cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2));
         inputs = new Inputs(world.random().split());
         history = new History(world, inputs.ids);
         StarlingClient library = random.nextBoolean()
@@ -172,12 +183,12 @@ final class Simulation {
     /** Starts from a whole cluster, and ends with one. */
     private void bout() {
         faults.onWhole();
-        int style = random.nextInt(72);
+        int style = aim == null ? random.nextInt(72) : 48;
         if (style == 0) {
             note("calm");
             world.runFor(millis(6_000)); // Regions merge only after seconds without change.
         } else if (style >= 48) {
-            new Ambush(cluster, moments, faults, this::note).run();
+            new Ambush(cluster, moments, faults, this::note).run(aim);
         } else if (style > 1 && style < 10 && cluster.names().size() >= 3) {
             faults.cutOffMinority(victim());
             world.runFor(millis(random.nextInt(1_100, 1_800)));

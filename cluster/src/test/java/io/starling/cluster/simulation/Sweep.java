@@ -1,10 +1,11 @@
 package io.starling.cluster.simulation;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
-/** Runs seeds on all cores, and exits 1 if any fails. It takes the first seed, the count, and maybe a planted bug. */
+/** Runs seeds on all cores, and exits 1 if any fails. It takes the first seed, the count, and maybe a bug or an aim. */
 public final class Sweep {
     private final LongAdder millis = new LongAdder();
     private final LongAdder writes = new LongAdder();
@@ -29,13 +30,7 @@ public final class Sweep {
                             System.out.println(index + " seeds begun");
                         }
                         long seed = first + index;
-                        sweep.run(
-                                args.length > 2
-                                        ? new Simulation(
-                                                seed,
-                                                PlantedBug.valueOf(args[2]).newTap())
-                                        : new Simulation(seed),
-                                count == 1);
+                        sweep.run(args.length > 2 ? special(seed, args[2]) : new Simulation(seed), count == 1);
                     }
                 });
         System.out.printf(
@@ -50,6 +45,12 @@ public final class Sweep {
                 sweep.writes.sum(),
                 sweep.answers.sum());
         System.exit(sweep.failures.sum() == 0 ? 0 : 1);
+    }
+
+    private static Simulation special(long seed, String name) {
+        return Arrays.stream(Moment.Kind.values()).anyMatch(kind -> kind.name().equals(name))
+                ? new Simulation(seed, Moment.Kind.valueOf(name))
+                : new Simulation(seed, PlantedBug.valueOf(name).newTap());
     }
 
     private void run(Simulation simulation, boolean withStack) {

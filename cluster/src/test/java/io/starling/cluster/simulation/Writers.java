@@ -332,7 +332,9 @@ final class Writers {
             long calledNanos = arrivedNanos;
             arrivedNanos = world.nanos();
             for (Errand errand : batch) {
-                errand.arrivals.replaceAll(arrival -> arrival == calledNanos ? arrivedNanos : arrival);
+                if (errand.arrivals.remove(Long.valueOf(calledNanos))) {
+                    errand.arrivals.add(arrivedNanos);
+                }
             }
             for (int i = 0; i < batch.size(); i++) {
                 if (results.wasUnknown(i)) {
