@@ -12,7 +12,8 @@ public final class ChangeList {
     static final int ENTERED = 1;
     static final int MOVED = 2;
 
-    // An entry is six ints. One that has no id has an empty one at its start.
+    // An entry is six ints. One that has no id has an empty one at its start. A leaver's START is the slot that it
+    // freed.
     private static final int KIND = 0;
     private static final int KEY = 1;
     private static final int START = 2;
@@ -21,6 +22,7 @@ public final class ChangeList {
     private static final int END = 5;
     private static final int INTS = 6;
 
+    final MembersPrefetcher prefetcher = new MembersPrefetcher();
     private final ChangeReader change = new ChangeReader();
     private byte[] bytes = {};
     private int[] entries = new int[16 * INTS];
@@ -76,8 +78,14 @@ public final class ChangeList {
         return firstEntries[index + 1] - firstEntries[index];
     }
 
-    byte[] bytes() {
-        return bytes;
+    /** How many all changes together name. */
+    public int entryCount() {
+        return entryCount;
+    }
+
+    /** Reads into the processor's cache what applying each change to its result, by index, will touch. */
+    public void prefetch(Members[] results) {
+        prefetcher.fetch(results, this);
     }
 
     int firstEntry(int index) {
@@ -88,29 +96,51 @@ public final class ChangeList {
         return entries[entry * INTS + KIND];
     }
 
-    long key(int entry) {
-        return Integer.toUnsignedLong(entries[entry * INTS + KEY]);
+    int key(int entry) {
+        return entries[entry * INTS + KEY];
     }
 
-    int start(int entry) {
+    int freedSlot(int entry) {
         return entries[entry * INTS + START];
     }
 
-    int idFieldStart(int entry) {
-        return entries[entry * INTS + ID_FIELD_START];
+    void setFreedSlot(int entry, int slot) {
+        entries[entry * INTS + START] = slot;
     }
 
-    int idFieldEnd(int entry) {
-        return entries[entry * INTS + ID_FIELD_END];
+    /** An id's field less its tag, which leaves a byte for the length and then the id. */
+    int idColumnLength(int entry) {
+        return entries[entry * INTS + ID_FIELD_END] - entries[entry * INTS + ID_FIELD_START] - 1;
     }
 
-    int end(int entry) {
-        return entries[entry * INTS + END];
+    void copyIdColumn(int entry, byte[] target, int at) {
+        System.arraycopy(bytes, entries[entry * INTS + ID_FIELD_START] + 1, target, at, idColumnLength(entry));
+    }
+
+    boolean hasId(int entry, byte[] column, int at) {
+        int from = entries[entry * INTS + ID_FIELD_START] + 1;
+        return Arrays.equals(bytes, from, entries[entry * INTS + ID_FIELD_END], column, at, at + 1 + column[at]);
     }
 
     /** The length of a member's fields other than its id. */
     int restLength(int entry) {
-        return end(entry) - start(entry) - (idFieldEnd(entry) - idFieldStart(entry));
+        return entries[entry * INTS + END] - entries[entry * INTS + START] - idColumnLength(entry) - 1;
+    }
+
+    void copyRest(int entry, byte[] target, int at) {
+        int start = entries[entry * INTS + START];
+        int beforeId = entries[entry * INTS + ID_FIELD_START] - start;
+        int afterId = entries[entry * INTS + ID_FIELD_END];
+        if (beforeId > 0) {
+            System.arraycopy(bytes, start, target, at, beforeId);
+        }
+        System.arraycopy(bytes, afterId, target, at + beforeId, entries[entry * INTS + END] - afterId);
+    }
+
+    byte[] rest(int entry) {
+        byte[] rest = new byte[restLength(entry)];
+        copyRest(entry, rest, 0);
+        return rest;
     }
 
     private void addMember(int kind) {

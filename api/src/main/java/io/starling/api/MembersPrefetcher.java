@@ -1,111 +1,113 @@
 package io.starling.api;
 
 /**
- * Reads into the processor's cache what a list of changes will touch in their results. A miss by itself takes thirty
- * times as long as one among many, and misses overlap only in a loop that does little else. So each step first works
- * out its places, and then reads them all.
+ * Reads into the processor's cache what changes will touch in their results. A miss by itself takes many times as long
+ * as one among others, and misses overlap only in a loop that does little else. So each step first works out its places,
+ * and then reads them all.
  */
-public final class MembersPrefetcher {
-    /** A change with more entries is a large result's, whose slots lie in a row. */
-    private static final int MOST_ENTRIES = 16;
+final class MembersPrefetcher {
+    /** A change with more entries is fetched by itself, a slice at a time. */
+    static final int MOST_ENTRIES = 32;
 
-    /** How far a probe of the key table usually runs. */
-    private static final int PROBE = 3;
+    static final int SLICE = 128;
 
     /** Kept so that the compiler cannot drop the reads that make it. */
     long sum;
 
-    private final int[] owners;
-    private final int[] places;
-    private int noted;
-
-    public MembersPrefetcher(int mostChanges) {
-        owners = new int[3 * MOST_ENTRIES * mostChanges];
-        places = new int[owners.length];
-    }
+    private int[] entries = new int[0];
+    private int[] firsts = entries;
+    private int[] lasts = entries;
 
     /** Takes the result of each change, by the change's index. */
-    public void fetch(Members[] results, ChangeList changes) {
-        int count = changes.size();
-        // New each time: under G1, a store into an old array waits for all the reads before it.
-        long[][] tables = new long[count][];
-        byte[][] slots = new byte[count][];
+    void fetch(Members[] results, ChangeList changes) {
+        byte[][][] directories = new byte[results.length][][];
+        for (int index = 0; index < results.length; index++) {
+            directories[index] = results[index].directory;
+        }
+        fetchDirectories(directories);
+        byte[][] blocks = makeRoom(Math.min(changes.firstEntry(results.length), results.length * MOST_ENTRIES));
+        int count = 0;
+        for (int index = 0; index < results.length; index++) {
+            int end = changes.entryCount(index) > MOST_ENTRIES ? 0 : changes.firstEntry(index + 1);
+            for (int entry = changes.firstEntry(index); entry < end; entry++) {
+                entries[count] = entry;
+                blocks[count++] = results[index].blockOf(changes.key(entry));
+            }
+        }
+        fetch(blocks, count, changes);
+    }
+
+    /** Either the leavers or the others. */
+    void fetchSlice(Members result, ChangeList changes, int from, int to, boolean leavers) {
+        byte[][] blocks = makeRoom(to - from);
+        int count = 0;
+        for (int entry = from; entry < to; entry++) {
+            if ((changes.kind(entry) == ChangeList.LEFT) == leavers) {
+                entries[count] = entry;
+                blocks[count++] = result.blockOf(changes.key(entry));
+            }
+        }
+        fetch(blocks, count, changes);
+    }
+
+    private void fetchDirectories(byte[][][] directories) {
         long read = 0;
-        for (int index = 0; index < count; index++) {
-            read += results[index].capacity;
-            slots[index] = results[index].slots;
+        for (byte[][] directory : directories) {
+            read += directory.length;
         }
-        for (int index = 0; index < count; index++) {
-            read += results[index].placeByKey.size();
-            tables[index] = results[index].placeByKey.slots;
-        }
-        for (int index = 0; index < count; index++) {
-            read += tables[index].length;
-            read += slots[index].length;
-        }
-
-        noted = 0;
-        for (int index = 0; index < count; index++) {
-            noteKeys(results[index].placeByKey, changes, index);
-        }
-        for (int at = 0; at < noted; at++) {
-            read += tables[owners[at]][places[at]];
-        }
-
-        noted = 0;
-        for (int index = 0; index < count; index++) {
-            if (results[index].free() > 0) {
-                note(index, results[index].free() * Integer.BYTES - 1);
-            }
-        }
-        read += readSlots(slots);
-
-        noted = 0;
-        for (int index = 0; index < count; index++) {
-            noteSlots(results[index], changes, index);
-        }
-        sum += read + readSlots(slots);
+        sum += read;
     }
 
-    private void noteKeys(PackedTable table, ChangeList changes, int index) {
-        for (int entry = changes.firstEntry(index); entry < end(changes, index); entry++) {
-            int home = table.home(changes.key(entry));
-            note(index, home);
-            note(index, (home + PROBE) & (table.slots.length - 1));
+    private void fetch(byte[][] blocks, int count, ChangeList changes) {
+        fetchHeaders(blocks, count);
+        fetchDigests(blocks, count);
+        for (int at = 0; at < count; at++) {
+            locate(at, blocks[at], changes);
         }
+        fetchSlots(blocks, count);
     }
 
-    private void noteSlots(Members members, ChangeList changes, int index) {
-        int level = members.free();
-        for (int entry = changes.firstEntry(index); entry < end(changes, index); entry++) {
-            int place = PackedTable.ABSENT;
-            if (changes.kind(entry) == ChangeList.MOVED) {
-                place = members.placeByKey.get(changes.key(entry));
-            } else if (changes.kind(entry) == ChangeList.ENTERED && level > 0) {
-                place = members.freePlace(--level);
-                note(index, place);
-            }
-            if (place != PackedTable.ABSENT) {
-                note(index, place + members.idWidth);
-                note(index, place + members.idWidth + members.restWidth - 1);
-            }
-        }
-    }
-
-    private void note(int index, int place) {
-        owners[noted] = index;
-        places[noted++] = place;
-    }
-
-    private long readSlots(byte[][] slots) {
+    private void fetchHeaders(byte[][] blocks, int count) {
         long read = 0;
-        for (int at = 0; at < noted; at++) {
-            read += slots[owners[at]][places[at]];
+        for (int at = 0; at < count; at++) {
+            read += blocks[at].length;
         }
-        return read;
+        sum += read;
     }
 
-    private static int end(ChangeList changes, int index) {
-        return Math.min(changes.firstEntry(index + 1), changes.firstEntry(index) + MOST_ENTRIES);
+    private void fetchDigests(byte[][] blocks, int count) {
+        long read = 0;
+        for (int at = 0; at < count; at++) {
+            read += blocks[at][Block.slotsAt(Block.capacity(blocks[at])) - 1];
+        }
+        sum += read;
+    }
+
+    private void fetchSlots(byte[][] blocks, int count) {
+        long read = 0;
+        for (int at = 0; at < count; at++) {
+            read += blocks[at][firsts[at]] + blocks[at][lasts[at]];
+        }
+        sum += read;
+    }
+
+    private void locate(int at, byte[] block, ChangeList changes) {
+        int entry = entries[at];
+        int kind = changes.kind(entry);
+        int slot = Block.guess(block, changes.key(entry));
+        int last = block.length - 1;
+        int key = Block.keyAt(block, slot);
+        firsts[at] = Math.min(last, kind == ChangeList.ENTERED ? key - Block.idWidth(block) : key);
+        lasts[at] = Math.min(last, kind == ChangeList.LEFT ? key : key + Integer.BYTES + changes.restLength(entry));
+    }
+
+    /** The array is new each time: under G1, a store into an old one waits for all the reads before it. */
+    private byte[][] makeRoom(int count) {
+        if (count > entries.length) {
+            entries = new int[2 * count];
+            firsts = new int[2 * count];
+            lasts = new int[2 * count];
+        }
+        return new byte[count][];
     }
 }

@@ -21,16 +21,18 @@ class MembersTest {
         var random = new Random(seed);
         var members = new Members();
         var changes = new ChangeList();
-        var prefetcher = new MembersPrefetcher(1);
         Map<Integer, Member> expected = new HashMap<>();
-        for (int step = 0; step < 1500; step++) {
-            var change = Change.newBuilder().setReset(random.nextInt(200) == 0);
+        int keys = seed % 2 == 0 ? 100 : 700;
+        for (int step = 0; step < 900; step++) {
+            var change = Change.newBuilder().setReset(random.nextInt(100) == 0);
             if (change.getReset()) {
                 expected.clear();
             }
             List<Member> expectedLeft = new ArrayList<>();
             double leaving = step / 300 % 2 == 0 ? 0.1 : 0.9;
-            for (int key : random.ints(random.nextInt(12), -20, 100).distinct().toArray()) {
+            for (int key : random.ints(random.nextInt(random.nextInt(20) == 0 ? 400 : 12), -20, keys)
+                    .distinct()
+                    .toArray()) {
                 Member next = member(key, random);
                 Member present = expected.get(key);
                 if (present == null) {
@@ -45,25 +47,27 @@ class MembersTest {
                     change.addMoved(next);
                 }
             }
-            Members untouched = members.copy();
-            List<Member> before = members.ranked();
+            Members untouched = (step % 3 == 0 ? members : new Members()).copy();
+            List<Member> before = untouched.ranked();
             byte[] encoded = change.build().toByteArray();
             changes.clear(encoded);
             changes.begin();
             changes.read(0, encoded.length);
 
-            prefetcher.fetch(new Members[] {members}, changes);
+            changes.prefetch(new Members[] {members});
             members.apply(changes, 0);
 
             assertThat(members.ranked())
                     .isEqualTo(expected.values().stream().sorted(Members.RANK).toList());
-            assertThat(members.left()).isEqualTo(expectedLeft);
+            assertThat(members.left(changes, 0)).isEqualTo(expectedLeft);
             assertThat(members.entered(changes, 0)).isEqualTo(change.getEnteredList());
             assertThat(members.moved(changes, 0))
                     .isEqualTo(change.getMovedList().stream()
                             .map(moved -> expected.get(moved.getKey()))
                             .toList());
             assertThat(untouched.ranked()).isEqualTo(before);
+            assertThat(!change.getReset() || members.equalsReset(changes, 0, false))
+                    .isTrue();
         }
     }
 
@@ -77,7 +81,7 @@ class MembersTest {
     private static Member member(int key, Random random) {
         var member = Member.newBuilder().setKey(key).setSeq(random.nextLong() >>> random.nextInt(64));
         if (random.nextInt(4) == 0) {
-            member.addTags("t".repeat(random.nextInt(200)));
+            member.addTags("t".repeat(random.nextInt(400)));
         }
         return member.setMeters(random.nextInt(5)).build();
     }

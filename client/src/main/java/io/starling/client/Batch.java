@@ -11,7 +11,7 @@ final class Batch {
     /** Enough for a batch to each call that the largest {@link ClientOptions#maxPendingBytes} has room for. */
     static final int NUMBER_BITS = 23;
 
-    /** Never 0, which a heartbeat has. It is used again once this batch has ended. */
+    /** Never 0. It is used again once this batch has ended. */
     final int number;
 
     /** The attempts that these writes have had. */
@@ -20,8 +20,10 @@ final class Batch {
     /** Why the last attempt failed, or empty. */
     String reason = "";
 
+    /** The gateway that failed all of the last attempt, or empty. */
+    String failedAt = "";
+
     long notBeforeNanos;
-    long sentNanos;
     private Submission[] submissions = new Submission[16];
     private int[] indexes = new int[16];
     private int size;
@@ -49,6 +51,10 @@ final class Batch {
         return size;
     }
 
+    int bytes() {
+        return bytes;
+    }
+
     boolean isFull() {
         return size >= MAX_WRITES || bytes >= MAX_BYTES;
     }
@@ -70,9 +76,9 @@ final class Batch {
         return submissions[position].idHash(indexes[position]);
     }
 
-    Slices encode() {
-        Slices request =
-                Slices.of(WriteRequest.newBuilder().setNumber(number).build().toByteArray());
+    Slices encode(long requestNumber) {
+        Slices request = Slices.of(
+                WriteRequest.newBuilder().setNumber(requestNumber).build().toByteArray());
         for (int first = 0, next = 1; first < size; next++) {
             Submission submission = submissions[first];
             if (next == size || submissions[next] != submission || indexes[next] != indexes[next - 1] + 1) {

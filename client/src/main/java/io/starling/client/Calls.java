@@ -51,18 +51,23 @@ final class Calls {
     private final Directory directory;
     private final ClientOptions options;
     private final Set<Call<?, ?>> open = new LinkedHashSet<>();
-    private double repeats = MOST_SAVED_REPEATS;
+    private final Allowance repeats = new Allowance();
+
+    /** When the newest of the small queries that have been answered was asked. */
+    private final Front answered;
+
     private boolean closed;
 
     Calls(Loop loop, Directory directory, ClientOptions options) {
         this.loop = loop;
         this.directory = directory;
         this.options = options;
+        this.answered = new Front(loop);
     }
 
     void start() {
         loop.startTicking(5 * Loop.TICK_NANOS, () -> {
-            earn(REPEATS_PER_TICK);
+            repeats.earn(REPEATS_PER_TICK);
             List.copyOf(open).forEach(Call::tick);
         });
     }
@@ -75,7 +80,7 @@ final class Calls {
             call.request(Integer.MAX_VALUE);
             return () -> call.cancel("No longer needed", null);
         };
-        return submit(new Call<>(sender, assemble));
+        return submit(new Call<>(sender, false, assemble));
     }
 
     /** The same for a query that an {@link AskLink} takes. */
@@ -84,7 +89,7 @@ final class Calls {
             gateway.ask(query, listener);
             return () -> {};
         };
-        return submit(new Call<>(sender, parts -> parts.get(0)));
+        return submit(new Call<>(sender, true, parts -> parts.get(0)));
     }
 
     /** Starts an export at a gateway that has not been tried, or at any once all have. */
@@ -112,14 +117,8 @@ final class Calls {
         return call.result;
     }
 
-    private void earn(double share) {
-        repeats = Math.min(MOST_SAVED_REPEATS, repeats + share);
-    }
-
     private boolean spendRepeat() {
-        boolean affordable = repeats >= 1;
-        repeats -= affordable ? 1 : 0;
-        return affordable;
+        return repeats.spend(1, MOST_SAVED_REPEATS);
     }
 
     private Gateway pick(Set<Gateway> tried) {
@@ -142,6 +141,7 @@ final class Calls {
     private final class Call<A, R> {
         final CompletableFuture<R> result = new CompletableFuture<>();
         private final Sender<A> sender;
+        private final boolean small;
         private final Function<List<A>, R> assemble;
         private final long deadlineNanos = loop.now() + options.timeout.toNanos();
         private final Map<Gateway, Runnable> attempts = new LinkedHashMap<>();
@@ -150,7 +150,9 @@ final class Calls {
         private int failures;
         private @Nullable StarlingException lastFailure;
 
-        Call(Sender<A> sender, Function<List<A>, R> assemble) {
+        /** Small calls all take about as long, so one that others overtake shows a bad gateway. */
+        Call(Sender<A> sender, boolean small, Function<List<A>, R> assemble) {
+            this.small = small;
             this.sender = sender;
             this.assemble = assemble;
         }
@@ -163,7 +165,7 @@ final class Calls {
                         Status.Code.RESOURCE_EXHAUSTED, MAX_CALLS + " calls are open already. Wait for some to end"));
             } else {
                 open.add(this);
-                earn(REPEATS_PER_CALL);
+                repeats.earn(REPEATS_PER_CALL);
                 attempt(pick(tried));
             }
         }
@@ -173,9 +175,13 @@ final class Calls {
                 return;
             }
             Gateway gateway = attempts.keySet().iterator().next();
+            long lagNanos = small ? answered.lagNanos(heardNanos) : 0;
+            if (lagNanos >= Front.LATE_NANOS && gateway.answeredNanos <= heardNanos) {
+                directory.probation.impose(gateway.address);
+            }
             if (loop.now() >= deadlineNanos) {
                 onAttemptEnded(gateway, Status.DEADLINE_EXCEEDED, List.of());
-            } else if (attempts.size() < MAX_ATTEMPTS_AT_ONCE && hasWaitedEnoughFor(gateway)) {
+            } else if (attempts.size() < MAX_ATTEMPTS_AT_ONCE && hasWaitedEnoughFor(gateway, lagNanos)) {
                 Gateway other = directory.next(attempts.keySet());
                 if (other != null && spendRepeat()) {
                     directory.suspect(gateway);
@@ -184,18 +190,24 @@ final class Calls {
             }
         }
 
-        private boolean hasWaitedEnoughFor(Gateway gateway) {
-            return loop.awakeNanosSince(Math.max(heardNanos, gateway.heardNanos)) >= SECOND_TRY_NANOS
+        private boolean hasWaitedEnoughFor(Gateway gateway, long lagNanos) {
+            return (lagNanos >= Front.LOST_NANOS && gateway.heardNanos <= heardNanos)
+                    || loop.awakeNanosSince(Math.max(heardNanos, gateway.heardNanos)) >= SECOND_TRY_NANOS
                     || loop.awakeNanosSince(heardNanos) >= SLOW_SECOND_TRY_NANOS;
         }
 
         private void attempt(Gateway gateway) {
-            heardNanos = loop.now();
+            long askedNanos = loop.now();
+            heardNanos = askedNanos;
             var listener = new ClientCall.Listener<A>() {
                 private final List<A> parts = new ArrayList<>(1);
 
                 @Override
                 public void onMessage(A part) {
+                    if (small) {
+                        answered.reach(askedNanos);
+                        gateway.answeredNanos = Math.max(gateway.answeredNanos, askedNanos);
+                    }
                     heardNanos = loop.now();
                     gateway.heardNanos = heardNanos;
                     parts.add(part);

@@ -74,7 +74,7 @@ public final class Changes {
         return list == null ? after.size() : list.entryCount(index);
     }
 
-    /** Whether the result is the same as before, as it often is after a move to another gateway. */
+    /** Whether the result is the same as before, as it may be after {@link StandingQuery#replace}. */
     public boolean isEmpty() {
         return entered().isEmpty() && moved().isEmpty() && left().isEmpty();
     }
@@ -91,11 +91,6 @@ public final class Changes {
     /** As they last were in the result. */
     public List<Member> left() {
         return difference().left;
-    }
-
-    /** Works out the difference now, because the members are about to change again. */
-    void fix() {
-        difference();
     }
 
     void expire() {
@@ -115,12 +110,12 @@ public final class Changes {
     private Difference decodeChange() {
         ChangeList changes = Objects.requireNonNull(list);
         // An object that crosses a border may leave under one key and enter under another.
-        var net = compare(after.left(), after.entered(changes, index));
+        var net = compare(after.left(changes, index), after.entered(changes, index));
         net.moved.addAll(after.moved(changes, index));
         return net;
     }
 
-    private static Difference compare(List<Member> before, List<Member> after) {
+    private Difference compare(List<Member> before, List<Member> after) {
         Map<ByteString, Member> gone = new LinkedHashMap<>();
         before.forEach(member -> gone.put(member.getIdBytes(), member));
         List<Member> entered = new ArrayList<>();
@@ -129,7 +124,8 @@ public final class Changes {
             Member earlier = gone.remove(member.getIdBytes());
             if (earlier == null) {
                 entered.add(member);
-            } else if (!earlier.toBuilder().setKey(member.getKey()).build().equals(member)) {
+            } else if ((first || !query.registration.idsOnly)
+                    && !earlier.toBuilder().setKey(member.getKey()).build().equals(member)) {
                 moved.add(member);
             }
         }

@@ -26,11 +26,14 @@ public final class ClientOptions {
 
     Duration timeout = Duration.ofSeconds(5);
     Duration retryFor = Duration.ofSeconds(10);
-    Duration linger = Duration.ofMillis(2);
+    Duration linger = Duration.ofMillis(3);
     int maxPendingBytes = 64 << 20;
     int watchThreads = 1;
     Executor executor = ForkJoinPool.commonPool();
-    Consumer<StreamProgress> progressListener = progress -> {};
+
+    @Nullable
+    Consumer<StreamProgress> progressListener;
+
     Loop.Factory loops = NettyLoop::new;
 
     private ClientOptions(List<String> servers) {
@@ -101,7 +104,7 @@ public final class ClientOptions {
         return this;
     }
 
-    /** How long a write may wait for others to share its request. 2 ms by default. */
+    /** How long a write may wait for others to share its request. 3 ms by default. */
     public ClientOptions linger(Duration linger) {
         require(!linger.isNegative(), "linger must not be negative, but is " + linger);
         this.linger = linger;

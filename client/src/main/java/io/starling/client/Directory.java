@@ -41,6 +41,9 @@ final class Directory {
         /** When a caller's call last got anything from it. */
         long heardNanos;
 
+        /** When the newest of the small queries that it has answered was asked. */
+        long answeredNanos;
+
         private final boolean given;
 
         /** Makes clients that use only a few gateways differ in which. */
@@ -98,6 +101,8 @@ final class Directory {
         }
     }
 
+    final Probation probation;
+
     private final Loop loop;
     private final boolean pinned;
     private final Map<String, Gateway> known = new HashMap<>();
@@ -113,6 +118,7 @@ final class Directory {
     Directory(Loop loop, ClientOptions options) {
         this.loop = loop;
         this.backoff = new Backoff(loop);
+        this.probation = new Probation(loop);
         this.pinned = options.pinned;
         options.servers.forEach(address -> known.put(address, new Gateway(address, true)));
         choose();
@@ -132,9 +138,10 @@ final class Directory {
     @Nullable
     Gateway next(Set<Gateway> avoid) {
         Gateway fallback = null;
-        int turn = (int) (loop.now() / TURN_NANOS % inUse.size());
-        for (int tried = 0; tried < inUse.size(); tried++) {
-            Gateway gateway = inUse.get((turn + tried) % inUse.size());
+        List<Gateway> choice = avoid.isEmpty() ? probation.trusted(inUse, gateway -> gateway.address) : inUse;
+        int turn = (int) (loop.now() / TURN_NANOS % choice.size());
+        for (int tried = 0; tried < choice.size(); tried++) {
+            Gateway gateway = choice.get((turn + tried) % choice.size());
             if (!avoid.contains(gateway)) {
                 if (gateway.answering) {
                     return gateway;

@@ -16,6 +16,8 @@ final class Frame {
     /** Enough for their cache misses to overlap, and few enough to be still cached when the listeners hear of them. */
     static final int GROUP = 128;
 
+    private static final int GROUP_ENTRIES = 4 * GROUP;
+
     final List<Receipt> receipts = new ArrayList<>();
     long snapshot;
     boolean stale;
@@ -58,7 +60,7 @@ final class Frame {
     /** Reads the next group, which may be empty, and returns whether it is the last. */
     boolean readGroup() {
         changes.clear(fields.bytes());
-        while (unread > 0 && changes.size() < GROUP && fields.next()) {
+        while (unread > 0 && changes.size() < GROUP && changes.entryCount() < GROUP_ENTRIES && fields.next()) {
             if (fields.number() == WatchFrame.RESULTS_FIELD_NUMBER) {
                 readResult(changes.size());
                 unread--;

@@ -70,6 +70,10 @@ abstract class Link {
     /** Called once, whichever side ends the link. */
     abstract void onEnd(Status status);
 
+    Metadata headers() {
+        return loop.headers();
+    }
+
     final void start() {
         var listener = new ClientCall.Listener<Incoming>() {
             @Override
@@ -89,7 +93,7 @@ abstract class Link {
                 end(status);
             }
         };
-        call.start(listener, loop.headers());
+        call.start(listener, headers());
         call.request(1);
     }
 

@@ -33,6 +33,7 @@ abstract class Loop {
     private final boolean live;
     private long tickedNanos;
     private long awakeSinceNanos;
+    private long awakeNanos;
 
     Loop(ClientOptions options) {
         this.token = options.token;
@@ -86,6 +87,7 @@ abstract class Loop {
             if (now - tickedNanos > periodNanos + STALL_NANOS) {
                 awakeSinceNanos = now;
             }
+            awakeNanos += Math.min(now - tickedNanos, 2 * periodNanos);
             tickedNanos = now;
             guarded(tick);
             startTicking(periodNanos, tick);
@@ -95,6 +97,11 @@ abstract class Loop {
     /** The time since an event, leaving out what passed before this process last stood still. */
     final long awakeNanosSince(long thenNanos) {
         return tickedNanos - Math.max(thenNanos, awakeSinceNanos);
+    }
+
+    /** A clock that moves only at ticks, and slowly while they are late. So the sockets are read many times per 100 ms. */
+    final long awakeNanos() {
+        return awakeNanos;
     }
 
     final Metadata headers() {

@@ -1,50 +1,42 @@
 package io.starling.client;
 
-/** Turns a stream's pongs into the time until which its results are fresh, on this process's clock alone. */
+/** One stream's pings, and when the newest that has been answered was sent. */
 final class Pings {
-    /** The promised 500 ms less one tick, so that listeners too have heard by then. */
-    private static final long FRESH_NANOS = 500 * Loop.MILLI - Loop.TICK_NANOS;
-
-    private static final long PERIOD_NANOS = 50 * Loop.MILLI;
+    static final long NEVER = Long.MIN_VALUE / 2;
 
     /** Longer than any ping counts as fresh. */
     private final long[] sentNanos = new long[16];
 
     private long token;
     private long pong;
-    private long advancedNanos;
-    private long freshUntilNanos;
-
-    Pings(long now) {
-        advancedNanos = now;
-    }
-
-    boolean isDue(long now) {
-        return token == 0 || now - sentNanos[slot(token)] >= PERIOD_NANOS;
-    }
+    private long answeredNanos = NEVER;
+    private long roundTripNanos;
 
     long next(long now) {
         sentNanos[slot(++token)] = now;
         return token;
     }
 
-    void onPong(long newest, long now) {
-        if (newest > pong && newest <= token) {
-            pong = newest;
-            advancedNanos = now;
-            if (token - pong < sentNanos.length) {
-                freshUntilNanos = sentNanos[slot(pong)] + FRESH_NANOS;
-            }
+    /** Returns when that ping was sent, or {@link #NEVER} if it was long ago. */
+    long onPong(long answered, long now) {
+        if (answered <= 0 || answered > token || token - answered >= sentNanos.length) {
+            return NEVER;
         }
+        if (answered > pong) {
+            pong = answered;
+            answeredNanos = sentNanos[slot(pong)];
+            roundTripNanos = now - answeredNanos;
+        }
+        return sentNanos[slot(answered)];
     }
 
-    long freshUntilNanos() {
-        return freshUntilNanos;
+    long answeredNanos() {
+        return answeredNanos;
     }
 
-    /** When the pong last rose. */
-    long advancedNanos() {
-        return advancedNanos;
+    /** How long the newest answered ping took, which is about how long the cluster takes to show a write. */
+    long roundTripNanos() {
+        return roundTripNanos;
     }
 
     private int slot(long token) {

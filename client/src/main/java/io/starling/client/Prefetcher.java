@@ -1,60 +1,42 @@
 package io.starling.client;
 
-import io.starling.api.ChangeList;
 import io.starling.api.Members;
-import io.starling.api.MembersPrefetcher;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads into the processor's cache what a group of queries is about to need. A result's members lie behind a chain of
+ * Reads into the processor's cache what a group of results is about to need. A result's members lie behind a chain of
  * objects, and each link is a cache miss. One tight loop for each link lets the group's misses overlap.
  */
 final class Prefetcher {
     /** Kept so that the compiler cannot drop the reads that make it. */
     long sum;
 
-    private final MembersPrefetcher membersPrefetcher = new MembersPrefetcher(Frame.GROUP);
     private final Members nobody = new Members();
 
-    /** A change has no registration if its query was dropped. */
-    void fetchForChanges(@Nullable Registration[] registrations, ChangeList changes) {
-        int count = changes.size();
+    /** Returns the query of each result in the frame's present group. One that was dropped is null. */
+    @Nullable
+    StandingQuery[] fetch(Frame frame, @Nullable StandingQuery[] byNumber) {
+        int count = frame.changes.size();
+        // New each time: under G1, a store into an old array waits for all the reads before it.
         @Nullable StandingQuery[] queries = new StandingQuery[count];
         Members[] members = new Members[count];
         long read = 0;
-        // An object may straddle two cache lines. The JVM puts its first int first, and its last reference last.
         for (int index = 0; index < count; index++) {
-            Registration registration = registrations[index];
-            read += registration == null ? 0 : registration.position;
-            queries[index] = registration == null ? null : registration.query;
+            int number = frame.numbers[index];
+            queries[index] = number >= 0 && number < byNumber.length ? byNumber[number] : null;
         }
+        // An object may straddle two cache lines. The JVM puts an int first, and references last.
         for (int index = 0; index < count; index++) {
             StandingQuery query = queries[index];
-            read += query == null ? 0 : query.untoldAt;
+            read += query == null ? 0 : query.exactAt;
             members[index] = query == null ? nobody : query.members;
         }
         for (int index = 0; index < count; index++) {
             StandingQuery query = queries[index];
-            read += query == null ? 0 : listenerOf(query);
+            read += query == null ? 0 : query.listener.getClass().getModifiers();
         }
         sum += read;
-        membersPrefetcher.fetch(members, changes);
-    }
-
-    void fetchForStaleMarks(List<StandingQuery> group) {
-        long read = 0;
-        for (StandingQuery query : group) {
-            read += query.shownVersion;
-        }
-        for (StandingQuery query : group) {
-            Registration source = query.source();
-            read += (source == null || source.excepted ? 0 : 1) + listenerOf(query);
-        }
-        sum += read;
-    }
-
-    private static int listenerOf(StandingQuery query) {
-        return query.listener.getClass().getModifiers();
+        frame.changes.prefetch(members);
+        return queries;
     }
 }

@@ -1,85 +1,44 @@
 package io.starling.client;
 
 import io.starling.api.Members;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One standing query on one stream, and what that stream has said of it. */
+/** Where one standing query is registered, and how far that has come. A change to its result needs none of this. */
 final class Registration {
     static final int NO_NUMBER = -1;
 
-    final WatchStream stream;
+    /** Null while it has none. */
+    @Nullable
+    WatchStream stream;
+
+    /** Rises whenever it leaves a stream, so that a receipt from an earlier stay there is known for one. */
+    int stay;
 
     /** Its position in the stream's list. */
     int position;
 
     boolean queued;
-    boolean released;
     long sentVersion;
-    long acceptedVersion;
+
+    // What the newest receipt has accepted.
     int number = NO_NUMBER;
+    long acceptedVersion;
+
+    /** An area without moves, whose members' other fields are not kept current. */
+    boolean idsOnly;
+
+    /** The gateway may send a change, and not only a reset. */
+    boolean based;
 
     /** A result that is not shown yet, because it lacks pieces or is older than the one that is. */
     @Nullable
     Members staged;
 
-    boolean listedAsStaged;
+    /** Its snapshot, or 0 while it lacks pieces. */
+    long stagedAt;
 
-    /** The gateway listed it in {@code except}. */
-    boolean excepted;
-
-    private boolean whole;
-    private long exactAt;
-
-    /** The stream's progress counts for this query once there has been more of it than this. */
-    private long progressBefore;
-
-    /** Declared last, for the {@link Prefetcher}. */
-    final StandingQuery query;
-
-    Registration(StandingQuery query, WatchStream stream) {
-        this.query = query;
-        this.stream = stream;
-    }
-
-    void onAccepted(int number, long version) {
-        this.number = number;
-        acceptedVersion = version;
-        staged = null;
-        whole = false;
-        excepted = false;
-        exactAt = 0;
-    }
-
-    void onResult(long snapshot, boolean more) {
-        holdProgress();
-        whole = !more;
-        progressBefore = stream.progressCount;
-        if (whole) {
-            exactAt = Math.max(exactAt, snapshot);
-        }
-    }
-
-    /** Keeps what progress has said so far, since the next will not speak for this query. */
-    private void holdProgress() {
-        exactAt = through();
-    }
-
-    /** Call before the first progress that lists it in {@code except} counts for anything. */
-    void onExcepted() {
-        holdProgress();
-        excepted = true;
-    }
-
-    boolean isWhole() {
-        return whole;
-    }
-
-    long through() {
-        boolean covered = whole && !excepted && stream.progressCount > progressBefore;
-        return covered ? Math.max(exactAt, stream.progressSnapshot) : exactAt;
-    }
-
-    long freshUntilNanos() {
-        return excepted ? 0 : stream.freshUntilNanos();
+    WatchStream stream() {
+        return Objects.requireNonNull(stream);
     }
 }

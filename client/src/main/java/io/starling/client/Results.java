@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import io.starling.api.ChangeList;
 import io.starling.api.Members;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,83 +10,84 @@ import java.util.List;
  * Changes are made under the result lock. The listeners hear of them in {@link #tell}, outside it.
  */
 final class Results {
-    final Prefetcher prefetcher = new Prefetcher();
     private final Loop loop;
+    private final Freshness freshness;
     private List<Changes> untold = new ArrayList<>();
     private List<StandingQuery> toRecheck = new ArrayList<>();
 
     /** Queries that nothing feeds and that are still fresh, so that only the clock can turn them stale. */
     private final List<StandingQuery> frozen = new ArrayList<>();
 
-    Results(Loop loop) {
+    Results(Loop loop, Freshness freshness) {
         this.loop = loop;
+        this.freshness = freshness;
     }
 
-    /** Applies a result of the frame's present group. Returns false if the result was staged and waits for {@link #offerStaged}. */
-    boolean apply(Registration from, Frame frame, int index) {
-        long snapshot = frame.snapshot;
-        StandingQuery query = from.query;
-        from.onResult(snapshot, frame.more[index]);
-        boolean takesOver = query.source() == null && snapshot >= query.frozenThrough;
-        if (from.staged == null && !frame.more[index] && (query.source() == from || takesOver)) {
-            if (query.untoldAt >= 0) {
-                untold.get(query.untoldAt).fix();
-            }
-            boolean first = query.shownVersion != from.acceptedVersion;
-            show(from, Changes.applying(query, first, frame.changes, index));
+    /**
+     * Applies a result of the frame's present group, to a query that has no untold one. Returns false if the result was
+     * staged and waits for {@link #offerStaged}.
+     */
+    boolean apply(StandingQuery query, Frame frame, int index) {
+        if (query.fed && !frame.more[index]) {
+            show(query, frame, index, false);
             return true;
         }
-        if (from.staged == null) {
-            from.staged = frame.changes.isReset(index) ? new Members() : query.members.copy();
+        Registration registration = query.registration;
+        boolean reset = frame.changes.isReset(index);
+        if (!reset && !registration.based) {
+            throw new IllegalStateException("The first result of " + query.name() + " is a change to no result");
         }
-        from.staged.apply(frame.changes, index);
+        registration.based = true;
+        freeze(query);
+        Coverage coverage = registration.stream().coverage;
+        if (frame.more[index]) {
+            coverage.stop(registration.number);
+        } else {
+            coverage.start(registration.number, frame.snapshot);
+        }
+        if (registration.staged == null && !frame.more[index] && frame.snapshot >= query.exactAt) {
+            show(query, frame, index, feed(query));
+            return true;
+        }
+        if (registration.staged == null) {
+            registration.staged = reset ? new Members() : query.members.copy();
+        }
+        registration.staged.apply(frame.changes, index);
+        registration.stagedAt = frame.more[index] ? 0 : frame.snapshot;
         return false;
     }
 
     /** Shows a staged result if its time has come. Returns false while it has to wait. */
-    boolean offerStaged(Registration from) {
-        StandingQuery query = from.query;
-        Members staged = from.staged;
-        if (staged == null || from.released) {
+    boolean offerStaged(StandingQuery query) {
+        Registration registration = query.registration;
+        Members staged = registration.staged;
+        if (staged == null) {
             return true;
         }
-        if (!from.isWhole()) {
+        Coverage coverage = registration.stream().coverage;
+        long through = Math.max(registration.stagedAt, coverage.through(registration.number));
+        if (registration.stagedAt == 0 || through < query.exactAt) {
+            query.marked |= coverage.isMarked(registration.number);
             return false;
         }
-        if (query.source() != null && query.source() != from) {
-            long now = loop.now();
-            if (now >= from.freshUntilNanos() && !query.staleAt(now) && query.shownVersion == from.acceptedVersion) {
-                return false;
-            }
-            // Left to run, the old gateway might stay a step ahead of the new one for ever.
-            freeze(query);
-        }
-        if (query.source() == null && from.through() < query.frozenThrough) {
-            return false;
-        }
-        var changes = Changes.between(query, query.members, staged, query.shownVersion != from.acceptedVersion);
+        var changes = Changes.between(query, query.members, staged, feed(query));
         query.members = staged;
-        from.staged = null;
-        show(from, changes);
+        registration.staged = null;
+        publish(query, changes, through);
         return true;
     }
 
-    /** Cuts a result off from what fed it. It stays fresh for as long as it would have if nothing more had come. */
+    /** Cuts a result off from what fed it. It stays fresh for as long as its snapshot is. */
     void freeze(StandingQuery query) {
-        Registration source = query.source();
-        if (source == null) {
-            return;
-        }
-        query.frozenThrough = source.through();
-        query.frozenFreshUntilNanos = source.freshUntilNanos();
-        query.setSource(null);
-        source.stream.feeding--;
-        if (source != query.home) {
-            source.stream.release(source);
-        }
-        if (!query.listedAsFrozen) {
-            query.listedAsFrozen = true;
-            frozen.add(query);
+        if (query.fed) {
+            query.exactAt = query.through();
+            query.marked = query.isMarked();
+            query.fed = false;
+            query.registration.stream().onFrozen(query);
+            if (!query.listedAsFrozen) {
+                query.listedAsFrozen = true;
+                frozen.add(query);
+            }
         }
     }
 
@@ -95,10 +97,11 @@ final class Results {
     }
 
     void tick() {
-        long now = loop.now();
+        long floor = freshness.floor(loop.now());
         frozen.removeIf(query -> {
-            query.listedAsFrozen = query.source() == null && !query.closed && !query.staleAt(now);
-            if (!query.listedAsFrozen) {
+            query.listedAsFrozen = !query.fed && !query.closed && !query.toldStale && !query.isStaleBelow(floor);
+            if (!query.listedAsFrozen && !query.fed) {
+                query.marked |= !query.closed;
                 recheck(query);
             }
             return !query.listedAsFrozen;
@@ -107,61 +110,72 @@ final class Results {
     }
 
     void tell() {
-        long now = loop.now();
         for (Changes changes : untold) {
             StandingQuery query = changes.query;
-            query.untoldAt = -1;
+            query.untold = false;
             if (!query.closed) {
-                changes.snapshot = query.through();
                 try {
                     query.listener.onResult(query, changes);
                 } catch (RuntimeException | AssertionError e) {
                     Loop.onCallbackFailed(e);
                 }
-                tellStaleness(query, now);
             }
             changes.expire();
         }
         if (!untold.isEmpty()) {
             // A new one, since G1 makes a store into an old array far dearer.
-            untold = new ArrayList<>(untold.size());
+            untold = new ArrayList<>(Frame.GROUP);
         }
         if (!toRecheck.isEmpty()) {
-            tellRechecked(now);
+            List<StandingQuery> queries = toRecheck;
+            toRecheck = new ArrayList<>();
+            long floor = freshness.floor(loop.now());
+            queries.forEach(query -> tellStaleness(query, floor));
         }
     }
 
-    private void tellRechecked(long now) {
-        for (int from = 0; from < toRecheck.size(); from += Frame.GROUP) {
-            tellStaleness(toRecheck.subList(from, Math.min(toRecheck.size(), from + Frame.GROUP)), now);
-        }
-        toRecheck = new ArrayList<>();
+    /** Returns whether the result that follows is the first of its version. */
+    private boolean feed(StandingQuery query) {
+        Registration registration = query.registration;
+        boolean first = query.shownVersion != registration.acceptedVersion;
+        query.shownVersion = registration.acceptedVersion;
+        query.fed = true;
+        registration.stream().onFed(query);
+        recheck(query);
+        return first;
     }
 
-    private void tellStaleness(List<StandingQuery> group, long now) {
-        prefetcher.fetchForStaleMarks(group);
-        group.forEach(query -> tellStaleness(query, now));
+    /** A result that says what the query already shows, as after a failover, only moves its snapshot. */
+    private void show(StandingQuery query, Frame frame, int index, boolean first) {
+        ChangeList list = frame.changes;
+        boolean same = !first
+                && (list.isReset(index)
+                        ? query.members.equalsReset(list, index, query.registration.idsOnly)
+                        : list.entryCount(index) == 0);
+        if (same) {
+            query.exactAt = Math.max(query.exactAt, frame.snapshot);
+        } else {
+            publish(query, Changes.applying(query, first, list, index), frame.snapshot);
+        }
     }
 
-    private void show(Registration from, Changes changes) {
-        StandingQuery query = from.query;
-        if (query.source() == null) {
-            query.setSource(from);
-            from.stream.feeding++;
+    private void publish(StandingQuery query, Changes changes, long snapshot) {
+        query.exactAt = Math.max(query.exactAt, snapshot);
+        if (query.size != query.members.size()) {
+            query.size = query.members.size();
         }
-        query.shownVersion = from.acceptedVersion;
-        query.untoldAt = untold.size();
+        changes.snapshot = query.exactAt;
+        query.untold = true;
         untold.add(changes);
     }
 
-    private static void tellStaleness(StandingQuery query, long now) {
-        boolean stale = query.staleAt(now);
-        Registration source = query.source();
-        if (stale && source != null && !source.stream.isFresh(now)) {
-            source.stream.seenStale = true;
-        }
+    private void tellStaleness(StandingQuery query, long floor) {
+        boolean stale = query.isStaleBelow(floor);
         if (stale != query.toldStale && query.shownVersion > 0 && !query.closed) {
             query.toldStale = stale;
+            if (query.fed) {
+                query.registration.stream().onTold(query);
+            }
             Loop.guarded(() -> query.listener.onStale(query, stale));
         }
     }

@@ -3,60 +3,58 @@ package io.starling.client;
 import io.starling.api.Members;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
-import io.starling.api.v1.WatchOp;
-import io.starling.api.v1.WatchRequest;
-import org.jspecify.annotations.Nullable;
 
 /** A query whose result the client keeps current, through reconnects, until it is closed. Any thread may use it. */
 public final class StandingQuery implements AutoCloseable {
     /** Under the gateway's limit for a message, which it enforces by ending the stream of every query. */
     private static final int MAX_BYTES = 15 << 20;
 
+    // What each change touches comes first, since the JVM keeps fields of one size in this order.
     final WatchListener listener;
-    private final Watcher watcher;
+
+    // The result. Written on the watcher's thread under its result lock, which other threads take to read.
+    Members members = new Members();
+    volatile int size;
+
+    /** The snapshot of the newest result. While nothing feeds the query, also what progress had said of it. */
+    long exactAt;
+
+    long shownVersion;
+
+    /** Whether what its stream says applies to {@link #members} as they are. */
+    boolean fed;
+
+    /** While nothing feeds it: it is stale, whatever its snapshot. */
+    boolean marked;
+
+    // Only for the watcher's thread, but that others may read the stream and the number of a query that is fed.
+    boolean untold;
+    boolean toldStale;
+    boolean admitted;
+    boolean listedAsFrozen;
+    volatile boolean closed;
+
+    final Registration registration = new Registration();
+    final Watcher watcher;
+    final boolean moves;
     private final String name;
-    private final boolean moves;
 
     // Written under the lock of the watcher's inbox.
     volatile long askedVersion = 1;
 
-    /** What the caller last asked for, as an encoded {@link WatchRequest}. It is read under that lock too. */
+    /** What the caller last asked for, as an encoded {@link Watch}. It is read under that lock too. */
     byte[] request;
 
-    volatile boolean closed;
+    boolean askedNearest;
     boolean inInbox;
-
-    // The result. Written on the watcher's thread under its result lock, which other threads take to read.
-    long shownVersion;
-
-    private @Nullable Registration lastSource;
-    private boolean fed;
-
-    /** What is known of the result while nothing feeds it. */
-    long frozenThrough;
-
-    long frozenFreshUntilNanos;
-
-    // Only for the watcher's thread.
-    @Nullable
-    Registration home;
-
-    /** Where its newest untold changes are listed, or -1. A reference would make the collector track every result. */
-    int untoldAt = -1;
-
-    boolean admitted;
-    boolean toldStale;
-    boolean listedAsFrozen;
-
-    /** Part of the result. Declared last, for the {@link Prefetcher}. */
-    Members members = new Members();
 
     StandingQuery(Watcher watcher, String name, Query query, boolean moves, WatchListener listener) {
         this.watcher = watcher;
         this.name = name;
         this.moves = moves;
         this.listener = listener;
-        this.request = encode(name, 1, query, moves);
+        this.request = encode(1, query);
+        this.askedNearest = query.hasNearest();
     }
 
     public String name() {
@@ -70,7 +68,7 @@ public final class StandingQuery implements AutoCloseable {
      */
     public synchronized long replace(Query query) {
         long version = askedVersion + 1;
-        watcher.replace(this, version, encode(name, version, query, moves));
+        watcher.replace(this, version, encode(version, query), query.hasNearest());
         return version;
     }
 
@@ -82,16 +80,22 @@ public final class StandingQuery implements AutoCloseable {
 
     /** Decodes the whole result. Before the first one it is empty and stale. */
     public QueryResult result() {
+        long version;
+        long snapshot;
+        boolean stale;
+        Members copy;
         synchronized (watcher.resultLock) {
-            return new QueryResult(shownVersion, through(), staleAt(watcher.loop.now()), members.ranked());
+            version = shownVersion;
+            snapshot = through();
+            stale = isStale();
+            copy = members.copy();
         }
+        return new QueryResult(version, snapshot, stale, copy.ranked());
     }
 
     /** The number of members. */
     public int size() {
-        synchronized (watcher.resultLock) {
-            return members.size();
-        }
+        return size;
     }
 
     /** The version that the result answers, or 0 before the first. */
@@ -111,59 +115,42 @@ public final class StandingQuery implements AutoCloseable {
     /** Whether the result may be over 500 ms behind the writes. It is exact for its snapshot all the same. */
     public boolean isStale() {
         synchronized (watcher.resultLock) {
-            return staleAt(watcher.loop.now());
+            return isStaleBelow(watcher.freshness.floor(watcher.loop.now()));
         }
     }
 
     /** The stream whose {@link StreamProgress} speaks for this result, or -1 while none does. */
     public int streamId() {
         synchronized (watcher.resultLock) {
-            Registration source = source();
-            return source == null ? -1 : source.stream.id;
-        }
-    }
-
-    /** What feeds the result. It differs from {@link #home} while the query moves to another gateway. */
-    @Nullable
-    Registration source() {
-        return fed ? lastSource : null;
-    }
-
-    /**
-     * A replaced query loses its source and gets the same one back. That stores no reference, since the collector's
-     * next pause would have to look at each.
-     */
-    void setSource(@Nullable Registration source) {
-        fed = source != null;
-        if (fed ? lastSource != source : lastSource != home) {
-            lastSource = source;
+            return fed ? registration.stream().id : -1;
         }
     }
 
     long through() {
-        Registration source = source();
-        return source == null ? frozenThrough : source.through();
+        return fed ? Math.max(exactAt, registration.stream().coverage.through(registration.number)) : exactAt;
     }
 
-    boolean staleAt(long now) {
-        Registration source = source();
-        return now >= (source == null ? frozenFreshUntilNanos : source.freshUntilNanos());
+    boolean isMarked() {
+        return fed ? registration.stream().coverage.isMarked(registration.number) : marked;
     }
 
-    private static byte[] encode(String name, long version, Query query, boolean moves) {
-        var watch = Watch.newBuilder()
+    /** Takes the oldest snapshot that is fresh. */
+    boolean isStaleBelow(long floor) {
+        return isMarked() || through() < floor;
+    }
+
+    private byte[] encode(long version, Query query) {
+        byte[] encoded = Watch.newBuilder()
                 .setName(name)
                 .setVersion(version)
                 .setQuery(query)
-                .setMoves(moves);
-        byte[] request = WatchRequest.newBuilder()
-                .addOps(WatchOp.newBuilder().setWatch(watch))
+                .setMoves(moves)
                 .build()
                 .toByteArray();
-        if (request.length > MAX_BYTES) {
+        if (encoded.length > MAX_BYTES) {
             throw new IllegalArgumentException(
-                    "The query has " + request.length + " bytes, and the limit is " + MAX_BYTES);
+                    "The query has " + encoded.length + " bytes, and the limit is " + MAX_BYTES);
         }
-        return request;
+        return encoded;
     }
 }

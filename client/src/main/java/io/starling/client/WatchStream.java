@@ -5,155 +5,165 @@ import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WatchOp;
-import io.starling.api.v1.WatchRequest;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The watch protocol with one gateway: sends watches and pings, and reads frames where they lie. */
 final class WatchStream extends Link {
-    /** Frames come every 100 ms at most, so a stream that is quiet for this long gets no more queries. */
-    static final long QUIET_NANOS = 300 * Loop.MILLI;
+    static final int REQUEST_BYTES = 256 << 10;
 
-    /** Keeps the pings from queueing behind a flood of watches. */
-    private static final int MAX_WITHOUT_RECEIPT = 2048;
+    /** Frames come every 100 ms at most. */
+    private static final long QUIET_NANOS = 300 * Loop.MILLI;
 
-    private static final int REQUEST_BYTES = 256 << 10;
+    /** Enough for a share of a lost gateway's queries, and few enough that pings do not wait long behind them. */
+    private static final int MAX_WITHOUT_RECEIPT = 16_384;
+
+    /** One watch, as it was sent. */
+    record Sent(StandingQuery query, int stay, long version, boolean idsOnly, boolean based) {}
 
     final int id;
-    final Pings pings;
+    final Pings pings = new Pings();
+    final Coverage coverage = new Coverage();
 
-    /** All that are not released, in no order. */
-    final List<Registration> registrations = new ArrayList<>();
+    /** All that are registered here, in no order. */
+    final List<StandingQuery> queries = new ArrayList<>();
 
-    /** How many of them feed their query's result. */
-    int feeding;
-
-    long progressCount;
-    long progressSnapshot;
+    /** The newest snapshot of a progress that was not stale. */
+    long reached;
 
     /** How many queries leave it in one tick, or 0 while it is not being left. */
     int leavingPerTick;
 
-    boolean wasBehindWhenLastHeard;
-
-    /** A query has been found stale because it is. A pong may renew it before the stream itself has noticed. */
-    boolean seenStale;
-
     private final Watcher watcher;
     private final Results results;
-    private final Queue<Registration> unsent = new ArrayDeque<>();
-    private final Queue<Registration> withoutReceipt = new ArrayDeque<>();
-    private final List<Registration> staged = new ArrayList<>();
+    private final Queue<StandingQuery> unsent = new ArrayDeque<>();
+    private final Queue<Sent> withoutReceipt = new ArrayDeque<>();
+    private final Set<StandingQuery> staged = new LinkedHashSet<>();
+    private final WatchOps outgoing = new WatchOps();
     private final Frame frame = new Frame();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final List<Runnable> rejections = new ArrayList<>();
+    private @Nullable StandingQuery[] byNumber = new StandingQuery[16];
 
-    /** The numbers of the registrations that the last progress listed in {@code except}. */
-    private final BitSet excepted = new BitSet();
+    /** The numbers of the queries that it feeds, and of those among them that were told that they are stale. */
+    private final BitSet fed = new BitSet();
 
-    private @Nullable Registration[] byNumber = new Registration[16];
-    private ByteArrayOutputStream outgoing = new ByteArrayOutputStream();
+    private final BitSet toldStale = new BitSet();
+
+    private int feeding;
     private int unreportedResults;
-    private boolean staleByGateway;
-    private boolean toldStale = true;
-
-    /** When it last turned stale or fresh. */
-    private long turnedNanos;
+    private boolean reportedStale = true;
 
     WatchStream(Watcher watcher, Results results, int id, String gateway) {
         super(watcher.loop, gateway, StarlingGrpc.getWatchMethod());
         this.watcher = watcher;
         this.results = results;
         this.id = id;
-        this.pings = new Pings(openedNanos);
-        this.turnedNanos = openedNanos;
-    }
-
-    long freshUntilNanos() {
-        return staleByGateway ? 0 : pings.freshUntilNanos();
     }
 
     boolean speaks(long now) {
         return wasHeard() && now - heardNanos() < QUIET_NANOS;
     }
 
-    /** Whether it broke off while all was well, as a lost machine does and an overloaded one does not. */
-    boolean hasFallenSilent() {
-        return !wasBehindWhenLastHeard && loop.awakeNanosSince(heardNanos()) >= QUIET_NANOS;
-    }
-
+    /** Whether this gateway could keep a query fresh, to judge by its own pongs. */
     boolean isFresh(long now) {
-        return now < freshUntilNanos();
+        return !coverage.isAllMarked() && now - pings.answeredNanos() < Freshness.NANOS;
     }
 
-    boolean hasBeenFreshFor(long nanos, long now) {
-        return !toldStale && isFresh(now) && now - turnedNanos >= nanos;
+    /** How many of its queries wait for a result. */
+    int waiting() {
+        return queries.size() - feeding;
     }
 
-    boolean hasBeenStaleFor(long nanos, long now) {
-        return toldStale && now - turnedNanos >= nanos;
-    }
-
-    Registration register(StandingQuery query) {
-        var registration = new Registration(query, this);
-        registration.position = registrations.size();
-        registrations.add(registration);
-        update(registration);
-        return registration;
+    void register(StandingQuery query) {
+        query.registration.stream = this;
+        query.registration.position = queries.size();
+        queries.add(query);
+        update(query);
     }
 
     /** Sends the query's newest definition at the next flush that has room. */
-    void update(Registration registration) {
-        if (!registration.queued) {
-            registration.queued = true;
-            unsent.add(registration);
+    void update(StandingQuery query) {
+        if (!query.registration.queued) {
+            query.registration.queued = true;
+            unsent.add(query);
         }
     }
 
-    void release(Registration registration) {
-        if (registration.released) {
-            return;
+    /** Freezes the query's result and forgets the query. Call under the result lock. */
+    void release(StandingQuery query) {
+        Registration registration = query.registration;
+        forgetNumber(query);
+        StandingQuery last = queries.remove(queries.size() - 1);
+        if (last != query) {
+            last.registration.position = registration.position;
+            queries.set(registration.position, last);
         }
-        registration.released = true;
-        registration.staged = null;
-        forgetNumber(registration);
-        Registration last = registrations.remove(registrations.size() - 1);
-        if (last != registration) {
-            last.position = registration.position;
-            registrations.set(last.position, last);
+        if (registration.sentVersion > 0 && !hasEnded()) {
+            outgoing.add(WatchOp.newBuilder().setUnwatch(query.name()));
+            sendIfFull();
         }
-        if (registration.sentVersion > 0) {
-            append(WatchOp.newBuilder().setUnwatch(registration.query.name()));
+        registration.stream = null;
+        registration.stay++;
+        registration.queued = false;
+        registration.sentVersion = 0;
+    }
+
+    void onFed(StandingQuery query) {
+        feeding++;
+        fed.set(query.registration.number);
+        onTold(query);
+    }
+
+    void onFrozen(StandingQuery query) {
+        feeding--;
+        fed.clear(query.registration.number);
+        toldStale.clear(query.registration.number);
+    }
+
+    void onTold(StandingQuery query) {
+        toldStale.set(query.registration.number, query.toldStale);
+    }
+
+    void ping() {
+        if (hasRoom() || !wasHeard()) {
+            outgoing.add(WatchOp.newBuilder().setPing(pings.next(loop.now())));
         }
     }
 
     void flush() {
-        long now = loop.now();
-        if (pings.isDue(now) && (hasRoom() || !wasHeard())) {
-            append(WatchOp.newBuilder().setPing(pings.next(now)));
-        }
         while (!unsent.isEmpty() && withoutReceipt.size() < MAX_WITHOUT_RECEIPT && hasRoom()) {
-            Registration registration = unsent.remove();
-            registration.queued = false;
-            if (!registration.released && registration.query.askedVersion > registration.sentVersion) {
-                registration.sentVersion = watcher.copyRequest(registration.query, outgoing);
-                withoutReceipt.add(registration);
-                sendIfFull();
+            StandingQuery query = unsent.remove();
+            Registration registration = query.registration;
+            if (registration.stream == this) {
+                registration.queued = false;
+                if (query.askedVersion > registration.sentVersion) {
+                    Sent sent = watcher.addWatch(query, outgoing);
+                    registration.sentVersion = sent.version;
+                    withoutReceipt.add(sent);
+                    sendIfFull();
+                }
             }
         }
-        sendOutgoing();
+        if (outgoing.size() > 0) {
+            send(outgoing.take());
+        }
     }
 
+    /** Tells those who have turned stale by the clock. */
     void tick() {
-        if (noteStaleness()) {
-            results.tell();
+        boolean turned = recheckTurned();
+        results.tell();
+        if (turned || reportedStale != isStale()) {
             report();
         }
     }
@@ -166,7 +176,6 @@ final class WatchStream extends Link {
     @Override
     void onEnd(Status status) {
         watcher.onEnd(this, status);
-        excepted.clear();
         report();
     }
 
@@ -175,23 +184,28 @@ final class WatchStream extends Link {
         frame.open(message, length);
         synchronized (watcher.resultLock) {
             frame.receipts.forEach(this::onReceipt);
-            staleByGateway |= frame.stale;
+            if (frame.progress != null) {
+                onPong(frame.progress);
+            }
         }
         for (boolean last = false; !last; ) {
             last = frame.readGroup();
-            @Nullable Registration[] group = new Registration[frame.changes.size()];
-            for (int index = 0; index < frame.changes.size(); index++) {
-                group[index] = numbered(frame.numbers[index]);
-            }
-            results.prefetcher.fetchForChanges(group, frame.changes);
-            synchronized (watcher.resultLock) {
-                applyGroup(group);
-                if (last) {
-                    onFrameApplied();
+            @Nullable StandingQuery[] group = prefetcher.fetch(frame, byNumber);
+            unreportedResults += group.length;
+            for (int next = 0; next < group.length; results.tell()) {
+                synchronized (watcher.resultLock) {
+                    next = apply(group, next);
                 }
             }
-            results.tell();
         }
+        synchronized (watcher.resultLock) {
+            if (frame.progress != null) {
+                onProgress(frame.progress);
+            }
+            staged.removeIf(results::offerStaged);
+        }
+        recheckTurned();
+        results.tell();
         rejections.forEach(Runnable::run);
         rejections.clear();
         if (frame.progress != null) {
@@ -203,146 +217,132 @@ final class WatchStream extends Link {
     }
 
     private void onReceipt(Receipt receipt) {
-        Registration registration = withoutReceipt.remove();
-        StandingQuery query = registration.query;
-        if (registration.released) {
+        Sent sent = withoutReceipt.remove();
+        StandingQuery query = sent.query;
+        Registration registration = query.registration;
+        if (registration.stay != sent.stay) {
             return;
         }
         if (!receipt.getError().isEmpty()) {
-            if (receipt.getVersion() == query.askedVersion) {
+            if (sent.version == query.askedVersion) {
                 var error = new StarlingException(Status.Code.INVALID_ARGUMENT, receipt.getError());
                 rejections.add(() -> watcher.fail(query, error));
             }
             return;
         }
-        if (query.source() == registration) {
-            results.freeze(query);
-        }
-        if (registration.released) {
-            return;
-        }
         int number = receipt.getNumber();
-        if (numbered(number) != registration) {
-            forgetNumber(registration);
+        silence(query);
+        if (number != registration.number) {
+            forgetNumber(query);
             if (number >= byNumber.length) {
                 byNumber = Arrays.copyOf(byNumber, 2 * number);
             }
-            byNumber[number] = registration;
+            byNumber[number] = query;
+            registration.number = number;
         }
-        excepted.clear(number);
-        registration.onAccepted(number, receipt.getVersion());
+        coverage.setMarked(number, false);
+        registration.acceptedVersion = sent.version;
+        registration.idsOnly = sent.idsOnly;
+        registration.based = sent.based;
     }
 
-    private void applyGroup(@Nullable Registration[] group) {
-        unreportedResults += frame.changes.size();
-        for (int index = 0; index < frame.changes.size(); index++) {
-            Registration registration = group[index];
-            // A query may have been dropped while its result was on its way.
-            if (registration != null && !results.apply(registration, frame, index) && !registration.listedAsStaged) {
-                registration.listedAsStaged = true;
-                staged.add(registration);
+    /** Stops before a query that has an untold result, whose members must stay as they are. Returns where it stopped. */
+    private int apply(@Nullable StandingQuery[] group, int first) {
+        for (int index = first; index < group.length; index++) {
+            StandingQuery query = group[index];
+            if (query == null) {
+                continue; // It was dropped while its result was on its way.
+            }
+            if (query.untold) {
+                return index;
+            }
+            if (!results.apply(query, frame, index)) {
+                staged.add(query);
+            }
+            if (frame.stale) {
+                coverage.setMarked(frame.numbers[index], true);
+            }
+            if (frame.stale || query.toldStale) {
+                results.recheck(query);
             }
         }
+        return group.length;
     }
 
-    private void onFrameApplied() {
-        if (frame.progress != null) {
-            onProgress(frame.progress);
+    private void onPong(Progress progress) {
+        long pingedNanos = pings.onPong(progress.getPong(), loop.now());
+        if (pingedNanos != Pings.NEVER) {
+            watcher.freshness.onPong(progress.getSnapshot(), pingedNanos);
         }
-        staged.removeIf(registration -> {
-            registration.listedAsStaged = !results.offerStaged(registration);
-            return !registration.listedAsStaged;
-        });
-        noteStaleness();
-        wasBehindWhenLastHeard = toldStale;
     }
 
     private void onProgress(Progress progress) {
-        if (progress.getExceptCount() > 0 || !excepted.isEmpty()) {
-            onExcept(progress);
-        }
-        progressCount++;
-        progressSnapshot = Math.max(progressSnapshot, progress.getSnapshot());
-        staleByGateway = progress.getStale() || frame.stale;
-        pings.onPong(progress.getPong(), loop.now());
-    }
-
-    /** After a failover each progress lists the same thousands of queries, so only those that differ are looked into. */
-    private void onExcept(Progress progress) {
-        var changed = new BitSet();
-        for (int i = 0; i < progress.getExceptCount(); i++) {
-            if (numbered(progress.getExcept(i)) != null) {
-                changed.set(progress.getExcept(i));
-            }
-        }
-        changed.xor(excepted);
-        excepted.xor(changed);
-        for (int number = changed.nextSetBit(0); number >= 0; number = changed.nextSetBit(number + 1)) {
-            Registration registration = Objects.requireNonNull(byNumber[number]);
-            if (excepted.get(number)) {
-                registration.onExcepted();
-            } else {
-                registration.excepted = false;
-            }
-            results.recheck(registration.query);
+        boolean stale = progress.getStale() || frame.stale;
+        coverage.onProgress(progress, stale, byNumber.length);
+        if (!stale) {
+            reached = Math.max(reached, progress.getSnapshot());
         }
     }
 
-    /** Returns whether the stream as a whole has turned stale or fresh. */
-    private boolean noteStaleness() {
-        long now = loop.now();
-        boolean stale = now >= freshUntilNanos();
-        boolean turned = stale != toldStale || (seenStale && !stale);
-        seenStale = false;
-        if (!turned) {
-            return false;
-        }
-        toldStale = stale;
-        turnedNanos = now;
-        registrations.forEach(registration -> results.recheck(registration.query));
-        return true;
+    /** Finds the queries that may differ from what they were told, and returns whether there are any. */
+    private boolean recheckTurned() {
+        BitSet turned = coverage.doubtful(watcher.freshness.floor(loop.now()));
+        turned.and(fed);
+        turned.xor(toldStale);
+        turned.stream().forEach(number -> results.recheck(numbered(number)));
+        return !turned.isEmpty();
+    }
+
+    private boolean isStale() {
+        return coverage.isAllMarked() || reached < watcher.freshness.floor(loop.now());
     }
 
     private void report() {
-        List<StandingQuery> except = new ArrayList<>(excepted.cardinality());
-        for (int number = excepted.nextSetBit(0); number >= 0; number = excepted.nextSetBit(number + 1)) {
-            Registration registration = Objects.requireNonNull(byNumber[number]);
-            if (registration.query.source() == registration) {
-                except.add(registration.query);
-            }
+        if (!watcher.isMonitored()) {
+            return;
         }
-        watcher.report(
-                new StreamProgress(id, gateway, progressSnapshot, toldStale, feeding, unreportedResults, except));
+        reportedStale = isStale();
+        BitSet others = (BitSet) fed.clone();
+        List<StandingQuery> except = new ArrayList<>();
+        if (!reportedStale) {
+            toldStale.stream().forEach(number -> except.add(numbered(number)));
+            others.andNot(toldStale);
+        }
+        long snapshot = coverage.narrow(others);
+        snapshot =
+                others.stream().mapToLong(number -> numbered(number).through()).reduce(snapshot, Math::min);
+        watcher.report(new StreamProgress(id, gateway, snapshot, reportedStale, feeding, unreportedResults, except));
         unreportedResults = 0;
     }
 
-    private @Nullable Registration numbered(int number) {
-        return number >= 0 && number < byNumber.length ? byNumber[number] : null;
+    private StandingQuery numbered(int number) {
+        return Objects.requireNonNull(byNumber[number]);
     }
 
-    private void forgetNumber(Registration registration) {
-        if (numbered(registration.number) == registration) {
-            byNumber[registration.number] = null;
-            excepted.clear(registration.number);
+    /** Nothing that the gateway has said or says under the query's number counts for it any more. */
+    private void silence(StandingQuery query) {
+        Registration registration = query.registration;
+        results.freeze(query);
+        if (registration.number != Registration.NO_NUMBER) {
+            coverage.stop(registration.number);
+        }
+        if (registration.staged != null) {
+            registration.staged = null;
+            staged.remove(query);
         }
     }
 
-    /** Encoded requests, one after another, are one request with all their operations. */
-    private void append(WatchOp.Builder op) {
-        outgoing.writeBytes(WatchRequest.newBuilder().addOps(op).build().toByteArray());
-        sendIfFull();
+    private void forgetNumber(StandingQuery query) {
+        silence(query);
+        if (query.registration.number != Registration.NO_NUMBER) {
+            byNumber[query.registration.number] = null;
+            query.registration.number = Registration.NO_NUMBER;
+        }
     }
 
     private void sendIfFull() {
         if (outgoing.size() >= REQUEST_BYTES) {
-            sendOutgoing();
-        }
-    }
-
-    private void sendOutgoing() {
-        if (outgoing.size() > 0) {
-            send(Slices.of(outgoing.toByteArray()));
-            outgoing = new ByteArrayOutputStream(1024);
+            send(outgoing.take());
         }
     }
 }

@@ -2,54 +2,56 @@ package io.starling.client;
 
 import io.grpc.Status;
 import io.starling.api.v1.Query;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a share of the standing queries on streams to good gateways. A gateway is given up only for one that does
  * better.
  */
 final class Watcher {
-    /** Each intake wakes this thread and every gateway's, so a busy caller's changes are gathered for this long. */
-    private static final long INTAKE_NANOS = 4 * Loop.MILLI;
-
-    /** How long a stream must have been fresh to show that another's trouble is its own. */
-    private static final long PROVEN_NANOS = 300 * Loop.MILLI;
+    /** The streams take turns, so that together they prove freshness more often than each does. */
+    private static final int TICKS_PER_PING = 5;
 
     /** A few queries need one stream and a spare. More queries spread over more gateways. */
     private static final int LEAST_STREAMS = 2;
 
     private static final int QUERIES_PER_EXTRA_STREAM = 50;
 
-    /** How long a gateway that was behind already may be silent, while no other is fresh. */
-    private static final long OVERLOADED_SILENCE_NANOS = 2_500 * Loop.MILLI;
-
     final Loop loop;
 
     /** Held while results change, and by other threads while they read one. Never held while a listener runs. */
     final Object resultLock = new Object();
 
+    /** Changed under that lock too. */
+    final Freshness freshness = new Freshness();
+
     private final Directory directory;
-    private final Consumer<StreamProgress> progressListener;
+    private final @Nullable Consumer<StreamProgress> progressListener;
     private final IntSupplier streamIds;
 
     // Guarded by the inbox, which holds a query once at most.
     private final List<StandingQuery> inbox = new ArrayList<>();
     private final Map<String, StandingQuery> byName = new HashMap<>();
     private boolean closed;
-    private long nextIntakeNanos;
+
+    /** An intake wakes this thread and every gateway's, so a busy caller's changes wait for the next tick. */
+    private boolean busy;
+
     private volatile int queryCount;
 
     private final Results results;
     private final List<WatchStream> streams = new ArrayList<>();
-    private final Placement placement = new Placement(streams);
+    private final Placement placement;
+    private final Standings standings;
     private final Backoff backoff;
     private boolean ticking;
+    private long ticks;
 
     Watcher(Loop loop, Directory directory, ClientOptions options, IntSupplier streamIds) {
         this.loop = loop;
@@ -57,7 +59,9 @@ final class Watcher {
         this.directory = directory;
         this.progressListener = options.progressListener;
         this.streamIds = streamIds;
-        this.results = new Results(loop);
+        this.results = new Results(loop, freshness);
+        this.standings = new Standings(loop, streams);
+        this.placement = new Placement(this, streams, standings);
     }
 
     /** Any thread may call this, {@link #drop}, {@link #replace} and {@link #close}. */
@@ -86,7 +90,7 @@ final class Watcher {
         }
     }
 
-    void replace(StandingQuery query, long version, byte[] request) {
+    void replace(StandingQuery query, long version, byte[] request, boolean nearest) {
         synchronized (inbox) {
             // In place if it fits, as after a move: a young array in an old query lengthens the collector's next pause.
             if (request.length == query.request.length) {
@@ -95,15 +99,19 @@ final class Watcher {
                 query.request = request;
             }
             query.askedVersion = version;
+            query.askedNearest = nearest;
             changed(query);
         }
     }
 
-    /** Appends the query's newest definition, and returns its version. */
-    long copyRequest(StandingQuery query, ByteArrayOutputStream target) {
+    /** Appends the query's newest definition. An area whose result is held goes on from that. */
+    WatchStream.Sent addWatch(StandingQuery query, WatchOps target) {
         synchronized (inbox) {
-            target.writeBytes(query.request);
-            return query.askedVersion;
+            boolean area = !query.askedNearest;
+            boolean based = area && query.shownVersion == query.askedVersion;
+            target.addWatch(query.request, based ? query.exactAt : 0);
+            return new WatchStream.Sent(
+                    query, query.registration.stay, query.askedVersion, area && !query.moves, based);
         }
     }
 
@@ -113,8 +121,9 @@ final class Watcher {
             if (!query.inInbox && !closed) {
                 query.inInbox = true;
                 inbox.add(query);
-                if (inbox.size() == 1) {
-                    loop.schedule(nextIntakeNanos - loop.now(), this::takeIn);
+                if (!busy) {
+                    busy = true;
+                    loop.execute(this::wake);
                 }
             }
         }
@@ -136,23 +145,24 @@ final class Watcher {
         }
     }
 
+    boolean isMonitored() {
+        return progressListener != null;
+    }
+
     void report(StreamProgress progress) {
-        Loop.guarded(() -> progressListener.accept(progress));
+        if (progressListener != null) {
+            Loop.guarded(() -> progressListener.accept(progress));
+        }
     }
 
     void onEnd(WatchStream stream, Status status) {
         streams.remove(stream);
         backoff.failed(stream.gateway, loop.now(), 0);
         synchronized (resultLock) {
-            for (Registration registration : List.copyOf(stream.registrations)) {
-                StandingQuery query = registration.query;
-                if (query.source() == registration) {
-                    results.freeze(query);
-                }
-                if (query.home == registration) {
-                    query.home = null;
-                    placement.add(query);
-                }
+            while (!stream.queries.isEmpty()) {
+                StandingQuery query = stream.queries.get(stream.queries.size() - 1);
+                stream.release(query);
+                placement.add(query);
             }
         }
         if (StarlingException.isDenial(status) && streams.stream().noneMatch(Link::wasHeard)) {
@@ -161,24 +171,8 @@ final class Watcher {
         }
     }
 
-    private void takeIn() {
-        List<StandingQuery> changed;
-        synchronized (inbox) {
-            changed = List.copyOf(inbox);
-            changed.forEach(query -> query.inInbox = false);
-            inbox.clear();
-            nextIntakeNanos = loop.now() + INTAKE_NANOS;
-        }
-        for (StandingQuery query : changed) {
-            if (query.closed) {
-                unregister(query);
-            } else if (query.home != null) {
-                query.home.stream.update(query.home);
-            } else if (!query.admitted) {
-                query.admitted = true;
-                placement.add(query);
-            }
-        }
+    private void wake() {
+        takeIn();
         if (!ticking) {
             ticking = true;
             loop.startTicking(Loop.TICK_NANOS, this::tick);
@@ -188,12 +182,25 @@ final class Watcher {
         streams.forEach(WatchStream::flush);
     }
 
-    private void unregister(StandingQuery query) {
-        synchronized (resultLock) {
-            results.freeze(query);
-            if (query.home != null) {
-                query.home.stream.release(query.home);
-                query.home = null;
+    private void takeIn() {
+        List<StandingQuery> changed;
+        synchronized (inbox) {
+            changed = List.copyOf(inbox);
+            changed.forEach(query -> query.inInbox = false);
+            inbox.clear();
+            busy = !changed.isEmpty();
+        }
+        for (StandingQuery query : changed) {
+            WatchStream stream = query.registration.stream;
+            if (stream != null && query.closed) {
+                synchronized (resultLock) {
+                    stream.release(query);
+                }
+            } else if (stream != null) {
+                stream.update(query);
+            } else if (!query.admitted) {
+                query.admitted = true;
+                placement.add(query);
             }
         }
     }
@@ -201,47 +208,32 @@ final class Watcher {
     private void tick() {
         long now = loop.now();
         List<String> wanted = directory.addresses();
+        takeIn();
+        standings.review(queryCount);
         for (WatchStream stream : List.copyOf(streams)) {
-            stream.tick();
-            review(stream, wanted, now);
+            if (stream.queries.isEmpty() && !wanted.contains(stream.gateway)) {
+                stream.end(Status.OK);
+            }
         }
         openStreams(now);
         placement.placeHomeless(wanted, queryCount, now);
         placement.balance(wanted, now);
-        results.tick();
-        streams.forEach(WatchStream::flush);
-    }
-
-    /** Gives up a stream that is silent, cut off from the cluster or no longer needed. */
-    private void review(WatchStream stream, List<String> wanted, long now) {
-        boolean otherSpeaks = false;
-        boolean otherIsProven = false;
-        for (WatchStream other : streams) {
-            if (other != stream && other.speaks(now)) {
-                otherSpeaks = true;
-                otherIsProven |= other.hasBeenFreshFor(PROVEN_NANOS, now);
+        ticks++;
+        for (WatchStream stream : streams) {
+            if ((ticks + streams.indexOf(stream)) % TICKS_PER_PING == 0) {
+                stream.ping();
             }
+            stream.flush();
         }
-        long silentNanos = loop.awakeNanosSince(stream.heardNanos());
-        boolean idle = stream.registrations.isEmpty();
-        boolean stuck = loop.awakeNanosSince(stream.pings.advancedNanos()) >= Link.SILENCE_NANOS;
-        // Registering its queries again would only add to an overload.
-        boolean overloaded = stream.wasBehindWhenLastHeard && !otherIsProven;
-        long silenceLimitNanos = overloaded ? OVERLOADED_SILENCE_NANOS : Link.SILENCE_NANOS;
-        if (silentNanos >= Link.PATIENCE_NANOS
-                || (silentNanos >= silenceLimitNanos && otherSpeaks && (stream.wasHeard() || !idle))
-                || (stuck && otherIsProven && stream.wasHeard())) {
-            stream.end(Status.DEADLINE_EXCEEDED);
-        } else if (idle && !wanted.contains(stream.gateway)) {
-            stream.end(Status.OK);
-        }
+        List.copyOf(streams).forEach(WatchStream::tick);
+        results.tick();
     }
 
     private void openStreams(long now) {
         List<String> wanted = directory.addresses();
         long useful = streams.stream()
-                .filter(stream ->
-                        wanted.contains(stream.gateway) && now - stream.pings.advancedNanos() < WatchStream.QUIET_NANOS)
+                .filter(stream -> wanted.contains(stream.gateway)
+                        && (stream.isFresh(now) || now - stream.openedNanos < Freshness.NANOS))
                 .count();
         long missing = queryCount == 0 ? 0 : LEAST_STREAMS + queryCount / QUERIES_PER_EXTRA_STREAM - useful;
         for (String gateway : wanted) {
@@ -251,6 +243,7 @@ final class Watcher {
                 var stream = new WatchStream(this, results, streamIds.getAsInt(), gateway);
                 streams.add(stream);
                 stream.start();
+                stream.ping();
                 missing--;
             }
         }

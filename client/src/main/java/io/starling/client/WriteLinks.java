@@ -1,6 +1,8 @@
 package io.starling.client;
 
+import io.grpc.Metadata;
 import io.grpc.Status;
+import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteReply;
@@ -12,8 +14,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write stream to each gateway, and the choice among them. An empty request serves as a heartbeat: it tells a
- * gateway that waits for the cluster from one that is gone, and no write goes to a gateway that has never replied.
+ * A write stream to each gateway, and the choice among them. A request is taken to another gateway once the others have
+ * long answered later ones. An empty request serves as a heartbeat: it tells a gateway that waits for the cluster from
+ * one that is gone, and no write goes to a gateway that has never replied.
  */
 final class WriteLinks {
     private static final long HEARTBEAT_NANOS = 100 * Loop.MILLI;
@@ -21,17 +24,27 @@ final class WriteLinks {
     /** A gateway that owes a reply and has been quiet for this long gets no more work. */
     private static final long QUIET_NANOS = 200 * Loop.MILLI;
 
-    /** A gateway that refused a whole request may be cut off, so the others are preferred for this long. */
-    private static final long AVOID_NANOS = 500 * Loop.MILLI;
+    /** A request that there is no later one to compare with waits this long, which is longer than an election. */
+    private static final long ALONE_NANOS = 250 * Loop.MILLI;
+
+    /** By then a request has gone elsewhere, so a gateway that wakes should not take it up. */
+    private static final String PATIENCE_MS = "200";
 
     /** A gateway answers every request well within this, if only with "unknown". */
     private static final long REPLY_NANOS = 30_000 * Loop.MILLI;
 
     private static final int MAX_UNANSWERED = 256;
 
+    /** Each write earns a share of a hasty repeat. The most that is saved covers a lost gateway's part of a burst. */
+    private static final double REPEATS_PER_WRITE = 0.05;
+
+    private static final double REPEATS_PER_TICK = 10;
+    private static final double MOST_SAVED_REPEATS = 250_000;
+
     /** Hears what became of each batch that was sent. */
     interface Listener {
-        void onReply(Batch batch, WriteReply reply);
+        /** With {@code atOnce}, the fault was this gateway's own, so a retry need not wait. */
+        void onReply(Batch batch, WriteReply reply, boolean atOnce);
 
         /** The batch may have been applied. */
         void onLost(Batch batch, String reason);
@@ -42,19 +55,48 @@ final class WriteLinks {
         void onRoom();
     }
 
+    /** Numbers rise in the order of sending, across all links. */
+    private static final class Request {
+        final long number;
+        final long sentNanos;
+
+        /** Null once it has been taken elsewhere. */
+        @Nullable
+        Batch batch;
+
+        Request(long number, long sentNanos, Batch batch) {
+            this.number = number;
+            this.sentNanos = sentNanos;
+            this.batch = batch;
+        }
+    }
+
     private final Loop loop;
     private final Directory directory;
     private final Listener listener;
     private final List<WriteLink> links = new ArrayList<>();
     private final Backoff backoff;
+    private final Probation probation;
+    private final Allowance repeats = new Allowance();
+
+    /** The newest request that some gateway has carried out. */
+    private final Front done;
+
+    /** Until this age a write may be repeated in haste. Nobody waits for writes that are not live. */
+    private final long hasteNanos;
+
+    private long lastNumber;
     private int turn;
     private String trouble = "No gateway took it in time";
 
-    WriteLinks(Loop loop, Directory directory, Listener listener) {
+    WriteLinks(Loop loop, Directory directory, ClientOptions options, Listener listener) {
         this.loop = loop;
-        this.backoff = new Backoff(loop);
         this.directory = directory;
         this.listener = listener;
+        backoff = new Backoff(loop);
+        probation = new Probation(loop);
+        done = new Front(loop);
+        hasteNanos = options.live ? options.retryFor.toNanos() - ALONE_NANOS : 0;
     }
 
     /** Why a write might not get sent. */
@@ -66,31 +108,33 @@ final class WriteLinks {
     boolean send(Batch batch) {
         long now = loop.now();
         List<String> wanted = directory.addresses();
-        WriteLink best = null;
-        int bestScore = 0;
-        turn = links.isEmpty() ? 0 : (turn + 1) % links.size();
-        for (int i = 0; i < links.size(); i++) {
-            WriteLink link = links.get((turn + i) % links.size());
-            if (link.isLive(now) && link.hasRoom() && link.unanswered.size() < MAX_UNANSWERED) {
-                int score = 1 + (now >= link.avoidUntilNanos ? 2 : 0) + (wanted.contains(link.gateway) ? 1 : 0);
-                // The least busy of equals, so that a gateway that is slow or has just started gets less.
-                if (best == null
-                        || score > bestScore
-                        || (score == bestScore && link.unanswered.size() < best.unanswered.size())) {
-                    best = link;
-                    bestScore = score;
-                }
-            }
+        List<WriteLink> able = new ArrayList<>(links);
+        able.removeIf(link -> !link.isLive(now) || !link.hasRoom() || link.unanswered.size() >= MAX_UNANSWERED);
+        if (able.stream().anyMatch(link -> wanted.contains(link.gateway))) {
+            able.removeIf(link -> !wanted.contains(link.gateway));
         }
-        if (best != null) {
-            best.sendBatch(batch, now);
+        if (able.size() > 1) {
+            able.removeIf(link -> link.gateway.equals(batch.failedAt));
         }
-        return best != null;
+        List<WriteLink> choice = probation.trusted(able, link -> link.gateway);
+        if (choice.isEmpty()) {
+            return false;
+        }
+        // The least busy, so that a gateway that is slow or has just started gets less.
+        turn = (turn + 1) % choice.size();
+        WriteLink best = choice.get(turn);
+        for (int i = 1; i < choice.size(); i++) {
+            WriteLink link = choice.get((turn + i) % choice.size());
+            best = link.unanswered.size() < best.unanswered.size() ? link : best;
+        }
+        best.sendBatch(batch, now);
+        return true;
     }
 
     void tick() {
         long now = loop.now();
         List<String> wanted = directory.addresses();
+        repeats.earn(REPEATS_PER_TICK);
         for (String gateway : wanted) {
             if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {
                 var link = new WriteLink(gateway);
@@ -101,6 +145,7 @@ final class WriteLinks {
         }
         boolean anyLive = links.stream().anyMatch(link -> link.isLive(now) && wanted.contains(link.gateway));
         for (WriteLink link : List.copyOf(links)) {
+            link.giveUpOverdue(now);
             link.tick(now, anyLive, wanted.contains(link.gateway));
         }
     }
@@ -110,8 +155,8 @@ final class WriteLinks {
     }
 
     private final class WriteLink extends Link {
-        final Map<Long, Batch> unanswered = new LinkedHashMap<>();
-        long avoidUntilNanos;
+        final Map<Long, Request> unanswered = new LinkedHashMap<>();
+        private long newestNumber;
         private boolean beating;
         private long owedSinceNanos;
 
@@ -125,9 +170,10 @@ final class WriteLinks {
 
         void sendBatch(Batch batch, long now) {
             expectReply(now);
-            batch.sentNanos = now;
-            unanswered.put((long) batch.number, batch);
-            send(batch.encode());
+            newestNumber = ++lastNumber;
+            unanswered.put(newestNumber, new Request(newestNumber, now, batch));
+            repeats.earn(REPEATS_PER_WRITE * batch.size());
+            send(batch.encode(newestNumber));
         }
 
         void beat(long now) {
@@ -136,9 +182,28 @@ final class WriteLinks {
             send(new Slices());
         }
 
+        /** The link stays, so a false alarm costs one repeated request, whose writes end as duplicates. */
+        void giveUpOverdue(long now) {
+            for (Request request : unanswered.values()) {
+                long lagNanos = done.lagNanos(request.number);
+                boolean overdue = lagNanos >= Front.LOST_NANOS || hasWaitedAlone(request);
+                if (!overdue && lagNanos < Front.LATE_NANOS) {
+                    return;
+                }
+                probation.impose(gateway);
+                Batch batch = request.batch;
+                if (overdue && batch != null && mayRepeat(batch, now)) {
+                    request.batch = null;
+                    batch.failedAt = gateway;
+                    listener.onLost(batch, gateway + " did not answer in time");
+                }
+            }
+        }
+
         void tick(long now, boolean anyLive, boolean wanted) {
             long patience = wasHeard() && anyLive ? SILENCE_NANOS : PATIENCE_NANOS;
-            Batch oldest = oldest();
+            Request oldest =
+                    unanswered.isEmpty() ? null : unanswered.values().iterator().next();
             if (oldest == null && !wanted && anyLive) {
                 end(Status.OK);
             } else if ((owes() && loop.awakeNanosSince(quietSinceNanos()) >= patience)
@@ -150,20 +215,27 @@ final class WriteLinks {
         }
 
         @Override
+        Metadata headers() {
+            Metadata headers = super.headers();
+            if (hasteNanos > 0) {
+                headers.put(WriteHeaders.PATIENCE_MS, PATIENCE_MS);
+            }
+            return headers;
+        }
+
+        @Override
         void onMessage(byte[] message, int length) throws IOException {
             WriteReply reply = WriteReply.parser().parseFrom(message, 0, length);
-            Batch batch = unanswered.get(reply.getNumber());
-            if (batch == null) {
-                beating = false;
-            } else {
-                if (reply.getOutcomesCount() != batch.size() || reply.getSnapshotsCount() != batch.size()) {
-                    throw new IOException(reply.getOutcomesCount() + " outcomes for " + batch.size() + " writes");
-                }
-                unanswered.remove(reply.getNumber());
-                if (reply.getOutcomesList().stream().allMatch(outcome -> outcome == Outcome.REFUSED)) {
-                    avoidUntilNanos = loop.now() + AVOID_NANOS;
-                }
-                listener.onReply(batch, reply);
+            Request request = unanswered.get(reply.getNumber());
+            Batch batch = request == null ? null : request.batch;
+            if (batch != null
+                    && (reply.getOutcomesCount() != batch.size() || reply.getSnapshotsCount() != batch.size())) {
+                throw new IOException(reply.getOutcomesCount() + " outcomes for " + batch.size() + " writes");
+            }
+            unanswered.remove(reply.getNumber());
+            beating &= request != null;
+            if (batch != null) {
+                onReply(batch, reply);
             }
             listener.onRoom();
         }
@@ -181,14 +253,43 @@ final class WriteLinks {
             if (!status.isOk()) {
                 trouble = reason;
             }
-            unanswered.values().forEach(batch -> listener.onLost(batch, reason));
+            for (Request request : unanswered.values()) {
+                if (request.batch != null) {
+                    listener.onLost(request.batch, reason);
+                }
+            }
             if (StarlingException.isDenial(status) && links.stream().noneMatch(Link::wasHeard)) {
                 listener.onDenied(reason);
             }
         }
 
-        private @Nullable Batch oldest() {
-            return unanswered.isEmpty() ? null : unanswered.values().iterator().next();
+        /** A gateway that fails a whole request may be cut off, or have woken from a pause. Another is tried at once. */
+        private void onReply(Batch batch, WriteReply reply) {
+            long now = loop.now();
+            boolean failed = reply.getOutcomesList().stream()
+                    .allMatch(outcome -> outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN);
+            if (failed) {
+                probation.impose(gateway);
+                batch.failedAt = gateway;
+            } else if (reply.getSnapshotsList().stream().anyMatch(snapshot -> snapshot != 0)) {
+                done.reach(reply.getNumber());
+            }
+            listener.onReply(batch, reply, failed && batch.failures == 0 && mayRepeat(batch, now));
+        }
+
+        private boolean hasWaitedAlone(Request request) {
+            return loop.awakeNanosSince(request.sentNanos) >= ALONE_NANOS
+                    && links.stream()
+                            .noneMatch(other -> other != this
+                                    && other.newestNumber > request.number
+                                    && other.unanswered.containsKey(other.newestNumber));
+        }
+
+        private boolean mayRepeat(Batch batch, long now) {
+            return now - batch.oldestNanos() < hasteNanos
+                    && links.stream()
+                            .anyMatch(other -> other != this && other.isLive(now) && !probation.holds(other.gateway))
+                    && repeats.spend(batch.size(), MOST_SAVED_REPEATS);
         }
 
         private boolean owes() {

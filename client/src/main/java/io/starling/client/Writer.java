@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import io.starling.api.PackedTable;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
@@ -27,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * is bounded by {@link #memory}.
  */
 final class Writer implements WriteLinks.Listener {
-    /** So many writes gain little from waiting for company. */
+    /** So many writes wait for company only while others have just gone. */
     private static final int WORTH_A_REQUEST = 512;
+
+    /** A gateway asks for a wait this long when the cause will not pass by itself. */
+    private static final int LASTING_REFUSAL_MS = 1_000;
 
     private record Waiting(Submission submission, int index) {}
 
@@ -43,6 +45,7 @@ final class Writer implements WriteLinks.Listener {
     /** How long a write may wait for its first attempt. */
     private final long firstAttemptNanos;
 
+    private final boolean live;
     private final int maxBytes;
     private final Semaphore memory;
     private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
@@ -60,10 +63,11 @@ final class Writer implements WriteLinks.Listener {
 
     Writer(Loop loop, Directory directory, ClientOptions options) {
         this.loop = loop;
-        this.links = new WriteLinks(loop, directory, this);
+        this.links = new WriteLinks(loop, directory, options, this);
         this.lingerNanos = options.linger.toNanos();
         this.retryNanos = options.retryFor.toNanos();
         this.firstAttemptNanos = Math.max(retryNanos, options.timeout.toNanos());
+        this.live = options.live;
         this.maxBytes = options.maxPendingBytes;
         this.memory = new Semaphore(maxBytes, true);
     }
@@ -78,10 +82,8 @@ final class Writer implements WriteLinks.Listener {
         String obstacle = reserve(submission);
         if (obstacle == null) {
             inbox.add(submission);
-            if (submission.size() >= WORTH_A_REQUEST) {
-                loop.execute(this::takeIn);
-            } else if (intakeDue.compareAndSet(false, true)) {
-                loop.schedule(lingerNanos, this::takeIn);
+            if (intakeDue.compareAndSet(false, true)) {
+                loop.schedule(submission.size() >= WORTH_A_REQUEST ? 0 : lingerNanos, this::takeIn);
             }
             return;
         }
@@ -132,7 +134,12 @@ final class Writer implements WriteLinks.Listener {
     }
 
     private void takeIn() {
-        intakeDue.set(false);
+        // While writes keep coming the loop looks for them by itself, so that no caller has to wake it.
+        if (inbox.isEmpty() || closed || lingerNanos == 0) {
+            intakeDue.set(false);
+        } else {
+            loop.schedule(lingerNanos, this::takeIn);
+        }
         if (!ticking && !closed) {
             ticking = true;
             loop.startTicking(Loop.TICK_NANOS, this::tick);
@@ -194,9 +201,6 @@ final class Writer implements WriteLinks.Listener {
         links.tick();
         holderById.trim();
         long now = loop.now();
-        while (!resting.isEmpty() && resting.element().notBeforeNanos <= now) {
-            ready.addFirst(resting.remove());
-        }
         onRoom();
         List<Batch> overdue = new ArrayList<>();
         ready.removeIf(batch -> isOverdue(batch, now) && overdue.add(batch));
@@ -215,6 +219,9 @@ final class Writer implements WriteLinks.Listener {
     @Override
     public void onRoom() {
         long now = loop.now();
+        while (!resting.isEmpty() && resting.element().notBeforeNanos <= now) {
+            ready.addFirst(resting.remove());
+        }
         while (!closed && !ready.isEmpty()) {
             if (isOverdue(ready.element(), now)) {
                 // Writes that waited behind an earlier one to their object can be overdue before any tick has seen
@@ -229,8 +236,11 @@ final class Writer implements WriteLinks.Listener {
     }
 
     @Override
-    public void onReply(Batch batch, WriteReply reply) {
-        Batch retry = retryOf(batch, reply.getReason(), reply.getRetryAfterMs() * Loop.MILLI);
+    public void onReply(Batch batch, WriteReply reply, boolean atOnce) {
+        Batch retry = retryOf(batch, reply.getReason(), atOnce, reply.getRetryAfterMs() * Loop.MILLI);
+        if (wouldCrowdOut(reply)) {
+            retry.notBeforeNanos += retryNanos;
+        }
         WriteDetail failure = error(reply.getReason());
         int details = 0;
         for (int position = 0; position < batch.size(); position++) {
@@ -256,7 +266,7 @@ final class Writer implements WriteLinks.Listener {
 
     @Override
     public void onLost(Batch batch, String reason) {
-        Batch retry = retryOf(batch, reason, 0);
+        Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
         WriteDetail failure = error(reason);
         for (int position = 0; position < batch.size(); position++) {
             fail(batch, position, true, retry, failure);
@@ -273,10 +283,21 @@ final class Writer implements WriteLinks.Listener {
         }
     }
 
-    private Batch retryOf(Batch batch, String reason, long atLeastNanos) {
+    /** A few writes that the cluster has no memory for would keep their whole calls pending, and block all others. */
+    private boolean wouldCrowdOut(WriteReply reply) {
+        return live
+                && reply.getRetryAfterMs() >= LASTING_REFUSAL_MS
+                && memory.availablePermits() < maxBytes / 2
+                && reply.getOutcomesList().contains(Outcome.REFUSED)
+                && reply.getOutcomesList().contains(Outcome.APPLIED)
+                && !reply.getOutcomesList().contains(Outcome.UNKNOWN);
+    }
+
+    private Batch retryOf(Batch batch, String reason, boolean atOnce, long atLeastNanos) {
         Batch retry = newBatch(batch.failures + 1);
         retry.reason = reason;
-        retry.notBeforeNanos = loop.now() + Backoff.delayNanos(loop, retry.failures, atLeastNanos);
+        retry.failedAt = batch.failedAt;
+        retry.notBeforeNanos = loop.now() + (atOnce ? 0 : Backoff.delayNanos(loop, retry.failures, atLeastNanos));
         return retry;
     }
 

@@ -45,7 +45,7 @@ class ResizeTest extends TwoGateways implements WatchListener {
     @Test
     void noResultTurnsStaleOrWrongWhileGatewaysJoinAndDrain() {
         join(first, 0);
-        join(second, 5);
+        join(second, 1);
         StarlingClient client = connect(options(first));
         pass(500);
         IntStream.range(0, QUERIES)
@@ -53,7 +53,7 @@ class ResizeTest extends TwoGateways implements WatchListener {
                         client.watch("q" + number, Queries.nearest(0, 0, 1).build(), this)));
         pass(500);
 
-        IntStream.range(0, 4).forEach(lag -> join(ScriptedGateway.inProcess(), 2 * lag));
+        IntStream.range(0, 4).forEach(lag -> join(ScriptedGateway.inProcess(), lag % 2));
         pass(6000);
         assertThat(gateways).allSatisfy(gateway -> assertThat(gateway.queries()).isBetween(150, 400));
 

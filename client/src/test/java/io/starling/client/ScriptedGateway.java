@@ -188,6 +188,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         final List<WatchOp> ops = new ArrayList<>();
         volatile long ping;
         long pong;
+        long reached;
         private final StreamObserver<WatchFrame> frames;
 
         Subscriber(StreamObserver<WatchFrame> frames) {

@@ -2,14 +2,18 @@ package io.starling.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
+import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
+import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchFrame;
 import io.starling.client.ScriptedGateway.Subscriber;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,9 +34,12 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     /** Gateways whose progress is 600 ms behind. */
     private final Set<ScriptedGateway> lagging = new HashSet<>();
 
+    /** Gateways that send all that they should, but get no pings. */
+    private final Set<ScriptedGateway> deaf = new HashSet<>();
+
+    private final BitSet behind = new BitSet();
     private final List<Integer> except = new ArrayList<>();
     private long snapshot = 1000;
-    private long listenerMillis;
     private StandingQuery query;
     private ScriptedGateway home;
     private ScriptedGateway spare;
@@ -84,18 +91,87 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
-    void turnsFreshAgainWhenItWasStaleOnlyWithinOneFrame() {
-        time.advance(400);
-        Subscriber stream = streamOf(home);
-        stream.pong = stream.ping;
-        var frame = WatchFrame.newBuilder().setSnapshot(snapshot).setProgress(stream.progress(snapshot));
-        for (int at = 0; at <= 2 * Frame.GROUP; at++) {
-            frame.addResults(Result.newBuilder().setNumber(at == 0 || at == Frame.GROUP ? NUMBER : NUMBER + 1));
-        }
-        listenerMillis = 100;
-        stream.send(frame);
+    void aQueryThatIsBehindKeepsItsOwnSnapshotAndTurnsStaleByTheClock() {
+        long before = snapshot;
+        behind.set(NUMBER);
+        pass(350);
+        assertThat(query.exactThrough()).isEqualTo(before);
+        expect();
 
-        expect("+[] ~[] -[]", "+[] ~[] -[]", "stale", "fresh");
+        Progress.Builder late = streamOf(home).progress(before + 10).setPong(0);
+        streamOf(home).send(WatchFrame.newBuilder().setSnapshot(before + 10).setProgress(late));
+        time.settle();
+        assertThat(query.exactThrough()).isEqualTo(before + 10);
+        pass(250);
+        expect("stale");
+        assertThat(query.exactThrough()).isEqualTo(before + 10);
+
+        behind.clear();
+        pass(50);
+        expect("fresh");
+        assertThat(both).allMatch(gateway -> gateway.streamsOpened.get() == 1);
+    }
+
+    @Test
+    void aQueryThatWasCalledStaleOnceStaysSoWhileItIsBehind() {
+        except.add(NUMBER);
+        pass(50);
+        except.clear();
+        behind.set(NUMBER);
+        pass(100);
+        expect("stale");
+        behind.clear();
+        pass(50);
+        expect("fresh");
+    }
+
+    @Test
+    void aResultThatSaysNothingNewIsNotTold() {
+        streamOf(home).send(frame(snapshot + 5, reset("b", "a")));
+        expect();
+        assertThat(query.exactThrough()).isEqualTo(snapshot + 5);
+    }
+
+    @Test
+    void anAreaGoesOnFromWhatItHoldsAtAnotherGateway() {
+        query.replace(Queries.circle(13.4, 52.5, 100).build());
+        time.advance(10);
+        streamOf(home).send(accepted(2, snapshot, reset("a", "b")));
+        pass(100);
+        expect("+[] ~[] -[] first");
+        assertThat(streamOf(home).watches).allMatch(watch -> watch.getSince() == 0);
+
+        long last = snapshot;
+        home.silent = true;
+        pass(200);
+        assertThat(streamOf(spare).watches).extracting(Watch::getSince).containsExactly(last);
+        streamOf(spare)
+                .send(accepted(2, snapshot, Change.newBuilder().addLeft('a').addEntered(member("c"))));
+        pass(1000);
+        expect("+[c] ~[] -[a]");
+        assertThat(ids()).containsExactly("b", "c");
+    }
+
+    @Test
+    void leavesAGatewayThatSpeaksButDoesNotHear() {
+        deaf.add(home);
+        passUntil(
+                "the watch at the other gateway",
+                350,
+                () -> !streamOf(spare).watches.isEmpty());
+        expect();
+    }
+
+    @Test
+    void staysPutThroughAnElection() {
+        both.forEach(gateway -> gateway.silent = true);
+        pass(200);
+        spare.silent = false;
+        pass(50);
+        home.silent = false;
+        pass(1000);
+        expect();
+        assertThat(both).allMatch(gateway -> gateway.streamsOpened.get() == 1);
     }
 
     @Test
@@ -171,16 +247,15 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     void leavesASilentGatewayAndNeverGoesBackInTime() {
         long last = snapshot;
         home.silent = true;
-        pass(250);
+        pass(100);
         assertThat(streamOf(spare).watches).isEmpty();
-        pass(150);
+        pass(50);
         assertThat(streamOf(spare).watches).hasSize(1);
+        pass(250);
         assertThat(query.isStale()).isFalse();
         pass(100);
         expect("stale");
-        pass(150);
         assertThat(home.streamsOpened).hasValue(2);
-        assertThat(streamOf(spare).watches).hasSize(1);
 
         except.add(NUMBER);
         streamOf(spare).send(accepted(1, last - 1, reset("old")));
@@ -208,11 +283,11 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         stuck.addAll(both);
         pass(2000);
         expect("stale");
+
         stuck.remove(spare);
-        pass(200);
+        pass(50);
         stuck.clear();
         pass(1000);
-
         expect("fresh");
         assertThat(both).allMatch(gateway -> gateway.streamsOpened.get() == 1);
         assertThat(streamOf(spare).watches).isEmpty();
@@ -232,18 +307,16 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     @Test
     void leavesAGatewayThatLagsWhileAnotherKeepsUp() {
-        stuck.addAll(both);
-        pass(600);
-        stuck.clear();
         lagging.add(home);
-        pass(1000);
-        assertThat(streamOf(spare).watches).isEmpty();
-        pass(100);
+        passUntil(
+                "the watch at the other gateway",
+                200,
+                () -> !streamOf(spare).watches.isEmpty());
 
         streamOf(spare).send(accepted(1, snapshot, reset("a", "c")));
-        expect("stale", "+[c] ~[] -[b]", "fresh");
-        time.advance(10);
-        assertThat(streamOf(home).unwatches).containsExactly("rider");
+        pass(3000);
+        expect("+[c] ~[] -[b]");
+        assertThat(streamOf(home).watches).isEmpty();
     }
 
     @Test
@@ -259,29 +332,28 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     @Test
     void leavesAGatewayThatIsCutOffFromTheCluster() {
         stuck.add(home);
-        pass(650);
-
+        pass(150);
         assertThat(streamOf(spare).watches).hasSize(1);
+
         streamOf(spare).send(accepted(1, snapshot, reset("a", "c")));
-        expect("stale", "+[c] ~[] -[b]", "fresh");
+        pass(1000);
+        expect("+[c] ~[] -[b]");
     }
 
     @Test
-    void movesOffADrainingGatewayWithoutAStaleMoment() {
+    void movesOffADrainingGatewayUnnoticed() {
         var draining = ScriptedGateway.cluster("c", home.node().setDraining(true), spare.node());
         both.forEach(gateway -> gateway.status = draining);
         passUntil(
                 "the watch at the other gateway",
                 1000,
                 () -> !streamOf(spare).watches.isEmpty());
-        pass(1000);
-        assertThat(streamOf(home).unwatches).isEmpty();
+        pass(100);
 
-        streamOf(spare).send(accepted(1, snapshot - 1, reset("a", "b")));
-        passUntil("the old stream's end", 1000, () -> home.subscribers.isEmpty());
+        streamOf(spare).send(accepted(1, snapshot, reset("a", "b")));
         pass(1000);
-
-        expect("+[] ~[] -[]");
+        expect();
+        assertThat(home.subscribers).isEmpty();
         assertThat(query.exactThrough()).isEqualTo(snapshot);
     }
 
@@ -312,7 +384,6 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     @Override
     public void onResult(StandingQuery query, Changes changes) {
-        time.jump(listenerMillis);
         heard.add("+" + ids(changes.entered()) + " ~" + ids(changes.moved()) + " -" + ids(changes.left())
                 + (changes.first() ? " first" : ""));
     }
@@ -334,10 +405,15 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
             snapshot += 10;
             for (ScriptedGateway gateway : both) {
                 for (Subscriber stream : gateway.silent ? List.<Subscriber>of() : gateway.subscribers) {
-                    long covered = stream.ping - (lagging.contains(gateway) ? 12 : 0);
-                    stream.pong = stuck.contains(gateway) ? stream.pong : Math.max(stream.pong, covered);
+                    int lagRounds = lagging.contains(gateway) ? 12 : 0;
+                    if (!stuck.contains(gateway)) {
+                        stream.pong = Math.max(stream.pong, deaf.contains(gateway) ? 0 : stream.ping - lagRounds);
+                        stream.reached = Math.max(stream.reached, snapshot - 10L * lagRounds);
+                    }
                     stream.send(WatchFrame.newBuilder()
-                            .setProgress(stream.progress(snapshot).addAllExcept(except)));
+                            .setProgress(stream.progress(stream.reached)
+                                    .addAllExcept(except)
+                                    .setBehind(ByteString.copyFrom(behind.toByteArray()))));
                 }
             }
             time.settle();

@@ -45,7 +45,7 @@ class WriteBufferTest {
                 }
             }
             assertThat(submission.size()).isEqualTo(expected.size());
-            assertThat(WriteRequest.parseFrom(batch.encode()).getWritesList()).isEqualTo(chosen);
+            assertThat(WriteRequest.parseFrom(batch.encode(1)).getWritesList()).isEqualTo(chosen);
         }
     }
 

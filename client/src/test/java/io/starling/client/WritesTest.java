@@ -94,6 +94,65 @@ class WritesTest extends TwoGateways {
 
         assertThat(settled.join().outcome(0)).isEqualTo(Outcome.APPLIED);
         assertThat(settled.join().wasUnknown(0)).isTrue();
+        assertThat(time.nanos()).isLessThan(300 * Loop.MILLI);
+    }
+
+    @Test
+    void aBusyCallerLosesLittleTimeToASilentGatewayAndItsLateRepliesChangeNothing() {
+        List<Runnable> held = new ArrayList<>();
+        first.onWrite = (request, replies) -> held.add(() -> replies.onNext(reply(request, Outcome.REFUSED)));
+        List<Long> waits = writeEveryFiveMillis(connect(options(first, second)), 100);
+        assertThat(held).isNotEmpty();
+        held.forEach(Runnable::run);
+        time.advance(100);
+
+        assertThat(waits).hasSize(100).allMatch(nanos -> nanos < 150 * Loop.MILLI);
+    }
+
+    @Test
+    void repeatsNothingWhileAllGatewaysWaitForAnElection() {
+        List<Runnable> held = new ArrayList<>();
+        both.forEach(gateway -> gateway.onWrite =
+                (request, replies) -> held.add(() -> replies.onNext(reply(request, Outcome.APPLIED))));
+        List<Long> waits = writeEveryFiveMillis(connect(options(first, second)), 40);
+        time.advance(20);
+        int requests = held.size();
+        List.copyOf(held).forEach(Runnable::run);
+        time.advance(1000);
+
+        assertThat(waits).hasSize(40);
+        assertThat(held).hasSize(requests).hasSizeLessThanOrEqualTo(40);
+    }
+
+    @Test
+    void goesOnWithOtherWritesWhileTheClusterHasNoMemoryForSome() {
+        first.onWrite = (request, replies) -> replies.onNext(reply(request, Outcome.APPLIED).toBuilder()
+                .setOutcomes(0, Outcome.REFUSED)
+                .setRetryAfterMs(1000)
+                .build());
+        var settled = new CompletableFuture<WriteResults>();
+        connect(options(first).pinned(true).maxPendingBytes(500))
+                .write(List.of(CAR.toBuilder().setId("new").build(), CAR), settled::complete);
+        time.advance(100);
+
+        assertThat(settled).isDone();
+        assertThat(settled.join().outcome(0)).isEqualTo(Outcome.REFUSED);
+        assertThat(settled.join().outcome(1)).isEqualTo(Outcome.APPLIED);
+    }
+
+    /** Returns how long each write took to be applied, and goes on adding to that. */
+    private List<Long> writeEveryFiveMillis(StarlingClient client, int count) {
+        time.await(client.status());
+        time.advance(100);
+        List<Long> waits = new ArrayList<>();
+        for (int car = 0; car < count; car++) {
+            long dueNanos = time.nanos();
+            client.write(
+                    List.of(CAR.toBuilder().setId("car-" + car).build()),
+                    results -> waits.add(results.get(0).isApplied() ? time.nanos() - dueNanos : Long.MAX_VALUE));
+            time.advance(5);
+        }
+        return waits;
     }
 
     @Test

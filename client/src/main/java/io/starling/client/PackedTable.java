@@ -1,21 +1,18 @@
-package io.starling.api;
-
-import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
+package io.starling.client;
 
 /**
  * A map from a number to a positive int, with each pair packed into one long, so that a lookup reads one cache line. It
  * spares users of the client a collections library.
  */
-public final class PackedTable {
-    /** What {@link #get} gives for a key that is not there. */
-    public static final int ABSENT = 0;
+final class PackedTable {
+    /** The value of a key that is not there. */
+    static final int ABSENT = 0;
 
     private final int valueBits;
     private final int mostPercentFull;
 
     /** The key above the value, or 0 in a free slot. Probing is linear. */
-    long[] slots = new long[8];
+    private long[] slots = new long[8];
 
     private int size;
 
@@ -24,26 +21,18 @@ public final class PackedTable {
      *
      * @param mostPercentFull 75 at most; an emptier table has shorter and more predictable probes
      */
-    public PackedTable(int valueBits, int mostPercentFull) {
+    PackedTable(int valueBits, int mostPercentFull) {
         this.mostPercentFull = mostPercentFull;
         this.valueBits = valueBits;
     }
 
-    public int size() {
-        return size;
-    }
-
-    public int get(long key) {
-        return valueOf(slots[find(key)]);
-    }
-
-    public void put(long key, int value) {
+    void put(long key, int value) {
         int at = claim(key);
         slots[at] = key << valueBits | value;
     }
 
     /** Returns the value that the key had, which it keeps. */
-    public int putIfAbsent(long key, int value) {
+    int putIfAbsent(long key, int value) {
         int at = claim(key);
         int had = valueOf(slots[at]);
         if (had == ABSENT) {
@@ -53,14 +42,9 @@ public final class PackedTable {
     }
 
     /** Removes the key if it has this value, and returns whether it had. */
-    public boolean remove(long key, int value) {
+    boolean remove(long key, int value) {
         int at = find(key);
         return valueOf(slots[at]) == value && removeAt(at) == value;
-    }
-
-    /** Returns the value that the key had. */
-    public int remove(long key) {
-        return removeAt(find(key));
     }
 
     private int removeAt(int start) {
@@ -85,53 +69,15 @@ public final class PackedTable {
      * Reads the key's place into the processor's cache, and returns a number that means nothing. A tight loop of these
      * waits for the memory of many keys at once instead of in turn.
      */
-    public int fetch(long key) {
+    int fetch(long key) {
         return (int) slots[home(key)];
     }
 
     /** Gives back the room of a peak that is over, so that what is left fits in the processor's cache again. */
-    public void trim() {
+    void trim() {
         if (slots.length > 32 * (size + 4096L)) {
             resize(slots.length / 4);
         }
-    }
-
-    /** Makes room for this many keys in one step. */
-    void reserve(int keys) {
-        int length = slots.length;
-        while (keys * 100L > (long) length * mostPercentFull) {
-            length *= 2;
-        }
-        if (length > slots.length) {
-            resize(length);
-        }
-    }
-
-    void clear() {
-        Arrays.fill(slots, 0);
-        size = 0;
-    }
-
-    int[] values() {
-        return Arrays.stream(slots)
-                .filter(slot -> slot != 0)
-                .mapToInt(this::valueOf)
-                .toArray();
-    }
-
-    void replaceValues(IntUnaryOperator replacement) {
-        for (int at = 0; at < slots.length; at++) {
-            if (slots[at] != 0) {
-                slots[at] = keyOf(slots[at]) << valueBits | replacement.applyAsInt(valueOf(slots[at]));
-            }
-        }
-    }
-
-    PackedTable copy() {
-        var copy = new PackedTable(valueBits, mostPercentFull);
-        copy.slots = slots.clone();
-        copy.size = size;
-        return copy;
     }
 
     /** Finds the key's slot, and counts it as taken. */
@@ -152,7 +98,7 @@ public final class PackedTable {
         return at;
     }
 
-    int home(long key) {
+    private int home(long key) {
         return (int) ((key * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(slots.length - 1L));
     }
 
