@@ -166,6 +166,7 @@ final class OpenLedger {
     /** The copy is new to this process, or has a new table. */
     private void onOpened(Copy copy) {
         copy.movedNanos = env.nanos();
+        copy.table.reach(copy.snapshot, null); // Marks may have expired in steps that brought this shard no rows.
         watcher.opened(copy.shard, copy.table, copy.snapshot);
         stepper.onNews();
         keepTicking();
