@@ -89,6 +89,17 @@ test('ranks the nearest as a rider is dragged, with ids and tags as text', async
   await page.mouse.click(360, 300);
 });
 
+test('shows no results while the node refuses the filter', async () => {
+  await page.fill('#rider-tags', 'x'.repeat(200));
+  await shows(page, '#rider-hint', /128 bytes/);
+  await place([{ id: 'b', lon: 151.2101, lat: -33.9 }]);
+  await page.waitForTimeout(1000);
+  assert.equal(await page.locator('#nearest .id').count(), 0);
+  await shows(page, '#rider-hint', /128 bytes/);
+  await page.fill('#rider-tags', '');
+  await shows(page, '#nearest .id', /\|b\|c\|d\|e$/);
+});
+
 test('counts an area as objects leave it', async () => {
   await drawArea(page, [740, 300], [1275, 300], [1275, 460], [740, 460]);
   await shows(page, '.area-count', /^4 inside/);

@@ -3,9 +3,13 @@
 
 Uses JSON over HTTP and only the standard library.
 """
+import contextlib
+import http.client
 import itertools
 import json
+import queue
 import sys
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -43,15 +47,45 @@ def report(lon):
         sys.exit(f"The report was not applied: {result}")
 
 
+def in_background(work):
+    threading.Thread(target=work, daemon=True).start()
+
+
 def watch(query):
-    """Yields (ids, stale) whenever either changes. Lines can grow old in a socket, so it times its own pings."""
+    """Yields (ids, stale) whenever either changes.
+
+    Lines can grow old in a socket, and a frozen node sends none. So it times its own pings, and waits for nothing
+    that the node must do: threads read and ping, and this loop looks at the clock.
+    """
     lines = post("watch", {"op": "watch", "query": "zone", **query})
     stream = next(lines)["stream"]
-    tokens, sent_at = itertools.count(1), {}
-    pinged_at = fresh_until = 0
+    inbox, sent_at = queue.Queue(), {}
+
+    def read():
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            for line in lines:
+                inbox.put(line)
+        inbox.put({"error": "The stream has ended."})
+
+    def ping():
+        for token in itertools.count(1):
+            sent_at[token] = time.monotonic()
+            sent_at.pop(token - 10, None)
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                list(post(f"watch/{stream}", {"op": "ping", "token": token}))
+            time.sleep(PING_SECONDS)
+
+    in_background(read)
+    in_background(ping)
+    fresh_until = 0
     ids = told = None
     stale = True
-    for line in lines:
+    while True:
+        left = fresh_until - time.monotonic()
+        try:
+            line = inbox.get(timeout=left if left > 0 else PING_SECONDS)
+        except queue.Empty:
+            line = {}
         if "error" in line:
             sys.exit(line["error"])
         if "objects" in line:
@@ -59,18 +93,11 @@ def watch(query):
             stale = stale or line["stale"]
         if "progress" in line:
             stale = line["stale"] or "zone" in line["except"]
-            if line.get("pong") in sent_at:
-                fresh_until = sent_at[line["pong"]] + FRESH_SECONDS
-        now = time.monotonic()
-        state = (ids, stale or now > fresh_until)
+            fresh_until = max(fresh_until, sent_at.get(line.get("pong"), -FRESH_SECONDS) + FRESH_SECONDS)
+        state = (ids, stale or time.monotonic() >= fresh_until)
         if ids is not None and state != told:
             told = state
             yield state
-        if now - pinged_at > PING_SECONDS:
-            token, pinged_at = next(tokens), now
-            sent_at[token] = now
-            sent_at.pop(token - 10, None)
-            list(post(f"watch/{stream}", {"op": "ping", "token": token}))
 
 
 def main():

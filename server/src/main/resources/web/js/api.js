@@ -26,13 +26,13 @@ function askForToken(reason) {
 }
 
 /** Posts the body, or gets the path if there is none. Throws the node's own words for a failure. */
-export async function call(path, body, signal) {
+export async function call(path, body) {
   for (;;) {
     const token = sessionStorage.getItem('token');
     const response = await fetch(path, {
       method: body === undefined ? 'GET' : 'POST',
       headers: token ? { authorization: `Bearer ${token}` } : {},
-      signal: signal ?? AbortSignal.timeout(TIMEOUT_MS),
+      signal: AbortSignal.timeout(TIMEOUT_MS),
       body,
     });
     if (response.ok) return response;
@@ -46,13 +46,21 @@ export async function query(question) {
   return (await call('v1/query', JSON.stringify(question))).json();
 }
 
-/** Yields each line of a JSON Lines reply. */
-export async function* linesOf(response) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = '';
-  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
-    const lines = (rest + piece.value).split('\n');
-    rest = lines.pop();
-    for (const line of lines) yield JSON.parse(line);
+/** Opens the WebSocket for standing queries. It can carry no header, so the token goes as a subprotocol. */
+export function watchSocket() {
+  const token = sessionStorage.getItem('token');
+  const base64url = (text) => btoa(text).replaceAll('+', '-').replaceAll('/', '_').replaceAll('=', '');
+  const address = new URL('v1/watch', location.href).href.replace(/^http/, 'ws');
+  return new WebSocket(address, token ? ['starling', `bearer.${base64url(token)}`] : []);
+}
+
+/** A browser does not tell a page why a WebSocket was refused, so this asks in another way. */
+export async function whyNoSocket() {
+  try {
+    await call('v1/status');
+    await call('readyz');
+    return 'the connection ended';
+  } catch (error) {
+    return error.name === 'Error' ? error.message : 'the node does not answer';
   }
 }

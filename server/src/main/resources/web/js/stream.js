@@ -1,11 +1,12 @@
 // The page's standing queries, on one stream that it pings, judges on its own clock, and opens again when it breaks.
-import { call, linesOf } from './api.js';
+import { watchSocket, whyNoSocket } from './api.js';
 import { repeat } from './page.js';
 
 export const STALE_MS = 500;
 const PING_MS = 100;
 const SILENCE_MS = 4000;
 const RETRY_MS = 300;
+const GATHER_MS = 30;
 const MOST_PINGS = 600;
 
 export class Stream {
@@ -33,11 +34,11 @@ export class Stream {
     const unanswered = this.#queries.get(name)?.unanswered ?? [];
     unanswered.push({ version: line.version, at: performance.now() });
     this.#queries.set(name, { line, listener, unanswered });
-    this.#post(name, line);
+    this.#send(name, line);
   }
 
   unwatch(name) {
-    if (this.#queries.delete(name)) this.#post(name, { op: 'unwatch', query: name });
+    if (this.#queries.delete(name)) this.#send(name, { op: 'unwatch', query: name });
   }
 
   /** Whether the stream as a whole, or else the named query, may be over 500 ms behind. */
@@ -60,33 +61,37 @@ export class Stream {
   }
 
   async #follow() {
-    const link = { abort: new AbortController(), heardAt: performance.now(), outbox: new Map() };
+    const link = { socket: watchSocket(), heardAt: performance.now(), outbox: new Map() };
     this.#link = link;
-    try {
-      for await (const line of linesOf(await call('v1/watch', '', link.abort.signal))) this.#onLine(link, line);
-      this.failure = 'the node ended the stream';
-    } catch (error) {
-      this.failure = error.name === 'Error' ? error.message : 'the node does not answer';
-    }
-    link.abort.abort();
+    const reason = await new Promise((resolve) => {
+      link.end = resolve;
+      link.socket.addEventListener('message', ({ data }) => this.#onLine(link, JSON.parse(data)));
+      link.socket.addEventListener('close', () => resolve(''));
+    });
+    link.socket.close();
     this.#link = null;
-    return RETRY_MS;
+    this.failure = reason || this.failure || 'the connection ended';
+    if (!reason) this.failure = await whyNoSocket();
+    return link.leaving ? 0 : RETRY_MS;
   }
 
   #onLine(link, line) {
     link.heardAt = performance.now();
-    if ('stream' in line) this.#onOpen(link, line.stream);
+    if ('stream' in line) this.#onOpen(link);
     else if ('progress' in line) this.#onProgress(link, line);
-    else if (!('query' in line)) throw new Error(line.error);
-    else if (!line.accepted) this.#onResult(line);
+    else if ('query' in line) this.#onResult(line);
+    else {
+      link.leaving = line.leaving;
+      link.end(line.error ?? 'the node is leaving');
+    }
   }
 
-  #onOpen(link, id) {
-    link.id = id;
+  #onOpen(link) {
+    link.open = true;
     this.failure = '';
     for (const [name, held] of this.#queries) {
       held.unanswered = [{ version: held.line.version, at: -Infinity }];
-      this.#post(name, held.line);
+      this.#send(name, held.line);
     }
   }
 
@@ -103,42 +108,44 @@ export class Stream {
 
   #onResult(line) {
     const held = this.#queries.get(line.query);
-    if (!held) return;
-    held.unanswered = held.unanswered.filter(({ version }) => !line.error && version > line.version);
+    if (!held || line.accepted) return;
+    const newest = line.version === held.line.version;
+    // The node goes on with the query before a refused one, whose results must not pass for the new one's.
+    if (line.error && newest) this.unwatch(line.query);
+    else if (line.error) return;
+    held.unanswered = held.unanswered.filter(({ version }) => version > line.version);
     held.stale = line.stale;
     // While a rider is dragged, the answers are for places a moment ago. They are better than none.
-    if (line.error || line.version === held.line.version || !held.line.changes) held.listener(line);
+    if (newest || !held.line.changes) held.listener(line);
   }
 
   #tick() {
     const link = this.#link;
     if (document.hidden) this.#pings.clear();
-    if (link && (document.hidden || performance.now() - link.heardAt > SILENCE_MS)) link.abort.abort();
+    if (link && (document.hidden || performance.now() - link.heardAt > SILENCE_MS))
+      link.end('the node does not answer');
     else if (!document.hidden) this.#ping();
   }
 
   #ping() {
     if (this.#pings.size >= MOST_PINGS) this.#pings.delete(this.#token);
     this.#pings.set(++this.#token, performance.now());
-    this.#post(null, { op: 'ping', token: this.#token });
+    this.#send(null, { op: 'ping', token: this.#token });
   }
 
-  /** One request at a time keeps the lines in order. Meanwhile only the newest line for each name is kept. */
-  async #post(name, line) {
+  /** Lines leave together once a moment has passed. Until then only the newest for each name is kept. */
+  #send(name, line) {
     const link = this.#link;
-    if (!link?.id) return;
-    link.outbox.set(name, line);
-    if (link.posting) return;
-    link.posting = true;
-    try {
-      while (link.outbox.size > 0) {
-        const body = [...link.outbox.values()].map((each) => JSON.stringify(each)).join('\n');
-        link.outbox.clear();
-        await (await call(`v1/watch/${link.id}`, body)).text();
-      }
-    } catch {
-      link.abort.abort();
+    if (!link?.open) return;
+    if (link.outbox.size === 0) {
+      setTimeout(
+        () => {
+          link.socket.send([...link.outbox.values()].map((each) => JSON.stringify(each)).join('\n'));
+          link.outbox.clear();
+        },
+        name === null ? 0 : GATHER_MS,
+      );
     }
-    link.posting = false;
+    link.outbox.set(name, line);
   }
 }

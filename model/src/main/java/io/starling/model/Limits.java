@@ -57,6 +57,9 @@ public final class Limits {
     /** The least patience that a gRPC write stream may declare, in milliseconds. */
     public static final int LEAST_PATIENCE_MS = 20;
 
+    /** A node that stands by passes on no bytes that it may have left unread for longer, in milliseconds. */
+    public static final int STANDBY_WAIT_MS = 300;
+
     /** The heap is divided by this to give the bytes that a node buffers for all its callers together. */
     public static final int HEAP_PARTS = 3;
 

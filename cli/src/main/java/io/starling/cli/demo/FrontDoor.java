@@ -7,14 +7,17 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.net.InetAddresses;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.starling.server.api.guard.SiteGuard;
-import io.starling.server.net.HostPort;
+import io.starling.server.net.Sockets;
 import java.io.IOException;
-import java.net.BindException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -39,24 +42,33 @@ final class FrontDoor implements AutoCloseable {
     private final ExecutorService threads =
             new ThreadPoolExecutor(0, MOST_THREADS, 1, TimeUnit.MINUTES, new SynchronousQueue<>());
     private final HttpServer server;
+    private final EventLoopGroup loop = Sockets.newGroup("porch", 1);
+    private final Channel porch;
     private final Relay relay;
 
     FrontDoor(int port, List<String> gateways) throws IOException {
         // Otherwise a short line of a stream can wait 40 ms for an ack, which the page would show as the cluster's
         // delay.
         System.setProperty("sun.net.httpserver.nodelay", "true");
+        server = HttpServer.create(new InetSocketAddress(InetAddresses.forString(HOST), 0), 0);
+        String inner = HOST + ":" + server.getAddress().getPort();
         try {
-            server = HttpServer.create(HostPort.parse(HOST + ":" + port).resolve(), 0);
-        } catch (BindException e) {
+            porch = Sockets.listen(
+                    new InetSocketAddress(server.getAddress().getAddress(), port),
+                    loop,
+                    Sockets.PUBLIC_LISTENER,
+                    channel -> channel.pipeline().addLast(new Porch(inner, gateways)));
+        } catch (IOException e) {
+            server.stop(0);
             throw new IOException(
-                    "Cannot listen on port " + port + ": " + e.getMessage() + ". Choose another --port.", e);
+                    "Cannot listen on port " + port + ": " + Sockets.reason(e) + ". Choose another --port.", e);
         }
         server.setExecutor(threads);
         relay = new Relay(gateways);
     }
 
     URI address() {
-        return URI.create("http://" + HOST + ":" + server.getAddress().getPort() + "/");
+        return URI.create("http://" + HOST + ":" + ((InetSocketAddress) porch.localAddress()).getPort() + "/");
     }
 
     void open(Controls controls) {
@@ -121,6 +133,7 @@ final class FrontDoor implements AutoCloseable {
 
     @Override
     public void close() {
+        var unused = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         server.stop(0);
         threads.shutdownNow();
     }

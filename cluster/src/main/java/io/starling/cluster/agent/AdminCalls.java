@@ -11,6 +11,7 @@ import io.starling.cluster.port.Reply;
 import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
 import io.starling.cluster.wire.MemberMessage;
+import io.starling.cluster.wire.View;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,7 @@ final class AdminCalls implements AdminPort {
     private final Leadership leadership;
     private final Map<Long, Reply<ClusterStatus>> waiting = new HashMap<>();
     private final Map<Long, String> refusals = new HashMap<>();
+    private volatile Duty duty = Duty.SERVING;
 
     AdminCalls(Env env, Leadership leadership) {
         this.env = env;
@@ -39,6 +41,15 @@ final class AdminCalls implements AdminPort {
     @Override
     public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
         env.execute(() -> start(AdminCall.newBuilder().setDrain(request), reply));
+    }
+
+    @Override
+    public Duty duty() {
+        return duty;
+    }
+
+    void onView(View view) {
+        duty = new Duty(view.getDraining(), view.getGatewayApisList());
     }
 
     void onAnswer(AdminAnswer answer) {

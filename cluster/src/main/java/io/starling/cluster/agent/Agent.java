@@ -123,6 +123,7 @@ public final class Agent implements Actor {
                 ClusterIdFile.write(env.disk(), cluster);
             }
             view = next.getView().getVersion();
+            admin.onView(next.getView());
             Envelope message = Envelope.newBuilder().setView(next.getView()).build();
             for (int slot = Address.LEDGER; slot < Address.FIRST_HOST + settings.regionHosts(); slot++) {
                 env.send(new Address(settings.name(), slot), message);

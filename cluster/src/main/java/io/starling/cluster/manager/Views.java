@@ -32,7 +32,7 @@ final class Views {
             List<Relay> relays,
             Format1End format1,
             String outage,
-            String standby,
+            @Nullable List<String> standsByFor,
             boolean draining) {}
 
     private record Versioned(Content content, long version) {}
@@ -65,10 +65,10 @@ final class Views {
                 .collect(Collectors.groupingBy(region -> region.getOwner().getNode()));
         List<Peer> gateways =
                 configuration.gateways().stream().map(NodeRecord::getPeer).toList();
-        String standby = configuration.gateways().stream()
+        List<String> apis = configuration.gateways().stream()
                 .filter(node -> node.getDuty() == NodeRecord.Duty.LISTED)
                 .map(NodeRecord::getApi)
-                .collect(Collectors.joining(", ", "This node is not a gateway for now. Use one of these: ", "."));
+                .toList();
         List<String> changed = new ArrayList<>();
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
@@ -80,7 +80,7 @@ final class Views {
                     Relays.isCentral(member, configuration) ? groups.all() : groups.of(name),
                     configuration.format1(),
                     configuration.outage(),
-                    member.getDuty() == NodeRecord.Duty.STANDBY ? standby : "",
+                    member.getDuty() == NodeRecord.Duty.STANDBY ? apis : null,
                     member.getDrain() != NodeRecord.Drain.NONE);
             Versioned before = byNode.get(name);
             if (before == null || !before.content.equals(content)) {
@@ -106,8 +106,12 @@ final class Views {
                 .addAllGateways(content.gateways)
                 .addAllRelays(content.relays)
                 .setOutage(content.outage)
-                .setStandby(content.standby)
                 .setDraining(content.draining);
+        if (content.standsByFor != null) {
+            view.addAllGatewayApis(content.standsByFor)
+                    .setStandby("This node is not a gateway for now. Use one of these: "
+                            + String.join(", ", content.standsByFor) + ".");
+        }
         if (content.format1.getStep() != 0) {
             view.setFormat1(content.format1);
         }

@@ -2,6 +2,7 @@ package io.starling.cluster.port;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import java.util.List;
 
 /** A node's way to the sequencer's leader. */
 public interface AdminPort {
@@ -9,4 +10,17 @@ public interface AdminPort {
 
     /** Starts or ends a drain. The status that comes back does not list an unknown node. */
     void drain(DrainRequest request, Reply<ClusterStatus> reply);
+
+    /** By the node's newest view. Any thread may ask. */
+    Duty duty();
+
+    /**
+     * What a node is to its clients.
+     *
+     * @param leaving it is being drained, as before a stop
+     * @param gateways while it stands by, the public addresses of those that serve in its place; else empty
+     */
+    record Duty(boolean leaving, List<String> gateways) {
+        public static final Duty SERVING = new Duty(false, List.of());
+    }
 }

@@ -5,7 +5,6 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.ssl.SslContext;
 import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
@@ -13,6 +12,7 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Loops;
+import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves HTTP and gRPC on one port. */
 public final class ApiServer implements AutoCloseable {
     private static final int WINDOW_BYTES = 4 << 20;
+    private static final int TICK_MS = 100;
 
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
@@ -47,14 +48,13 @@ public final class ApiServer implements AutoCloseable {
     /**
      * Returns once the port is bound.
      *
-     * @param tls offers {@code http/1.1} before {@code h2}, since HTTP/2 is for gRPC alone
      * @param threads how many event loops share the connections
      */
     public static ApiServer start(
             Ports ports,
             InetSocketAddress address,
             Access access,
-            @Nullable SslContext tls,
+            @Nullable Tls tls,
             int threads,
             Supplier<String> metricsText)
             throws IOException {
@@ -66,7 +66,7 @@ public final class ApiServer implements AutoCloseable {
             Ports ports,
             InetSocketAddress address,
             Access access,
-            @Nullable SslContext tls,
+            @Nullable Tls tls,
             int threads,
             Supplier<String> metricsText,
             long bufferBytes,
@@ -74,8 +74,11 @@ public final class ApiServer implements AutoCloseable {
             throws IOException {
         Workers workers = new Workers(threads);
         Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes);
-        HttpApi http = new HttpApi(ports, access, memory, workers, metricsText);
-        SharedPort port = new SharedPort(tls, mostConnections, http::install);
+        GrpcService grpc = new GrpcService(ports, access, memory, workers);
+        HttpApi http = new HttpApi(ports, access, memory, workers, metricsText, grpc::overHttp1);
+        Standby standby = new Standby(ports.admin(), tls == null ? null : tls.toNodes(), workers);
+        SharedPort port =
+                new SharedPort(tls == null ? null : tls.fromClients(), mostConnections, http::install, standby);
         Loops loops = new Loops(threads, ports.writes()::nanos);
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
@@ -94,8 +97,14 @@ public final class ApiServer implements AutoCloseable {
                 .keepAliveTime(30, TimeUnit.SECONDS)
                 .permitKeepAliveTime(500, TimeUnit.MILLISECONDS)
                 .permitKeepAliveWithoutCalls(true);
-        new GrpcService(ports, access, memory, workers).addTo(builder);
-        return new ApiServer(builder.build().start(), port, loops, workers);
+        Runnable tick = () -> {
+            grpc.followReadiness();
+            if (port.followDuty()) {
+                loops.handedNanos(); // Has every loop poll, by which it can tell a quiet spell from a pause.
+            }
+        };
+        var unused = loops.acceptor().scheduleWithFixedDelay(tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+        return new ApiServer(grpc.build(builder).start(), port, loops, workers);
     }
 
     public InetSocketAddress address() {

@@ -1,6 +1,5 @@
 package io.starling.server.api;
 
-import io.grpc.Attributes;
 import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.buffer.ByteBuf;
@@ -11,19 +10,22 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
+import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Connection;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each new connection to gRPC or to HTTP/1.1, by its first bytes, and then leaves its pipeline. gRPC owns the
- * listener, but sees only its own connections, so neither side pays for a copy, a change of threads or the other's state.
+ * Gives each new connection to gRPC, to HTTP/1.1 or to another node, by its first bytes, and then leaves its pipeline. gRPC
+ * owns the listener, but sees only its own connections, so neither side pays for a copy, a change of threads or the other's state.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close or last write leaves nothing to do.
 final class SharedPort {
@@ -31,13 +33,19 @@ final class SharedPort {
     private static final int PRI = 0x50524920;
 
     private static final int SILENT_SECONDS = 30;
+    private static final int PARTING_SECONDS = 1;
+    private static final AttributeKey<Boolean> SERVED_HERE = AttributeKey.valueOf("servedHere");
 
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final @Nullable SslContext tls;
     private final int mostConnections;
     private final Consumer<ChannelPipeline> http;
+    private final Standby standby;
+    private final AtomicInteger passed = new AtomicInteger();
+    private boolean stoodBy;
 
-    SharedPort(@Nullable SslContext tls, int mostConnections, Consumer<ChannelPipeline> http) {
+    SharedPort(@Nullable SslContext tls, int mostConnections, Consumer<ChannelPipeline> http, Standby standby) {
+        this.standby = standby;
         this.tls = tls;
         this.mostConnections = mostConnections;
         this.http = http;
@@ -46,6 +54,29 @@ final class SharedPort {
     void setUp(Connection connection) {
         connection.config().setKeepAlive(true);
         connection.pipeline().addLast(new FirstBytes(connection));
+    }
+
+    /**
+     * Called now and then. A gateway that has come to stand by lets its callers finish for a moment and hangs up, so that
+     * they connect again and are passed on. Returns whether any connection may be passed on.
+     */
+    boolean followDuty() {
+        boolean standsBy = standby.isOn();
+        if (standsBy && !stoodBy) {
+            connections.stream()
+                    .filter(connection -> connection.hasAttr(SERVED_HERE))
+                    .forEach(connection -> {
+                        HttpApi.closeSoon(connection);
+                        connection
+                                .eventLoop()
+                                .schedule(
+                                        () -> connection.unsafe().close(connection.voidPromise()),
+                                        PARTING_SECONDS,
+                                        TimeUnit.SECONDS);
+                    });
+        }
+        stoodBy = standsBy;
+        return standsBy || passed.get() > 0;
     }
 
     void hangUp() {
@@ -57,6 +88,8 @@ final class SharedPort {
         private @Nullable Future<?> timeout;
         private boolean surplus;
         private boolean refused;
+        private boolean mayPass = true;
+        private boolean dialling;
 
         FirstBytes(Connection connection) {
             this.connection = connection;
@@ -83,14 +116,20 @@ final class SharedPort {
         /** gRPC starts with an event whose attributes reach its calls. */
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-            Attributes own = Attributes.newBuilder()
-                    .set(GrpcService.CONNECTION, connection)
-                    .build();
             super.userEventTriggered(
                     context,
                     event instanceof ProtocolNegotiationEvent start
-                            ? InternalProtocolNegotiationEvent.withAttributes(start, own)
+                            ? InternalProtocolNegotiationEvent.withAttributes(
+                                    start, GrpcService.attributesOf(connection))
                             : event);
+        }
+
+        /** A decoder that has handed nothing on would ask for more. */
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            if (!dialling) {
+                super.channelReadComplete(context);
+            }
         }
 
         /** A port scan or a failed TLS handshake is not worth the stack trace that gRPC would log. */
@@ -100,8 +139,13 @@ final class SharedPort {
         }
 
         @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
-            if (in.readableBytes() < Integer.BYTES) {
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (in.readableBytes() < Integer.BYTES || dialling) {
+                return;
+            }
+            if (mayPass && in.getInt(in.readerIndex()) == Standby.PASSED) {
+                mayPass = false;
+                in.skipBytes(Integer.BYTES);
                 return;
             }
             boolean isGrpc = in.getInt(in.readerIndex()) == PRI;
@@ -110,13 +154,43 @@ final class SharedPort {
                 refuse(context, isGrpc);
                 return;
             }
-            ChannelPipeline pipeline = context.pipeline();
+            if (!mayPass || !standby.isOn()) {
+                serve(isGrpc);
+            } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
+                String start = in.toString(in.readerIndex(), Standby.FIRST_BYTES, StandardCharsets.ISO_8859_1);
+                if (standby.passes(start)) {
+                    pass(start, isGrpc);
+                } else {
+                    serve(isGrpc);
+                }
+            }
+        }
+
+        private void serve(boolean isGrpc) {
+            connection.attr(SERVED_HERE).set(true);
             if (isGrpc) {
                 connection.giveToBootstrap();
             } else {
-                http.accept(pipeline);
+                http.accept(connection.pipeline());
             }
-            pipeline.remove(this);
+            connection.pipeline().remove(this);
+        }
+
+        /** If no gateway answers, this node refuses the caller in its own words. */
+        private void pass(String start, boolean isGrpc) {
+            dialling = true;
+            standby.pass(connection, start, taken -> {
+                if (!connection.isActive()) {
+                    return;
+                }
+                if (taken) {
+                    passed.incrementAndGet();
+                    connection.closeFuture().addListener(unused -> passed.decrementAndGet());
+                    connection.pipeline().remove(this);
+                } else {
+                    serve(isGrpc);
+                }
+            });
         }
 
         /** Leaves the close to the caller or the timeout, since a close with unread input would lose the answer. */

@@ -1,7 +1,6 @@
 package io.starling.server.process;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslContext;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.Access;
@@ -23,7 +22,7 @@ final class PublicPorts {
     private static final int MOST_THREADS = 8;
 
     private final NodeConfig.Listeners listeners;
-    private final @Nullable SslContext tls;
+    private final @Nullable Tls tls;
     private final Access access;
     private final NodeMetrics metrics = new NodeMetrics();
     private final int apiThreads;
@@ -32,7 +31,7 @@ final class PublicPorts {
 
     PublicPorts(NodeConfig config, @Nullable Tls tls) throws IOException {
         listeners = config.listeners();
-        this.tls = tls == null ? null : tls.fromClients();
+        this.tls = tls;
         Optional<Path> tokens = config.security().tokensFile();
         access = tokens.isPresent() ? Access.fromFile(tokens.get()) : Access.open();
         apiThreads = Math.min(MOST_THREADS, Math.max(Math.min(2, config.cores()), config.cores() / CORES_PER_THREAD));
@@ -53,7 +52,12 @@ final class PublicPorts {
         }
         if (listeners.metrics().isPresent()) {
             metricsLoop = Sockets.newGroup("metrics", 1);
-            MetricsPort.listen(listeners.metrics().get(), metricsLoop, tls, access, metrics::text);
+            MetricsPort.listen(
+                    listeners.metrics().get(),
+                    metricsLoop,
+                    tls == null ? null : tls.fromClients(),
+                    access,
+                    metrics::text);
         }
     }
 

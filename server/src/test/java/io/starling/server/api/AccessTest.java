@@ -213,8 +213,7 @@ class AccessTest {
         var trust = GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK)
                 .trustManager(issued.resolve(Tls.AUTHORITY_FILE).toFile())
                 .build();
-        try (var served =
-                new Served(cluster.ports(), Access.open(), Tls.load(issued).fromClients(), 1 << 20, 9)) {
+        try (var served = new Served(cluster.ports(), Access.open(), Tls.load(issued), 1 << 20, 9)) {
             var channel = NettyChannelBuilder.forAddress("127.0.0.1", served.port)
                     .sslContext(trust)
                     .build();

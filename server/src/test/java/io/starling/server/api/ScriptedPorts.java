@@ -38,6 +38,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final BlockingQueue<WatchRequest> watchRequests = new LinkedBlockingQueue<>();
     final CountDownLatch streamClosed = new CountDownLatch(1);
     final AtomicLong nowNanos = new AtomicLong();
+    volatile long nanosPerReading;
     volatile Intake intake;
 
     /** Gets each request's first sequence number. */
@@ -46,6 +47,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Executor acknowledger = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
     volatile long answerHeldBytes;
+    volatile Duty duty = Duty.SERVING;
     volatile String nodeName = "n:1";
     volatile Optional<String> outage = Optional.empty();
 
@@ -55,7 +57,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public long nanos() {
-        return nowNanos.get();
+        return nowNanos.addAndGet(nanosPerReading);
     }
 
     @Override
@@ -155,6 +157,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         reply.done(ClusterStatus.newBuilder()
                 .addNodes(NodeStatus.newBuilder().setName(nodeName))
                 .build());
+    }
+
+    @Override
+    public Duty duty() {
+        return duty;
     }
 
     @Override

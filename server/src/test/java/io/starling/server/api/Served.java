@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
-import io.netty.handler.ssl.SslContext;
 import io.starling.cluster.port.Ports;
+import io.starling.server.net.Tls;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +38,7 @@ final class Served implements AutoCloseable {
         this(ports, Access.open(), null, 64 << 20, 100);
     }
 
-    Served(Ports ports, Access access, SslContext tls, long bufferBytes, int connections) throws IOException {
+    Served(Ports ports, Access access, Tls tls, long bufferBytes, int connections) throws IOException {
         this(ports, access, tls, bufferBytes, connections, 1);
     }
 
@@ -46,7 +46,7 @@ final class Served implements AutoCloseable {
         this(ports, Access.open(), null, 64 << 20, 1000, loops);
     }
 
-    private Served(Ports ports, Access access, SslContext tls, long bufferBytes, int connections, int loops)
+    private Served(Ports ports, Access access, Tls tls, long bufferBytes, int connections, int loops)
             throws IOException {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = ApiServer.start(ports, address, access, tls, loops, () -> "up 1\n", bufferBytes, connections);

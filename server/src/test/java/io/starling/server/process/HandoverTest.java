@@ -37,6 +37,11 @@ class HandoverTest implements AdminPort {
     }
 
     @Override
+    public Duty duty() {
+        return Duty.SERVING;
+    }
+
+    @Override
     public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
         reply.done(status());
     }

@@ -19,12 +19,19 @@ final class Arrivals extends ServerStreamTracer {
     private final Budget.Account memory;
     private Consumer<String> onFull = reason -> {};
     private long heldBytes;
+    private boolean onlySmall;
 
     Arrivals(Budget budget) {
         memory = budget.open();
     }
 
     void whenFull(Consumer<String> refuse) {
+        onFull = refuse;
+    }
+
+    /** For a caller without a token. */
+    void allowOnlySmall(Consumer<String> refuse) {
+        onlySmall = true;
         onFull = refuse;
     }
 
@@ -36,8 +43,10 @@ final class Arrivals extends ServerStreamTracer {
     @Override
     public void inboundWireSize(long bytes) {
         heldBytes += bytes;
-        if (!memory.add(bytes) && heldBytes > FREE_BYTES) {
-            onFull.accept(memory.refusal());
+        if ((!memory.add(bytes) || onlySmall) && heldBytes > FREE_BYTES) {
+            Consumer<String> refuse = onFull;
+            onFull = reason -> {};
+            refuse.accept(onlySmall ? "the request is over the limit of " + FREE_BYTES + " bytes" : memory.refusal());
         }
     }
 

@@ -3,14 +3,29 @@ package io.starling.server.api.grpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.Attributes;
+import io.grpc.BindableService;
+import io.grpc.Context;
+import io.grpc.InternalServer;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Server;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.StarlingGrpc;
@@ -22,60 +37,116 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The methods of {@code starling.v1.Starling}, each with the role that it needs. */
 public final class GrpcService {
-    /** Every call's transport must have it. */
-    public static final Attributes.Key<Connection> CONNECTION = Attributes.Key.create("connection");
+    static final Attributes.Key<Connection> CONNECTION = Attributes.Key.create("connection");
 
-    private static final Metadata.Key<String> AUTHORIZATION =
+    static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
     private final Ports ports;
     private final Authority authority;
     private final Budget memory;
     private final Workers workers;
+    private final HealthStatusManager health = new HealthStatusManager();
+    private final List<ServerServiceDefinition> services;
+
+    /** Reflection finds the server in a call's context. */
+    private volatile Context base = Context.ROOT;
 
     public GrpcService(Ports ports, Authority authority, Budget memory, Workers workers) {
         this.ports = ports;
         this.authority = authority;
         this.memory = memory;
         this.workers = workers;
+        services = List.of(
+                definition(), standard(health.getHealthService()), standard(ProtoReflectionServiceV1.newInstance()));
+        followReadiness();
     }
 
-    public void addTo(ServerBuilder<?> server) {
-        server.addService(definition()).addStreamTracerFactory(new ServerStreamTracer.Factory() {
+    /** What every call's transport must have. */
+    public static Attributes attributesOf(Connection connection) {
+        return Attributes.newBuilder().set(CONNECTION, connection).build();
+    }
+
+    /** Has the health service say what {@code /readyz} says now. */
+    public void followReadiness() {
+        ServingStatus status = ports.queries().unready().isEmpty() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+        health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+        health.setStatus(StarlingGrpc.SERVICE_NAME, status);
+    }
+
+    /** Gives the handler for an HTTP/1.1 request that is a call of one of the methods. */
+    public Optional<ChannelHandler> overHttp1(Channel channel, HttpRequest request) {
+        if (!request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith(Http1Call.TYPE)
+                || SiteGuard.refusal(channel, request.headers(), authority).isPresent()) {
+            return Optional.empty();
+        }
+        return services.stream()
+                .flatMap(service -> service.getMethods().stream())
+                .filter(method ->
+                        request.uri().equals("/" + method.getMethodDescriptor().getFullMethodName()))
+                .findAny()
+                .map(method -> new Http1Call<>(method, new Arrivals(memory), base).handler());
+    }
+
+    public Server build(ServerBuilder<?> builder) {
+        builder.addServices(services).addStreamTracerFactory(new ServerStreamTracer.Factory() {
             @Override
             public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
                 return new Arrivals(memory);
             }
         });
+        Server server = builder.build();
+        base = Context.ROOT.withValue(InternalServer.SERVER_CONTEXT_KEY, server);
+        return server;
+    }
+
+    /** Health and reflection need no token, since they show no more than {@code /readyz} and the published files. */
+    private static ServerServiceDefinition standard(BindableService service) {
+        return ServerInterceptors.intercept(service, new ServerInterceptor() {
+            @Override
+            public <Q, A> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+                Arrivals.OF_CALL
+                        .get()
+                        .allowOnlySmall(reason -> refuse(call, Status.RESOURCE_EXHAUSTED.withDescription(reason)));
+                return next.startCall(call, headers);
+            }
+        });
     }
 
     private ServerServiceDefinition definition() {
-        return ServerServiceDefinition.builder(StarlingGrpc.SERVICE_NAME)
-                .addMethod(method(
+        List<ServerMethodDefinition<?, ?>> methods = List.of(
+                method(
                         StarlingGrpc.getWriteMethod(),
                         // Writes stay on the event loop, which answers for their time.
                         new Guarded<>(StarlingGrpc.getWriteMethod(), WriteCall::read, false),
                         Role.WRITE,
-                        start -> new WriteCall(start, ports.writes(), rolesOf(start.headers()))))
-                .addMethod(method(
-                        StarlingGrpc.getQueryMethod(), Role.READ, start -> new QueryCall(start, ports.queries())))
-                .addMethod(method(StarlingGrpc.getAskMethod(), Role.READ, start -> new AskCall(start, ports.queries())))
-                .addMethod(method(
-                        StarlingGrpc.getWatchMethod(), Role.READ, start -> new WatchCall(start).open(ports.queries())))
-                .addMethod(method(
-                        StarlingGrpc.getExportMethod(), Role.ADMIN, start -> new ExportCall(start, ports.writes())))
-                .addMethod(unary(StarlingGrpc.getGetMethod(), Role.READ, this::get))
-                .addMethod(unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status))
-                .addMethod(unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain))
-                .build();
+                        start -> new WriteCall(start, ports.writes(), rolesOf(start.headers()))),
+                method(StarlingGrpc.getQueryMethod(), Role.READ, start -> new QueryCall(start, ports.queries())),
+                method(StarlingGrpc.getAskMethod(), Role.READ, start -> new AskCall(start, ports.queries())),
+                method(StarlingGrpc.getWatchMethod(), Role.READ, start -> new WatchCall(start).open(ports.queries())),
+                method(StarlingGrpc.getExportMethod(), Role.ADMIN, start -> new ExportCall(start, ports.writes())),
+                unary(StarlingGrpc.getGetMethod(), Role.READ, this::get),
+                unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status),
+                unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain));
+        // Reflection finds the .proto files through the schema.
+        var described = ServiceDescriptor.newBuilder(StarlingGrpc.SERVICE_NAME)
+                .setSchemaDescriptor(StarlingGrpc.getServiceDescriptor().getSchemaDescriptor());
+        methods.forEach(method -> described.addMethod(method.getMethodDescriptor()));
+        var service = ServerServiceDefinition.builder(described.build());
+        methods.forEach(service::addMethod);
+        return service.build();
     }
 
     private void get(GetRequest request, Call<?> call) {

@@ -1,8 +1,11 @@
 package io.starling.server.api.http;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -12,18 +15,39 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Sets a connection up for HTTP/1.1. */
 public final class HttpApi {
     private final Routes routes;
+    private final BiFunction<Channel, HttpRequest, Optional<ChannelHandler>> takers;
     private final Budget memory;
     private final Workers workers;
 
-    public HttpApi(Ports ports, Authority authority, Budget memory, Workers workers, Supplier<String> metricsText) {
+    /** @param takers gives the handler for the rest of a connection, if a request is not for this interface */
+    public HttpApi(
+            Ports ports,
+            Authority authority,
+            Budget memory,
+            Workers workers,
+            Supplier<String> metricsText,
+            BiFunction<Channel, HttpRequest, Optional<ChannelHandler>> takers) {
+        this.takers = takers;
         this.routes = new Routes(ports, authority, metricsText);
         this.memory = memory;
         this.workers = workers;
+    }
+
+    /** Closes any connection in its protocol's way: this one's after the present response, and gRPC's after its calls. */
+    public static void closeSoon(Channel channel) {
+        channel.eventLoop().execute(() -> {
+            HttpConnection http = channel.pipeline().get(HttpConnection.class);
+            if (http == null || http.closeAfterResponse()) {
+                var unused = channel.close();
+            }
+        });
     }
 
     public void install(ChannelPipeline pipeline) {
@@ -36,6 +60,6 @@ public final class HttpApi {
                         .setMaxHeaderSize(Limits.HEADER_BYTES)
                         .setMaxChunkSize(LineOutput.PIECE_BYTES)),
                 new HttpResponseEncoder(),
-                new HttpConnection((Connection) pipeline.channel(), routes, memory, workers));
+                new HttpConnection((Connection) pipeline.channel(), routes, memory, workers, takers));
     }
 }

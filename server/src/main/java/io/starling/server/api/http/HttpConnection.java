@@ -1,5 +1,7 @@
 package io.starling.server.api.http;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -14,7 +16,9 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Gives one connection's requests to exchanges, one at a time, and reads only while there is room for more. */
@@ -27,6 +31,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Routes routes;
     private final Budget budget;
     private final Workers workers;
+    private final BiFunction<Channel, HttpRequest, Optional<ChannelHandler>> takers;
 
     /** What was read of later requests. Reading stops while it holds any. */
     private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
@@ -35,7 +40,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean inputEnded;
     private boolean lingering;
 
-    HttpConnection(Connection channel, Routes routes, Budget budget, Workers workers) {
+    HttpConnection(
+            Connection channel,
+            Routes routes,
+            Budget budget,
+            Workers workers,
+            BiFunction<Channel, HttpRequest, Optional<ChannelHandler>> takers) {
+        this.takers = takers;
         this.channel = channel;
         this.routes = routes;
         this.budget = budget;
@@ -44,7 +55,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (message instanceof HttpObject part) {
+        Optional<ChannelHandler> taker = exchange == null && message instanceof HttpRequest request
+                ? takers.apply(channel, request)
+                : Optional.empty();
+        if (taker.isPresent()) {
+            context.pipeline().replace(this, null, taker.get());
+            context.fireChannelRead(message);
+        } else if (message instanceof HttpObject part) {
             ahead.add(part);
             advance(context);
         } else {
@@ -81,6 +98,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         context.close();
+    }
+
+    /** Returns true if there is no response to wait for. */
+    boolean closeAfterResponse() {
+        if (exchange != null) {
+            exchange.response.closeAfterwards();
+        }
+        return exchange == null;
     }
 
     private void advance(ChannelHandlerContext context) {
@@ -135,6 +160,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (part instanceof HttpRequest request) {
             Exchange started = new Exchange(channel, request, budget, workers, () -> advance(context));
             exchange = started;
+            if (WebSocket.isAskedFor(request)) {
+                started.response.closeAfterwards();
+                context.pipeline().addBefore(context.name(), null, new WebSocket(request, started.memory));
+            }
             started.run(() -> routes.serve(started));
         }
         if (exchange == null || !(part instanceof HttpContent content)) {

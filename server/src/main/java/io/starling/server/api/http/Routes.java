@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +58,10 @@ final class Routes {
         checkFraming(exchange);
         HttpRequest request = exchange.request;
         String path = new QueryStringDecoder(request.uri()).rawPath();
-        Route route = find(path);
+        Route route = WebSocket.isAskedFor(request) ? new Route(GET, Role.READ, this::watchOnWebSocket) : find(path);
+        if (!ports.admin().duty().gateways().isEmpty()) {
+            exchange.response.closeAfterwards(); // The next connection is passed on.
+        }
         if (!route.method().equals(request.method().equals(HEAD) ? GET : request.method())) {
             exchange.response
                     .headers()
@@ -82,7 +87,7 @@ final class Routes {
         return switch (path) {
             case WriteBody.PATH -> new Route(POST, Role.WRITE, this::write);
             case "/v1/query" -> new Route(POST, Role.READ, this::query);
-            case "/v1/watch" -> new Route(POST, Role.READ, this::watch);
+            case WatchStream.PATH -> new Route(POST, Role.READ, exchange -> watch(exchange, () -> false));
             case "/v1/status" -> new Route(GET, Role.STATUS, this::status);
             case "/v1/drain" -> new Route(POST, Role.ADMIN, this::drain);
             case "/metrics" -> new Route(GET, Role.READ, this::metrics);
@@ -120,7 +125,11 @@ final class Routes {
     }
 
     private void checkRole(Exchange exchange, Role needed) {
-        Set<Role> roles = authority.rolesOf(exchange.request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        HttpHeaders headers = exchange.request.headers();
+        Set<Role> roles = authority.rolesOf(
+                headers.contains(HttpHeaderNames.AUTHORIZATION)
+                        ? headers.get(HttpHeaderNames.AUTHORIZATION)
+                        : WebSocket.authorization(headers));
         if (!roles.contains(needed)) {
             exchange.response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
             throw new Refusal(
@@ -145,9 +154,14 @@ final class Routes {
         }));
     }
 
-    private void watch(Exchange exchange) {
+    private void watchOnWebSocket(Exchange exchange) {
+        WebSocket.check(exchange.request.headers());
+        watch(exchange, () -> ports.admin().duty().leaving());
+    }
+
+    private void watch(Exchange exchange, BooleanSupplier leaving) {
         checkReady();
-        WatchStream stream = new WatchStream(exchange, ports.queries(), streams);
+        WatchStream stream = new WatchStream(exchange, ports.queries(), streams, leaving);
         exchange.whenOver(stream::close);
         exchange.read(WatchBody.opening(exchange, stream));
         streams.add(stream);

@@ -17,6 +17,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * gateway sees the backlog and merges changes instead.
  */
 final class WatchStream implements QueryPort.Subscriber {
+    static final String PATH = "/v1/watch";
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Left alone, the kernel would hold megabytes of old lines for a slow reader. */
@@ -41,9 +44,13 @@ final class WatchStream implements QueryPort.Subscriber {
     private final Streams streams;
     private final Rounds rounds;
     private volatile QueryPort.@Nullable Stream gateway;
+    private final BooleanSupplier leaving;
     private boolean heard;
+    private boolean saidLeaving;
 
-    WatchStream(Exchange exchange, QueryPort queries, Streams streams) {
+    /** @param leaving whether to tell the reader now that this node is about to leave */
+    WatchStream(Exchange exchange, QueryPort queries, Streams streams, BooleanSupplier leaving) {
+        this.leaving = leaving;
         byte[] secret = new byte[18];
         RANDOM.nextBytes(secret);
         id = Base64.getUrlEncoder().encodeToString(secret);
@@ -164,6 +171,12 @@ final class WatchStream implements QueryPort.Subscriber {
             parsed.add(new Frame(frame));
         }
         LineOutput output = new LineOutput(exchange.response::send);
+        if (!saidLeaving && leaving.getAsBoolean()) {
+            saidLeaving = true;
+            output.json.writeStartObject();
+            output.json.writeBooleanField("leaving", true);
+            output.results.endLine();
+        }
         String reason = lastWord;
         try {
             lines.write(parsed, output);

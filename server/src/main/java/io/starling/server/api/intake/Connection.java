@@ -33,6 +33,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private volatile long firstTurn = Long.MAX_VALUE;
     private long earliestNanos;
     private long passedOverNanos;
+    private long reads;
     private boolean reading = true;
 
     Connection(Channel listener, SocketChannel socket, long openedNanos) {
@@ -56,10 +57,19 @@ public final class Connection extends NioSocketChannel implements Backlog {
         config().setAutoRead(wanted);
     }
 
+    /** How long the bytes that were last read may have waited for the loop, or at first to be accepted. */
+    public long unattendedNanos() {
+        return loop().clock.getAsLong() - (reads == 1 ? earliestNanos : loop().polledNanos());
+    }
+
     /** Has the listener's bootstrap add its handlers now, as it would have done at the accept. */
-    public void giveToBootstrap() throws Exception {
+    public void giveToBootstrap() {
         ChannelHandlerContext bootstrap = parent().pipeline().lastContext();
-        ((ChannelInboundHandler) bootstrap.handler()).channelRead(bootstrap, this);
+        try {
+            ((ChannelInboundHandler) bootstrap.handler()).channelRead(bootstrap, this);
+        } catch (Exception failure) {
+            pipeline().fireExceptionCaught(failure);
+        }
     }
 
     /** Runs a task on its loop, unless the port has closed. Any thread may call. */
@@ -116,6 +126,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         if (reading) {
             earliestNanos = queue.emptyNanos();
         }
+        reads++;
         int room = into.writableBytes();
         long nowNanos = loop().clock.getAsLong();
         int count = super.doReadBytes(into);

@@ -1,0 +1,182 @@
+package io.starling.server.api.http;
+
+import com.google.common.base.Splitter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.util.ReferenceCountUtil;
+import io.starling.model.BadInput;
+import io.starling.model.Limits;
+import io.starling.server.api.guard.Budget;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a WebSocket look like a request whose body never ends, so that {@code /v1/watch} is written once. Each message
+ * that comes is one or more lines, and each line that goes is one message. A response other than 200 stays plain HTTP.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the exchange.
+final class WebSocket extends ChannelDuplexHandler {
+    private static final String PROTOCOL = "starling";
+    private static final String TOKEN_PROTOCOL = "bearer.";
+    private static final byte[] LINE_END = {'\n'};
+
+    private final HttpRequest request;
+    private final Budget.Account memory;
+    private boolean upgraded;
+    private boolean midLine;
+    private boolean closing;
+
+    WebSocket(HttpRequest request, Budget.Account memory) {
+        this.request = request;
+        this.memory = memory;
+    }
+
+    static boolean isAskedFor(HttpRequest request) {
+        return request.method().equals(HttpMethod.GET)
+                && request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+                && new QueryStringDecoder(request.uri()).rawPath().equals(WatchStream.PATH);
+    }
+
+    /** Throws {@link BadInput} for a handshake that could not be answered. */
+    static void check(HttpHeaders headers) {
+        if (!headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
+                || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)
+                || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
+            throw new BadInput("a WebSocket needs the headers 'Connection: Upgrade', 'Sec-WebSocket-Version: 13' and"
+                    + " Sec-WebSocket-Key; does a proxy drop them?");
+        }
+    }
+
+    /** A browser can set no header, and a URL gets into logs. So its token comes as a subprotocol, in base64url. */
+    static @Nullable String authorization(HttpHeaders headers) {
+        String offers = String.join(",", headers.getAll(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL));
+        for (String offer : Splitter.on(',').trimResults().split(offers)) {
+            if (offer.startsWith(TOKEN_PROTOCOL)) {
+                try {
+                    byte[] token = Base64.getUrlDecoder().decode(offer.substring(TOKEN_PROTOCOL.length()));
+                    return "Bearer " + new String(token, StandardCharsets.UTF_8);
+                } catch (IllegalArgumentException broken) {
+                    throw BadInput.of("the token after '%s' must be in base64url", TOKEN_PROTOCOL);
+                }
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (!(message instanceof WebSocketFrame frame) || frame instanceof PongWebSocketFrame) {
+            ReferenceCountUtil.release(message); // Also the end of the request, which is none.
+        } else if (frame instanceof CloseWebSocketFrame) {
+            if (closing) {
+                frame.release();
+                context.close();
+            } else {
+                closing = true;
+                context.writeAndFlush(frame).addListener(ChannelFutureListener.CLOSE);
+            }
+        } else if (!(frame instanceof PingWebSocketFrame)) {
+            context.fireChannelRead(new DefaultHttpContent(
+                    frame.isFinalFragment()
+                            ? Unpooled.wrappedBuffer(frame.content(), Unpooled.wrappedBuffer(LINE_END))
+                            : frame.content()));
+        } else if (context.channel().isWritable()) {
+            context.writeAndFlush(new PongWebSocketFrame(frame.content()));
+        } else {
+            frame.release();
+        }
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        if (message instanceof HttpResponse head && head.status().equals(HttpResponseStatus.OK)) {
+            var whole = new DefaultFullHttpRequest(
+                    request.protocolVersion(),
+                    request.method(),
+                    request.uri(),
+                    Unpooled.EMPTY_BUFFER,
+                    request.headers(),
+                    EmptyHttpHeaders.INSTANCE);
+            new Handshaker().handshake(context.channel(), whole, null, promise);
+            upgraded = true; // Only now, since the handshake's own response comes through here.
+        } else if (!upgraded || !(message instanceof HttpContent piece)) {
+            context.write(message, promise);
+        } else if (closing) {
+            piece.release();
+            promise.setSuccess();
+        } else {
+            writeLines(context, piece, promise);
+        }
+    }
+
+    private void writeLines(ChannelHandlerContext context, HttpContent piece, ChannelPromise promise) {
+        closing = piece instanceof LastHttpContent;
+        for (ByteBuf rest = piece.content(); rest.isReadable(); ) {
+            int length = rest.bytesBefore(LINE_END[0]);
+            boolean ends = length >= 0;
+            ByteBuf text = rest.readRetainedSlice(ends ? length : rest.readableBytes());
+            rest.skipBytes(ends ? 1 : 0);
+            context.write(
+                    midLine ? new ContinuationWebSocketFrame(ends, 0, text) : new TextWebSocketFrame(ends, 0, text),
+                    rest.isReadable() || closing ? context.voidPromise() : promise);
+            midLine = !ends;
+        }
+        if (closing) {
+            context.write(new CloseWebSocketFrame(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE), promise);
+        }
+        piece.release();
+    }
+
+    private final class Handshaker extends WebSocketServerHandshaker13 {
+        Handshaker() {
+            super(WatchStream.PATH, PROTOCOL, false, Limits.MESSAGE_BYTES);
+        }
+
+        /** The decoder gathers a frame whole, so that is counted. */
+        @Override
+        protected WebSocketFrameDecoder newWebsocketDecoder() {
+            return new WebSocket13FrameDecoder(decoderConfig()) {
+                private int heldBytes;
+
+                @Override
+                public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+                    int before = heldBytes;
+                    heldBytes = actualReadableBytes();
+                    if (!memory.add((long) heldBytes - before) && heldBytes > WholeBody.FREE_BYTES) {
+                        context.channel().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));
+                        context.close();
+                    }
+                    super.channelReadComplete(context);
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.starling.server.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.net.UnknownHostException;
+import java.util.Iterator;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes what one connection reads to another on the same event loop, and no faster than that one takes it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends both connections.
+public final class Passage extends ChannelInboundHandlerAdapter {
+    /** Far longer than a round trip within a cluster. After it, the next address is tried. */
+    private static final int CONNECT_MS = 500;
+
+    private final Channel to;
+    private int unsent;
+    private boolean inputEnded;
+
+    private Passage(Channel to) {
+        this.to = to;
+    }
+
+    /**
+     * Connects to the first of these addresses that answers, and reads nothing from the caller meanwhile.
+     *
+     * @param resolver for looking names up
+     * @param then gets that address and its connection on the caller's loop, or nulls if none answered
+     */
+    public static void dial(
+            Channel caller,
+            Iterator<String> addresses,
+            @Nullable SslContext tls,
+            Executor resolver,
+            BiConsumer<@Nullable String, @Nullable Channel> then) {
+        caller.config().setAutoRead(false);
+        if (!addresses.hasNext()) {
+            caller.eventLoop().execute(() -> {
+                caller.config().setAutoRead(true);
+                then.accept(null, null);
+            });
+            return;
+        }
+        String address = addresses.next();
+        Runnable tryNext = () -> dial(caller, addresses, tls, resolver, then);
+        HostPort target = HostPort.parse(address);
+        Bootstrap bootstrap = new Bootstrap()
+                .group(caller.eventLoop())
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(ChannelOption.AUTO_READ, false)
+                .handler(
+                        tls == null
+                                ? new ChannelInboundHandlerAdapter()
+                                : tls.newHandler(caller.alloc(), target.bareHost(), target.port()));
+        (target.numeric() ? (Executor) Runnable::run : resolver).execute(() -> {
+            try {
+                bootstrap.connect(target.resolve()).addListener((ChannelFuture connected) -> {
+                    if (connected.isSuccess()) {
+                        then.accept(address, connected.channel());
+                    } else {
+                        tryNext.run();
+                    }
+                });
+            } catch (UnknownHostException gone) {
+                tryNext.run();
+            }
+        });
+    }
+
+    /** From now on each gets what the other's pipeline hands on. A caller may shut its side down and still read. */
+    public static void join(Channel caller, Channel server) {
+        caller.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        caller.pipeline().addLast(new Passage(server));
+        server.pipeline().addLast(new Passage(caller));
+        caller.config().setAutoRead(true);
+        server.config().setAutoRead(true);
+        if (!caller.isActive()) {
+            server.close();
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        unsent++;
+        to.writeAndFlush(bytes).addListener(written -> {
+            if (!written.isSuccess()) {
+                context.close();
+                to.close();
+            } else if (--unsent == 0) {
+                onAllSent(context);
+            }
+        });
+        if (unsent > 0) {
+            context.channel().config().setAutoRead(false);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            onInputEnded(context);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        onInputEnded(context);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+    }
+
+    private void onInputEnded(ChannelHandlerContext context) {
+        inputEnded = true;
+        if (unsent == 0) {
+            onAllSent(context);
+        }
+    }
+
+    private void onAllSent(ChannelHandlerContext context) {
+        if (!context.channel().isActive()) {
+            to.close();
+        } else if (inputEnded) {
+            ((DuplexChannel) to).shutdownOutput().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        } else {
+            context.channel().config().setAutoRead(true);
+        }
+    }
+}

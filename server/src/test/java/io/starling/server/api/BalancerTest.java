@@ -1,0 +1,178 @@
+package io.starling.server.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.AdminPort.Duty;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a load balancer needs of a node: that one which stands by answers, health checks, and gRPC over HTTP/1.1. */
+@Timeout(Served.PATIENCE_SECONDS)
+class BalancerTest {
+    private static final String UPDATE = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n";
+
+    private final ScriptedPorts near = new ScriptedPorts();
+    private final ScriptedPorts far = new ScriptedPorts();
+    private Served node;
+    private Served gateway;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = new Served(near.ports());
+        gateway = new Served(far.ports());
+        far.nodeName = "far";
+    }
+
+    @AfterEach
+    void stop() {
+        node.close();
+        gateway.close();
+    }
+
+    private static void standBy(ScriptedPorts ports, boolean leaving, int... gateways) {
+        ports.outage = Optional.of("stands by");
+        ports.duty = new Duty(
+                leaving,
+                Arrays.stream(gateways).mapToObj(port -> "127.0.0.1:" + port).toList());
+    }
+
+    private String get(String path) throws IOException {
+        return node.raw("GET " + path + " HTTP/1.1\r\n\r\n");
+    }
+
+    @Test
+    void aNodeThatStandsByPassesOnAllButItsMetricsToAGatewayThatAnswers() throws Exception {
+        var gone = new Served(new ScriptedPorts().ports());
+        gone.close();
+        standBy(near, false, gone.port, gateway.port);
+
+        assertThat(get("/readyz")).contains("200 OK");
+        assertThat(node.raw(Served.rawPost("/v1/write", UPDATE.repeat(200_000))).lines())
+                .filteredOn(line -> line.contains("applied"))
+                .hasSize(200_000);
+        assertThat(near.writes).hasValue(0);
+        var status = StarlingGrpc.newBlockingStub(node.grpc()).status(StatusRequest.getDefaultInstance());
+        assertThat(status.getNodes(0).getName()).isEqualTo("far");
+        try (var reader = node.watch("")) {
+            assertThat(reader.send("{\"op\":\"ping\",\"token\":1}").statusCode())
+                    .isEqualTo(200);
+        }
+
+        standBy(near, true, gateway.port);
+        assertThat(get("/readyz")).contains("503", "stands by");
+        assertThat(get("/v1/status")).contains("far");
+        standBy(near, false, gone.port);
+        assertThat(get("/readyz")).contains("503", "stands by");
+        assertThat(get("/metrics")).contains("up 1", "connection: close");
+    }
+
+    @Test
+    void twoNodesThatTakeEachOtherForTheGatewayRefuse() throws Exception {
+        standBy(near, false, gateway.port);
+        standBy(far, false, node.port);
+        assertThat(get("/readyz")).contains("503", "stands by");
+    }
+
+    @Test
+    void aGatewayThatComesToStandByHangsUp() throws Exception {
+        try (Socket idle = node.connect()) {
+            idle.getOutputStream().write("GET /readyz HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+            assertThat(idle.getInputStream().read()).isEqualTo('H');
+            var call = StarlingGrpc.newBlockingV2Stub(node.grpc()).watch();
+            near.subscribers.take();
+            standBy(near, false, gateway.port);
+            assertThat(new String(idle.getInputStream().readAllBytes(), ISO_8859_1))
+                    .endsWith("{\"ready\":true}\n");
+            near.streamClosed.await();
+            call.cancel("over", null);
+        }
+    }
+
+    @Test
+    void writesThatMayHaveWaitedOutAPauseAreNotPassedOn() throws Exception {
+        standBy(near, false, gateway.port);
+        try (Socket socket = node.connect()) {
+            String chunk = Integer.toHexString(UPDATE.length()) + "\r\n" + UPDATE + "\r\n";
+            socket.getOutputStream()
+                    .write(("POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk)
+                            .getBytes(ISO_8859_1));
+            var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+            while (!lines.readLine().contains("applied")) {}
+
+            // Now each reading of the clock finds that a second has gone by.
+            near.nanosPerReading = TimeUnit.SECONDS.toNanos(1);
+            socket.getOutputStream().write(chunk.getBytes(ISO_8859_1));
+            assertThat(lines.lines()).noneMatch(line -> line.contains("applied"));
+            assertThat(far.writes).hasValue(1);
+        }
+    }
+
+    @Test
+    void healthFollowsReadinessAndReflectionGivesTheFiles() throws Exception {
+        var channel = node.grpc();
+        var health = HealthGrpc.newBlockingStub(channel).watch(HealthCheckRequest.getDefaultInstance());
+        assertThat(health.next().getStatus()).isEqualTo(ServingStatus.SERVING);
+        near.outage = Optional.of("cut off");
+        assertThat(health.next().getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
+
+        var reflection = ServerReflectionGrpc.newBlockingV2Stub(channel).serverReflectionInfo();
+        reflection.write(ServerReflectionRequest.newBuilder()
+                .setFileContainingSymbol("starling.v1.Starling")
+                .build());
+        assertThat(reflection.read().getFileDescriptorResponse().getFileDescriptorProtoList())
+                .contains(WriteRequest.getDescriptor().getFile().toProto().toByteString());
+    }
+
+    @Test
+    void grpcPassesAsHttp1ButNotFromAnotherSite() throws Exception {
+        var request = WriteRequest.newBuilder()
+                .addWrites(Write.newBuilder().setId("car").setSeq(1))
+                .build();
+        String message = "\0\0\0\0" + (char) request.getSerializedSize()
+                + request.toByteString().toString(ISO_8859_1);
+        assertThat(callOverHttp1("starling.v1.Starling/Write", "", message + message))
+                .contains("grpc-status: 0");
+        assertThat(near.writes).hasValue(2);
+        assertThat(callOverHttp1("starling.v1.Starling/Write", "starling-live: 100%\r\n", ""))
+                .contains("grpc-status: 3", "not '100%25'");
+        assertThat(callOverHttp1("grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "", "\0\0\0\0\2:\0"))
+                .contains("starling.v1.Starling", "grpc-status: 0");
+        assertThat(callOverHttp1("starling.v1.Starling/Write", "Host: rebound.test\r\n", message))
+                .contains("404");
+        assertThat(near.writes).hasValue(2);
+    }
+
+    /** Returns the response up to the end of its trailers, or the first line of one that is no call's. */
+    private String callOverHttp1(String method, String headers, String body) throws IOException {
+        try (Socket socket = node.connect()) {
+            String head = "POST /" + method + " HTTP/1.1\r\nContent-Type: application/grpc\r\n" + headers;
+            socket.getOutputStream()
+                    .write((head + "Content-Length: " + body.length() + "\r\n\r\n" + body).getBytes(ISO_8859_1));
+            var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+            var response = new StringBuilder(lines.readLine());
+            while (response.indexOf("200 OK") >= 0 && response.indexOf("grpc-message") < 0) {
+                response.append(lines.readLine());
+            }
+            return response.toString();
+        }
+    }
+}
