@@ -11,7 +11,8 @@ enum Column {
     LON(true, "lon lng long longitude londeg longitudedeg"),
     DATE(false, "date"),
     SPEED(false, "speed speedms speedmps"),
-    HEADING(false, "heading bearing course headingdeg");
+    HEADING(false, "heading bearing course headingdeg"),
+    TAGS(false, "tags");
 
     final boolean needed;
 

@@ -3,7 +3,9 @@ package io.starling.cli.trace;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -13,8 +15,16 @@ public final class CsvOptions {
     @Option(
             names = "--column",
             paramLabel = "WHAT=NAME",
-            description = "The column for id, time, date, lat, lon, speed (m/s) or heading, as in --column id=Plate.")
+            description =
+                    "The column for id, time, date, lat, lon, speed (m/s), heading or tags, as in --column id=Plate.")
     Map<Column, String> columns = new EnumMap<>(Column.class);
+
+    @Option(
+            names = "--header",
+            paramLabel = "NAME",
+            split = ",",
+            description = "For a file with no header: a name for each column in order, as in --header id,time,lon,lat.")
+    List<String> header = new ArrayList<>();
 
     @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "For dates such as 01/02/2024.")
     Times.@Nullable Order dateOrder;

@@ -1,5 +1,8 @@
 package io.starling.cli.trace;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.starling.api.v1.Tags;
 import io.starling.model.BadInput;
 import io.starling.model.WriteRules;
 import java.io.IOException;
@@ -28,6 +31,10 @@ final class CsvTrace {
     private static final Set<String> NO_VALUE = Set.of("", "na", "n/a", "#n/a", "nan", "null", "none", "-", "\\n");
     private static final Pattern OUTER_SPACE = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
 
+    private static final Splitter TAG_LIST =
+            Splitter.on(CharMatcher.anyOf(",;|")).trimResults().omitEmptyStrings();
+
+    private final Map<String, Tags> tagsByCell = new HashMap<>();
     private final CsvOptions options;
     private final BadLines badLines;
     private final Consumer<String> notes;
@@ -85,12 +92,7 @@ final class CsvTrace {
                     "it has %d values, but the header has %d. Put quotes round a value with %s in it",
                     row.size(), width, BadInput.quote(header.format().getDelimiterString()));
         }
-        String id = cell(header, row, Column.ID);
-        if (id.indexOf('\uFFFD') >= 0) {
-            throw BadInput.of(
-                    "the id %s is not %s. Name the file's encoding, as in --encoding windows-1252",
-                    BadInput.quote(id), options.encoding);
-        }
+        String id = text(header, row, Column.ID);
         long millis = times.millis(time(header, row));
         var fix = new Step.Fix(
                 millis,
@@ -102,10 +104,27 @@ final class CsvTrace {
                 number(header, row, Column.LAT),
                 number(header, row, Column.SPEED),
                 number(header, row, Column.HEADING),
-                options.ttlSeconds);
+                options.ttlSeconds,
+                header.place(Column.TAGS) < 0
+                        ? null
+                        : tagsByCell.computeIfAbsent(text(header, row, Column.TAGS), CsvTrace::tags));
         WriteRules.check(fix.operation().write());
         ids.putIfAbsent(id, id);
         return fix;
+    }
+
+    private String text(Header header, CSVRecord row, Column column) {
+        String text = cell(header, row, column);
+        if (text.indexOf('\uFFFD') >= 0) {
+            throw BadInput.of(
+                    "the %s %s is not %s. Name the file's encoding, as in --encoding windows-1252",
+                    column == Column.TAGS ? "tag" : column.word(), BadInput.quote(text), options.encoding);
+        }
+        return text;
+    }
+
+    private static Tags tags(String cell) {
+        return Tags.newBuilder().addAllValues(TAG_LIST.split(cell)).build();
     }
 
     private static List<Step> inOrder(List<Step.Fix> fixes) {

@@ -17,7 +17,7 @@ import org.apache.commons.csv.CSVRecord;
  * The row of a CSV file that names its columns. The right separator is the one with which such a row appears, so
  * neither it nor the number of title lines has to be guessed from the data.
  *
- * @param row its number among the file's records, from 1
+ * @param row its number among the file's records, from 1; or 0 if the names were given apart from the file
  * @param places for each meaning, the columns that could have it
  */
 record Header(CSVFormat format, long row, List<String> names, Map<Column, List<Integer>> places) {
@@ -37,6 +37,12 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
             try (CSVParser parser =
                     format.builder().setMaxRows(ROWS_SEARCHED).get().parse(file.text(options.encoding))) {
                 for (CSVRecord record : parser) {
+                    if (!options.header.isEmpty()) {
+                        if (record.size() >= options.header.size()) {
+                            return given(format, options);
+                        }
+                        continue;
+                    }
                     Header header = of(format, record.getRecordNumber(), record.toList(), options);
                     if (header.missing().isEmpty()) {
                         return header.checked(options);
@@ -50,7 +56,19 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
                 // A quote that never closes. With the right separator it is reported with its line.
             }
         }
+        if (!options.header.isEmpty()) {
+            throw BadInput.of("--header names %d columns, but the file's first rows have fewer", options.header.size());
+        }
         throw best.lacking(best.missing().get(0), options);
+    }
+
+    private static Header given(CSVFormat format, CsvOptions options) {
+        Header header = of(format, 0, options.header, options);
+        if (!header.missing().isEmpty()) {
+            throw BadInput.of(
+                    "--header names no column %s", header.missing().get(0).word());
+        }
+        return header.checked(options);
     }
 
     /** The column with this meaning, or -1. */
@@ -117,7 +135,8 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
         String chosen = options.columns.get(column);
         return BadInput.of(
                 "Line %d: no column for %s%s among %s. A CSV file needs a header with id, time, latitude and longitude."
-                        + " Add one, or name the column with --column %s=NAME. (JSON Lines would start with '{'.)",
+                        + " Name the column with --column %s=NAME, or if there is no header, all of them, as in"
+                        + " --header id,time,lon,lat. (JSON Lines would start with '{'.)",
                 row,
                 column.word(),
                 chosen == null ? "" : " is called " + BadInput.quote(chosen),

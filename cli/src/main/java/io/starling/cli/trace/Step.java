@@ -1,6 +1,7 @@
 package io.starling.cli.trace;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.client.Writes;
 import io.starling.server.api.json.Line;
@@ -8,6 +9,7 @@ import io.starling.server.api.json.Lines;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** One checked operation of a trace. Steps are small, since a whole trace is sorted in memory. */
 public sealed interface Step {
@@ -35,7 +37,7 @@ public sealed interface Step {
         }
     }
 
-    /** A row of a CSV file. A speed, heading or expiry that it lacks is NaN. */
+    /** A row of a CSV file. A speed, heading or expiry that it lacks is NaN, and without a column for tags they are null. */
     record Fix(
             double atMs,
             long line,
@@ -46,11 +48,12 @@ public sealed interface Step {
             double lat,
             double speed,
             double heading,
-            double ttlSeconds)
+            double ttlSeconds,
+            @Nullable Tags tags)
             implements Step {
 
         Fix timed(double atMs, long seq) {
-            return new Fix(atMs, line, id, epoch, seq, lon, lat, speed, heading, ttlSeconds);
+            return new Fix(atMs, line, id, epoch, seq, lon, lat, speed, heading, ttlSeconds, tags);
         }
 
         @Override
@@ -64,6 +67,9 @@ public sealed interface Step {
             }
             if (!Double.isNaN(ttlSeconds)) {
                 write.setTtlSeconds(ttlSeconds);
+            }
+            if (tags != null) {
+                write.setTags(tags);
             }
             return new Line.Writing(write.build(), atMs);
         }
@@ -83,6 +89,10 @@ public sealed interface Step {
             number(json, "speed", speed);
             number(json, "heading", heading);
             number(json, "ttlSeconds", ttlSeconds);
+            if (tags != null) {
+                json.writeFieldName("tags");
+                json.writeArray(tags.getValuesList().toArray(String[]::new), 0, tags.getValuesCount());
+            }
             json.writeEndObject();
             json.writeRaw('\n');
         }

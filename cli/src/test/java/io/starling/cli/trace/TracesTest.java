@@ -49,6 +49,26 @@ class TracesTest {
         assertThat(dryRun(csv.replace("\uFEFF", ""), StandardCharsets.UTF_16)).isEqualTo(PLAYED);
     }
 
+    @Test
+    void readsAFileWithNoHeaderByTheNamesGiven() throws IOException {
+        String rows = "007;x;21.03.2024 16:00:05;-8,61;41,2;4,5\nTram é;y;21.03.2024 16:00:00;-8,6;41,15;\n";
+        assertThatThrownBy(() -> dryRun(rows, StandardCharsets.UTF_8)).hasMessageContaining("--header id,time,lon,lat");
+        options.header = List.of("id", "note", "time", "lon", "lat", "speed");
+        assertThat(dryRun(rows, StandardCharsets.UTF_8)).isEqualTo(PLAYED);
+        options.header = List.of("id", "note", "time", "lon", "y", "speed");
+        assertThatThrownBy(() -> dryRun(rows, StandardCharsets.UTF_8)).hasMessage("--header names no column lat");
+    }
+
+    @Test
+    void takesTagsFromAColumnAndAFixWithAnUnknownSpeed() throws IOException {
+        options.columns.put(Column.TAGS, "status");
+        String rows = "id,time,lat,lon,speed,Status\na,1711036800,1,2,-1,\"in service, van\"\na,1711036801,1,2,null,\n";
+        assertThat(dryRun(rows, StandardCharsets.UTF_8).lines())
+                .satisfiesExactly(
+                        first -> assertThat(first).endsWith("\"tags\":[\"in service\",\"van\"]}"),
+                        second -> assertThat(second).endsWith("\"lat\":1,\"tags\":[]}"));
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
