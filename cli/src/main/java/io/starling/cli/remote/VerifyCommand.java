@@ -62,6 +62,13 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "Where most objects move. Choose where your regions are. Default: the bench's city.")
     List<Double> box = List.of();
 
+    @Option(
+            names = "--filler",
+            paramLabel = "LINES",
+            description =
+                    "Put so many bad lines before a write every 2 s, which then waits unread. That makes everybody's results stale.")
+    int fillerLines;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
@@ -88,6 +95,9 @@ public final class VerifyCommand implements Callable<Integer> {
         if (box.size() != 4) {
             throw new IllegalArgumentException("--box takes four numbers, WEST,SOUTH,EAST,NORTH, not " + box + ".");
         }
+        if (fillerLines < 0 || fillerLines > 10_000_000) {
+            throw new IllegalArgumentException("--filler takes 0 to 10000000 lines, not " + fillerLines + ".");
+        }
         var city = new Box(box.get(0), box.get(1), box.get(2), box.get(3));
         try (StarlingClient client = server.connect()) {
             var target = new Target(
@@ -101,7 +111,7 @@ public final class VerifyCommand implements Callable<Integer> {
                     () -> System.nanoTime() - startNanos > seconds * 1e9 || (until != null && Files.exists(until));
             try (var history = new HistoryFile(file)) {
                 System.err.println("Recording through " + String.join(", ", target.gateways()));
-                Recorder.run(target, client, city, seed, over, history);
+                Recorder.run(target, client, city, seed, fillerLines, over, history);
             }
             return file;
         }

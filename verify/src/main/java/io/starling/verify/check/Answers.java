@@ -47,7 +47,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
 
     @Override
     public void onResult(Event event, Stream.Standing standing, long snapshot, List<Member> news) {
-        findings.count("standing results");
+        findings.count(event.source().endsWith(Event.WEB_SOCKET) ? "WebSocket results" : "standing results");
         if (standing.through == 0) {
             times.checkFirstAnswer(event, standing.askedMicros, snapshot);
         }
@@ -104,7 +104,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
                     query,
                     snapshot,
                     members,
-                    member -> news.contains(member) ? Detail.EVERYTHING : Detail.PLACE);
+                    member -> member.getReported() != 0 && news.contains(member) ? Detail.EVERYTHING : Detail.LABELS);
         } else {
             // Changes merge, so a member may come with the report that brought it in, some snapshots ago.
             fleet.checkResult(event, query, snapshot, members, member -> Detail.PRESENCE);

@@ -64,7 +64,9 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
 
     private void onShown(Event event, long snapshot, List<Member> members) {
         times.shown.note(event.got(), snapshot, event);
-        members.forEach(member -> fleet.life(member.getId()).sighted(Fleet.version(member), member.getReported()));
+        members.stream()
+                .filter(member -> member.getReported() != 0)
+                .forEach(member -> fleet.life(member.getId()).sighted(Fleet.version(member), member.getReported()));
     }
 
     private void onWrite(Event event) {

@@ -23,6 +23,8 @@ final class Fleet {
     enum Detail {
         PRESENCE,
         PLACE,
+        /** Its place, tags and marks. */
+        LABELS,
         EVERYTHING
     }
 
@@ -138,7 +140,8 @@ final class Fleet {
         return detail == Detail.PRESENCE
                 || (isAt(member, state)
                         && question.isRightDistance(member, state)
-                        && (detail == Detail.PLACE || isCurrent(member, state)));
+                        && (detail == Detail.PLACE
+                                || (detail == Detail.LABELS ? hasLabels(member, state) : isCurrent(member, state))));
     }
 
     private static boolean isAt(Member member, State state) {
@@ -150,7 +153,11 @@ final class Fleet {
         return version(member).equals(state.version())
                 && (member.getReported() == state.taken()
                         || (!state.dated() && state.report().hasFixTime()))
-                && Set.copyOf(member.getTagsList()).equals(state.tags())
+                && hasLabels(member, state);
+    }
+
+    private static boolean hasLabels(Member member, State state) {
+        return Set.copyOf(member.getTagsList()).equals(state.tags())
                 && Set.copyOf(member.getMarksList()).equals(state.marks());
     }
 

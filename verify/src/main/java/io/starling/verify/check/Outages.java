@@ -147,7 +147,7 @@ final class Outages {
                 .computeIfAbsent(event.source() + " " + service, name -> new Spells())
                 .probe(event.sent(), served);
         for (Fault fault : faults) {
-            if (fault.cutOff().contains(event.source())
+            if (fault.cutOff().contains(event.source().replace(Event.WEB_SOCKET, ""))
                     && event.sent() > micros(fault.startMillis()) + REFUSE_WITHIN_MICROS
                     && event.got() < micros(fault.endMillis())) {
                 findings.count("exchanges with cut-off gateways");

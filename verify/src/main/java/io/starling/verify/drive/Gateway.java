@@ -13,12 +13,19 @@ import io.starling.api.v1.StarlingGrpc;
 import io.starling.verify.history.Event;
 import io.starling.verify.history.Event.Kind;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 
 /** One gateway, spoken to directly whatever its state, so that no failover hides what it says. */
 final class Gateway {
@@ -29,12 +36,14 @@ final class Gateway {
     final Loop loop;
     final ManagedChannel channel;
     final StarlingGrpc.StarlingStub stub;
+    private final Target target;
     private final HttpClient http;
     private final HttpRequest readyz;
 
     Gateway(Loop loop, Target target, HttpClient http, String address) throws IOException {
         this.loop = loop;
         this.address = address;
+        this.target = target;
         this.http = http;
         channel = Grpc.newChannelBuilder(address, target.credentials())
                 .executor(loop)
@@ -87,6 +96,43 @@ final class Gateway {
                             loop.record(Event.noted(Kind.READY, address, sent, loop.nowMicros(), note));
                         },
                         loop);
+    }
+
+    CompletableFuture<WebSocket> openWebSocket(WebSocket.Listener listener) {
+        var builder = http.newWebSocketBuilder().connectTimeout(Duration.ofSeconds(PATIENCE_SECONDS));
+        if (!target.token().isEmpty()) {
+            builder.header("Authorization", "Bearer " + target.token());
+        }
+        return builder.buildAsync(URI.create((target.tls() ? "wss://" : "ws://") + address + "/v1/watch"), listener);
+    }
+
+    /** Blocks, so it is not for the loop. */
+    Socket connect(int sendBufferBytes) throws IOException {
+        int patienceMs = (int) TimeUnit.SECONDS.toMillis(PATIENCE_SECONDS);
+        URI uri = readyz.uri();
+        Socket socket = target.tls() ? http.sslContext().getSocketFactory().createSocket() : new Socket(Proxy.NO_PROXY);
+        try {
+            if (socket instanceof SSLSocket secure) {
+                SSLParameters checked = secure.getSSLParameters();
+                checked.setEndpointIdentificationAlgorithm("HTTPS");
+                secure.setSSLParameters(checked);
+            }
+            socket.setSendBufferSize(sendBufferBytes);
+            socket.setTcpNoDelay(true);
+            socket.setSoTimeout(patienceMs);
+            socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()), patienceMs);
+            return socket;
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    /** The head of a POST in HTTP/1.0, whose reply is not chunked and ends with the connection. */
+    String head(String path, int bodyBytes) {
+        String authorization = target.token().isEmpty() ? "" : "Authorization: Bearer " + target.token() + "\r\n";
+        return "POST " + path + " HTTP/1.0\r\nHost: " + address + "\r\n" + authorization + "Content-Length: "
+                + bodyBytes + "\r\n\r\n";
     }
 
     private void record(Event event, Status status) {

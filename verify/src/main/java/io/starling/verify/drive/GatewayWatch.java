@@ -15,16 +15,27 @@ final class GatewayWatch {
     private static final int QUERIES = 8;
     private static final int RESTLESS = 4;
 
+    /** The sending side of a stream. */
+    interface Link {
+        void send(WatchRequest request);
+
+        void cancel();
+    }
+
     private final Gateway gateway;
+    private final boolean overWebSocket;
+    private final String source;
     private final Loop loop;
     private final Inputs inputs;
-    private @Nullable ClientCallStreamObserver<WatchRequest> stream;
+    private @Nullable Link stream;
     private int generation;
     private long heardMicros;
     private long pings;
     private long versions;
 
-    GatewayWatch(Gateway gateway, Inputs inputs) {
+    GatewayWatch(Gateway gateway, Inputs inputs, boolean overWebSocket) {
+        this.overWebSocket = overWebSocket;
+        source = gateway.address + (overWebSocket ? Event.WEB_SOCKET : "");
         this.gateway = gateway;
         this.loop = gateway.loop;
         this.inputs = inputs;
@@ -33,8 +44,9 @@ final class GatewayWatch {
     void tick() {
         if (stream != null && loop.nowMicros() - heardMicros > Gateway.PATIENCE_SECONDS * 1_000_000) {
             drop();
-            // The connection may be dead without a reset.
-            gateway.channel.enterIdle();
+            if (!overWebSocket) {
+                gateway.channel.enterIdle(); // The connection may be dead without a reset.
+            }
         }
         var request = WatchRequest.newBuilder();
         if (stream == null) {
@@ -43,7 +55,7 @@ final class GatewayWatch {
             for (int i = 0; i < QUERIES; i++) {
                 request.addOps(watch("q" + i, inputs.query(), inputs.chance(0.5)));
             }
-        } else if (inputs.chance(0.02)) {
+        } else if (!overWebSocket && inputs.chance(0.02)) {
             request.addOps(watch("crowd", inputs.crowd(), inputs.chance(0.3)));
         } else if (inputs.chance(0.3)) {
             String name = "q" + inputs.random.nextInt(RESTLESS);
@@ -55,23 +67,22 @@ final class GatewayWatch {
         WatchRequest built =
                 request.addOps(WatchOp.newBuilder().setPing(++pings)).build();
         long now = loop.nowMicros();
-        loop.record(Event.of(Kind.WATCH_SENT, gateway.address, now, now, built, WatchFrame.getDefaultInstance()));
-        stream.onNext(built);
+        loop.record(Event.of(Kind.WATCH_SENT, source, now, now, built, WatchFrame.getDefaultInstance()));
+        stream.send(built);
     }
 
-    private ClientCallStreamObserver<WatchRequest> open() {
+    private Link open() {
         int mine = generation;
         var strangers = new Strangers(inputs.tag);
         heardMicros = loop.nowMicros();
-        loop.note(Kind.WATCH_OPEN, gateway.address, "");
-        gateway.channel.resetConnectBackoff();
-        return (ClientCallStreamObserver<WatchRequest>) gateway.stub.watch(new Replies<WatchFrame>(
+        loop.note(Kind.WATCH_OPEN, source, "");
+        var frames = new Replies<WatchFrame>(
                 frame -> {
                     if (mine == generation) {
                         heardMicros = loop.nowMicros();
                         loop.record(Event.of(
                                 Kind.WATCH_FRAME,
-                                gateway.address,
+                                source,
                                 heardMicros,
                                 heardMicros,
                                 WatchRequest.getDefaultInstance(),
@@ -82,24 +93,42 @@ final class GatewayWatch {
                     if (mine == generation) {
                         drop();
                     }
-                }));
+                });
+        return overWebSocket ? new SocketWatch(gateway, frames) : call(frames);
     }
 
-    private void drop() {
+    private Link call(Replies<WatchFrame> frames) {
+        gateway.channel.resetConnectBackoff();
+        var call = (ClientCallStreamObserver<WatchRequest>) gateway.stub.watch(frames);
+        return new Link() {
+            @Override
+            public void send(WatchRequest request) {
+                call.onNext(request);
+            }
+
+            @Override
+            public void cancel() {
+                call.cancel("Given up", null);
+            }
+        };
+    }
+
+    void drop() {
         generation++;
         if (stream != null) {
-            stream.cancel("Given up", null);
+            stream.cancel();
             stream = null;
         }
     }
 
+    /** A line does not say which snapshot its members reported at, so it can be judged only if they are current. */
     private WatchOp watch(String name, Query query, boolean moves) {
         return WatchOp.newBuilder()
                 .setWatch(Watch.newBuilder()
                         .setName(name)
                         .setVersion(++versions)
                         .setQuery(query)
-                        .setMoves(moves))
+                        .setMoves(moves || overWebSocket))
                 .build();
     }
 }

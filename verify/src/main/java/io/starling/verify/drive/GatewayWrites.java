@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A stream of writes to one gateway. A reply is recorded even when the writer has stopped waiting for it. */
 final class GatewayWrites implements Route {
-    private static final int WAIT_MS = 1000;
-
     /** A gateway rejects this by itself and at once, which shows that the request before it has arrived. */
     private static final Write NAMELESS = Write.getDefaultInstance();
 
@@ -24,19 +22,11 @@ final class GatewayWrites implements Route {
         final long sent;
         final Consumer<Outcome> whenKnown;
         long reached = Long.MAX_VALUE;
-        boolean told;
 
         Open(WriteRequest request, long sent, Consumer<Outcome> whenKnown) {
             this.request = request;
             this.sent = sent;
             this.whenKnown = whenKnown;
-        }
-
-        void tell(Outcome outcome) {
-            if (!told) {
-                told = true;
-                whenKnown.accept(outcome);
-            }
         }
     }
 
@@ -62,7 +52,7 @@ final class GatewayWrites implements Route {
                 .setNumber(++numbers)
                 .addAllWrites(writes)
                 .build();
-        var waiting = new Open(request, loop.nowMicros(), whenKnown);
+        var waiting = new Open(request, loop.nowMicros(), Route.once(loop, whenKnown));
         open.put(request.getNumber(), waiting);
         var to = stream();
         to.onNext(request);
@@ -70,7 +60,6 @@ final class GatewayWrites implements Route {
                 .setNumber(++numbers)
                 .addWrites(NAMELESS)
                 .build());
-        loop.after(WAIT_MS, () -> waiting.tell(Outcome.UNKNOWN));
     }
 
     @Override
@@ -84,7 +73,7 @@ final class GatewayWrites implements Route {
         open.clear();
         for (Open waiting : lost) {
             loop.record(event(waiting, WriteReply.getDefaultInstance()).withNote("no reply"));
-            waiting.tell(Outcome.UNKNOWN);
+            waiting.whenKnown.accept(Outcome.UNKNOWN);
         }
     }
 
@@ -109,7 +98,7 @@ final class GatewayWrites implements Route {
         Open waiting = open.remove(reply.getNumber());
         if (waiting != null) {
             loop.record(event(waiting, reply).reachedBy(waiting.reached));
-            waiting.tell(reply.getOutcomes(waiting.request.getWritesCount() - 1));
+            waiting.whenKnown.accept(reply.getOutcomes(waiting.request.getWritesCount() - 1));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.starling.verify.drive;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.starling.client.StarlingClient;
 import io.starling.verify.history.Event;
 import io.starling.verify.history.Event.Kind;
@@ -8,6 +9,8 @@ import java.net.http.HttpClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -23,16 +26,28 @@ public final class Recorder {
     /** One object in this many writes through the Java client. */
     private static final int THROUGH_CLIENT = 4;
 
+    /** Of the other writes, those that go as JSON: about ten a second. */
+    private static final double HTTP_SHARE = 0.05;
+
+    /** Of those, the ones that have filler before them. */
+    private static final double FILLED_SHARE = 0.05;
+
     private final Loop loop;
     private final Inputs inputs;
     private final Failover failover;
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<Route> routes = new ArrayList<>();
+    private final List<Route> httpRoutes = new ArrayList<>();
+    private final List<GatewayWatch> watches = new ArrayList<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setDaemon(true).build());
+    private final int fillerLines;
     private final List<Mover> movers = new ArrayList<>();
     private long lookedMicros;
     private boolean readBack;
 
-    private Recorder(Loop loop, Inputs inputs, StarlingClient client) {
+    private Recorder(Loop loop, Inputs inputs, StarlingClient client, int fillerLines) {
+        this.fillerLines = fillerLines;
         this.loop = loop;
         this.inputs = inputs;
         this.failover = new Failover(loop, client, inputs);
@@ -42,12 +57,19 @@ public final class Recorder {
      * Records until {@code over}, reads everything back, and then removes its objects.
      *
      * @param client for the share of the traffic that fails over; the caller closes it
+     * @param fillerLines how many bad lines go before some of the writes over HTTP
      */
     public static void run(
-            Target target, StarlingClient client, Box box, long seed, BooleanSupplier over, Consumer<Event> history)
+            Target target,
+            StarlingClient client,
+            Box box,
+            long seed,
+            int fillerLines,
+            BooleanSupplier over,
+            Consumer<Event> history)
             throws IOException {
         var inputs = new Inputs(seed, "verify-" + UUID.randomUUID().toString().substring(0, 8), box);
-        var recorder = new Recorder(new Loop(history), inputs, client);
+        var recorder = new Recorder(new Loop(history), inputs, client, fillerLines);
         try {
             HttpClient http = target.http();
             for (String address : target.gateways()) {
@@ -58,6 +80,7 @@ public final class Recorder {
             client.write(recorder.movers.stream().map(Mover::lastRemoval).toList(), results -> {});
         } finally {
             recorder.loop.stop();
+            recorder.threads.shutdown();
             recorder.gateways.forEach(gateway -> gateway.channel.shutdownNow());
         }
     }
@@ -65,17 +88,18 @@ public final class Recorder {
     private void start(BooleanSupplier over) {
         for (Gateway gateway : gateways) {
             routes.add(new GatewayWrites(gateway));
-            loop.every(TICK_MS, new GatewayWatch(gateway, inputs)::tick);
+            httpRoutes.add(new HttpWrites(gateway, threads, () -> inputs.chance(FILLED_SHARE) ? fillerLines : 0));
+            for (boolean overWebSocket : List.of(false, true)) {
+                var watch = new GatewayWatch(gateway, inputs, overWebSocket);
+                watches.add(watch);
+                loop.every(TICK_MS, watch::tick);
+            }
             var questions = new GatewayQuestions(gateway);
             loop.every(TICK_MS, () -> ask(gateway, questions));
         }
         for (int i = 0; i < Inputs.OBJECTS; i++) {
             boolean throughClient = i % THROUGH_CLIENT == 0;
-            movers.add(new Mover(
-                    loop,
-                    inputs,
-                    inputs.id(i),
-                    () -> throughClient ? failover : routes.get(inputs.random.nextInt(routes.size()))));
+            movers.add(new Mover(loop, inputs, inputs.id(i), () -> throughClient ? failover : anyRoute()));
         }
         movers.forEach(Mover::start);
         lookedMicros = loop.nowMicros();
@@ -85,6 +109,10 @@ public final class Recorder {
         loop.every(REPLACE_MS, failover::replace);
         loop.every(STATUS_MS, failover::countCopies);
         when(over, this::settle);
+    }
+
+    private Route anyRoute() {
+        return (inputs.chance(HTTP_SHARE) ? httpRoutes : routes).get(inputs.random.nextInt(routes.size()));
     }
 
     private void ask(Gateway gateway, GatewayQuestions questions) {
@@ -116,6 +144,8 @@ public final class Recorder {
 
     private void end() {
         routes.forEach(Route::giveUp);
+        httpRoutes.forEach(Route::giveUp);
+        watches.forEach(GatewayWatch::drop);
         failover.giveUp();
         loop.note(Kind.END, "", readBack ? "" : "no gateway answered at the end");
         loop.ended.complete(null);

@@ -27,6 +27,9 @@ public record Event(
     /** The source of what went through the Java client, which fails over. */
     public static final String CLIENT = "client";
 
+    /** Follows a gateway's address in the source of its second stream. */
+    public static final String WEB_SOCKET = " (WebSocket)";
+
     /** A file holds the names, so they may be reordered but not changed. */
     public enum Kind {
         /** The note is the wall clock at time 0, in milliseconds since 1970. */

@@ -1,0 +1,109 @@
+package io.starling.verify.drive;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import com.google.protobuf.Message;
+import io.starling.api.v1.Area;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail;
+import io.starling.api.v1.WriteReply;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Translates between the HTTP interface's lines and the messages in which a history is kept. */
+final class JsonForms {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private JsonForms() {}
+
+    static String line(Write write) {
+        ObjectNode line = fields(
+                        write.toBuilder().clearOp().clearTags().clearMark().build())
+                .put("op", write.getOp().name().toLowerCase(Locale.ROOT));
+        if (write.hasTags()) {
+            line.putPOJO("tags", write.getTags().getValuesList());
+        }
+        line.setAll(fields(write.getMark().toBuilder().clearCondition().build()));
+        if (write.getMark().hasCondition()) {
+            line.set("if", fields(write.getMark().getCondition()));
+        }
+        return line + "\n";
+    }
+
+    /** Every other version of a watch asks for changes, and the rest for whole results. */
+    static String line(WatchOp op) {
+        ObjectNode line = JSON.createObjectNode();
+        switch (op.getOpCase()) {
+            case PING -> line.put("op", "ping").put("token", op.getPing());
+            case UNWATCH -> line.put("op", "unwatch").put("query", op.getUnwatch());
+            default ->
+                line.put("op", "watch")
+                        .put("query", op.getWatch().getName())
+                        .put("version", op.getWatch().getVersion())
+                        .put("moves", op.getWatch().getMoves())
+                        .put("changes", op.getWatch().getVersion() % 2 == 1)
+                        .setAll(fields(op.getWatch().getQuery()));
+        }
+        return line + "\n";
+    }
+
+    static JsonNode parse(String line) {
+        try {
+            return JSON.readTree(line);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void addOutcome(JsonNode line, WriteReply.Builder reply) {
+        if (line.has("seq")) {
+            reply.addDetails(WriteDetail.newBuilder()
+                    .setIndex(reply.getOutcomesCount())
+                    .setEpoch(line.path("epoch").asLong())
+                    .setSeq(line.path("seq").asLong()));
+        }
+        reply.addOutcomes(Outcome.valueOf(line.path("outcome").asText().toUpperCase(Locale.ROOT)))
+                .addSnapshots(line.path("snapshot").asLong());
+    }
+
+    /** A line gives an age in whole ms, so {@code reported} stays 0. */
+    static Member.Builder member(JsonNode object) {
+        var member = Member.newBuilder()
+                .setId(object.path("id").asText())
+                .setEpoch(object.path("epoch").asLong())
+                .setSeq(object.path("seq").asLong())
+                .setLonE7((int) Math.round(object.path("lon").asDouble() * 1e7))
+                .setLatE7((int) Math.round(object.path("lat").asDouble() * 1e7))
+                .setMeters(object.path("meters").asDouble());
+        object.path("tags").forEach(tag -> member.addTags(tag.asText()));
+        object.path("marks").forEach(mark -> member.addMarks(mark.asText()));
+        return member;
+    }
+
+    /** But for areas, the two interfaces name their fields alike. */
+    private static ObjectNode fields(Message message) {
+        ObjectNode object = JSON.createObjectNode();
+        message.getAllFields().forEach((field, value) -> {
+            if (value instanceof Area area) {
+                object.putPOJO(field.getJsonName(), Map.of("type", "MultiPolygon", "coordinates", coordinates(area)));
+            } else {
+                object.putPOJO(field.getJsonName(), value instanceof Message nested ? fields(nested) : value);
+            }
+        });
+        return object;
+    }
+
+    private static List<?> coordinates(Area area) {
+        return Lists.transform(
+                area.getPolygonsList(),
+                polygon -> Lists.transform(polygon.getRingsList(), ring -> Lists.partition(ring.getLonLatList(), 2)));
+    }
+}
