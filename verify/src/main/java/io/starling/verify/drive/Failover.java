@@ -1,5 +1,6 @@
 package io.starling.verify.drive;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
@@ -30,6 +31,7 @@ final class Failover implements Route {
     private final Inputs inputs;
     private final List<ClientWatch> watched = new ArrayList<>();
     private final Map<WriteRequest, Long> openSince = new LinkedHashMap<>();
+    private ClusterStatus status = ClusterStatus.getDefaultInstance();
     private long numbers;
     private long looks;
 
@@ -107,12 +109,19 @@ final class Failover implements Route {
     }
 
     void countCopies() {
-        client.status()
-                .thenAcceptAsync(
-                        status -> status.getShardsList().stream()
-                                .mapToInt(ShardStatus::getCopies)
-                                .min()
-                                .ifPresent(copies -> loop.note(Kind.COPIES, Event.CLIENT, Integer.toString(copies))),
-                        loop);
+        client.status().thenAcceptAsync(this::onStatus, loop);
+    }
+
+    /** By the newest status. What waits at a load balancer or at a node that stands by has not reached a gateway. */
+    boolean isGateway(String address) {
+        return status.getNodesList().stream().anyMatch(node -> node.getApi().equals(address) && !node.getStandby());
+    }
+
+    private void onStatus(ClusterStatus newest) {
+        status = newest;
+        status.getShardsList().stream()
+                .mapToInt(ShardStatus::getCopies)
+                .min()
+                .ifPresent(copies -> loop.note(Kind.COPIES, Event.CLIENT, Integer.toString(copies)));
     }
 }

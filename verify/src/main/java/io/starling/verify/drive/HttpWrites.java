@@ -37,6 +37,7 @@ final class HttpWrites implements Route {
     private final class Open {
         final WriteRequest request;
         final long sent = loop.nowMicros();
+        final boolean direct = cluster.isGateway(gateway.address);
         volatile long reached = Long.MAX_VALUE;
 
         Open(List<Write> writes) {
@@ -46,14 +47,16 @@ final class HttpWrites implements Route {
 
     private final Gateway gateway;
     private final Loop loop;
+    private final Failover cluster;
     private final Executor threads;
     private final IntSupplier fillerLines;
     private final Set<Open> open = new LinkedHashSet<>();
 
     /** @param fillerLines how many bad lines go before the next write, to keep the gateway from reading it */
-    HttpWrites(Gateway gateway, Executor threads, IntSupplier fillerLines) {
+    HttpWrites(Gateway gateway, Failover cluster, Executor threads, IntSupplier fillerLines) {
         this.gateway = gateway;
         this.loop = gateway.loop;
+        this.cluster = cluster;
         this.threads = threads;
         this.fillerLines = fillerLines;
     }
@@ -106,7 +109,9 @@ final class HttpWrites implements Route {
             for (int i = 0; i < BLANK_WRITES; i++) {
                 out.write(BLANKS);
             }
-            waiting.reached = loop.nowMicros();
+            if (waiting.direct) {
+                waiting.reached = loop.nowMicros();
+            }
             var reply = WriteReply.newBuilder();
             new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
                     .lines()

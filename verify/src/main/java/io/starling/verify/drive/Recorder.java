@@ -88,7 +88,8 @@ public final class Recorder {
     private void start(BooleanSupplier over) {
         for (Gateway gateway : gateways) {
             routes.add(new GatewayWrites(gateway));
-            httpRoutes.add(new HttpWrites(gateway, threads, () -> inputs.chance(FILLED_SHARE) ? fillerLines : 0));
+            httpRoutes.add(
+                    new HttpWrites(gateway, failover, threads, () -> inputs.chance(FILLED_SHARE) ? fillerLines : 0));
             for (boolean overWebSocket : List.of(false, true)) {
                 var watch = new GatewayWatch(gateway, inputs, overWebSocket);
                 watches.add(watch);
