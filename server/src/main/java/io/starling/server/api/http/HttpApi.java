@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
+import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Workers;

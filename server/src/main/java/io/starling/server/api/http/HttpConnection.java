@@ -12,9 +12,12 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
+import io.starling.server.api.watch.WebSocket;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -158,7 +161,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void take(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest request) {
-            Exchange started = new Exchange(channel, request, budget, workers, () -> advance(context));
+            Exchange started = new Exchange(
+                    channel, request, WriteBody.writerOf(channel, request), budget, workers, () -> advance(context));
             exchange = started;
             if (WebSocket.isAskedFor(request)) {
                 started.response.closeAfterwards();

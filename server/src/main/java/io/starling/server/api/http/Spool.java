@@ -1,5 +1,7 @@
 package io.starling.server.api.http;
 
+import io.starling.server.api.exchange.LineOutput;
+import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
 import java.io.EOFException;
 import java.io.IOException;

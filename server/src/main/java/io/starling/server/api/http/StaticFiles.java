@@ -1,6 +1,8 @@
 package io.starling.server.api.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.Response;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;

@@ -1,4 +1,4 @@
-/** JSON over HTTP/1.1. Event loops only move bytes; each request is parsed and answered on a worker. */
+/** JSON over HTTP/1.1: connections and routes. Event loops move bytes; requests are parsed and answered on workers. */
 @NullMarked
 package io.starling.server.api.http;
 

@@ -1,10 +1,10 @@
-package io.starling.server.api.http;
+package io.starling.server.api.exchange;
 
 import io.starling.cluster.port.Arrival;
 import java.io.IOException;
 
 /** Takes a request's body, on its exchange's lane. */
-interface Body {
+public interface Body {
     /** Says how the next chunk or the end came, if the body holds writes. */
     default void arriving(Arrival arrival) {}
 

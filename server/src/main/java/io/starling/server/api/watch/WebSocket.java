@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
 import com.google.common.base.Splitter;
 import io.netty.buffer.ByteBuf;
@@ -33,6 +33,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.ReferenceCountUtil;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
+import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Budget;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * that comes is one or more lines, and each line that goes is one message. A response other than 200 stays plain HTTP.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the exchange.
-final class WebSocket extends ChannelDuplexHandler {
+public final class WebSocket extends ChannelDuplexHandler {
     private static final String PROTOCOL = "starling";
     private static final String TOKEN_PROTOCOL = "bearer.";
     private static final byte[] LINE_END = {'\n'};
@@ -54,19 +55,19 @@ final class WebSocket extends ChannelDuplexHandler {
     private boolean midLine;
     private boolean closing;
 
-    WebSocket(HttpRequest request, Budget.Account memory) {
+    public WebSocket(HttpRequest request, Budget.Account memory) {
         this.request = request;
         this.memory = memory;
     }
 
-    static boolean isAskedFor(HttpRequest request) {
+    public static boolean isAskedFor(HttpRequest request) {
         return request.method().equals(HttpMethod.GET)
                 && request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
                 && new QueryStringDecoder(request.uri()).rawPath().equals(WatchStream.PATH);
     }
 
     /** Throws {@link BadInput} for a handshake that could not be answered. */
-    static void check(HttpHeaders headers) {
+    public static void check(HttpHeaders headers) {
         if (!headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
                 || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)
                 || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
@@ -76,7 +77,7 @@ final class WebSocket extends ChannelDuplexHandler {
     }
 
     /** A browser can set no header, and a URL gets into logs. So its token comes as a subprotocol, in base64url. */
-    static @Nullable String authorization(HttpHeaders headers) {
+    public static @Nullable String authorization(HttpHeaders headers) {
         String offers = String.join(",", headers.getAll(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL));
         for (String offer : Splitter.on(',').trimResults().split(offers)) {
             if (offer.startsWith(TOKEN_PROTOCOL)) {

@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.exchange;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -21,9 +21,9 @@ import java.nio.channels.ClosedChannelException;
 
 /** The answer to one request. It has a length when it goes out in one piece, and is chunked otherwise. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the exchange.
-final class Response {
-    static final String JSON = "application/json";
-    static final String JSON_LINES = "application/x-ndjson";
+public final class Response {
+    public static final String JSON = "application/json";
+    public static final String JSON_LINES = "application/x-ndjson";
 
     private static final int MOST_UNSENT_BYTES = 2 * LineOutput.PIECE_BYTES;
 
@@ -63,16 +63,16 @@ final class Response {
                 .set("cross-origin-resource-policy", "same-origin");
     }
 
-    HttpHeaders headers() {
+    public HttpHeaders headers() {
         return head.headers();
     }
 
-    Response status(HttpResponseStatus status) {
+    public Response status(HttpResponseStatus status) {
         head.setStatus(status);
         return this;
     }
 
-    Response type(String contentType) {
+    public Response type(String contentType) {
         headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
         return this;
     }
@@ -85,15 +85,15 @@ final class Response {
         }
     }
 
-    void closeAfterwards() {
+    public void closeAfterwards() {
         keepAlive = false;
     }
 
-    boolean keepsAlive() {
+    public boolean keepsAlive() {
         return keepAlive;
     }
 
-    boolean isStarted() {
+    public boolean isStarted() {
         return started;
     }
 
@@ -102,14 +102,14 @@ final class Response {
     }
 
     /** When the node is short of memory, there is room for one piece at a time. */
-    synchronized boolean hasRoom() {
+    public synchronized boolean hasRoom() {
         boolean room = unsentBytes < (withinBudget ? MOST_UNSENT_BYTES : 1);
         roomAwaited |= !room;
         return room;
     }
 
     /** Sends a piece. A worker first waits for a slow client, so the event loop should have little to send. */
-    void send(byte[] piece) throws IOException {
+    public void send(byte[] piece) throws IOException {
         if (!channel.eventLoop().inEventLoop()) {
             awaitRoom();
         }
@@ -117,7 +117,7 @@ final class Response {
     }
 
     /** For a caller that must never wait. */
-    void sendNow(byte[] piece) {
+    public void sendNow(byte[] piece) {
         if (isBodiless()) {
             withheldBytes += piece.length;
             return;
@@ -133,7 +133,7 @@ final class Response {
     }
 
     /** Sends the last piece without waiting. The connection's next request waits for it instead. */
-    void end(byte[] piece) {
+    public void end(byte[] piece) {
         ended = true;
         if (!started) {
             HttpUtil.setContentLength(head, withheldBytes + piece.length);

@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.exchange;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.starling.server.api.json.Json;
@@ -8,19 +8,19 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /** Writes JSON and hands it on in pieces, so that a line of any length takes little memory. */
-final class LineOutput {
-    static final int PIECE_BYTES = 64 << 10;
+public final class LineOutput {
+    public static final int PIECE_BYTES = 64 << 10;
 
-    interface Sink {
+    public interface Sink {
         void accept(byte[] piece) throws IOException;
     }
 
-    final JsonGenerator json;
-    final ResultWriter results;
+    public final JsonGenerator json;
+    public final ResultWriter results;
     private final Sink sink;
     private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
 
-    LineOutput(Sink sink) throws IOException {
+    public LineOutput(Sink sink) throws IOException {
         this.sink = sink;
         json = Json.generator(new OutputStream() {
             @Override
@@ -42,7 +42,7 @@ final class LineOutput {
     }
 
     /** Hands on all that has been written. */
-    void push() throws IOException {
+    public void push() throws IOException {
         byte[] piece = rest();
         if (piece.length > 0) {
             sink.accept(piece);
@@ -50,13 +50,13 @@ final class LineOutput {
     }
 
     /** Hands on the rest, and gives the generator's buffers to the next output on this thread. */
-    void close() throws IOException {
+    public void close() throws IOException {
         push();
         json.close();
     }
 
     /** Takes what the sink has not been given. */
-    byte[] rest() throws IOException {
+    public byte[] rest() throws IOException {
         json.flush();
         byte[] rest = buffer.toByteArray();
         buffer = new ByteArrayOutputStream();

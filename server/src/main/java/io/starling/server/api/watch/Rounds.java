@@ -1,5 +1,6 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
+import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,8 +1,10 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
 import io.starling.api.ChangeReader;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
+import io.starling.server.api.exchange.LineOutput;
+import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.ReadyMembers;

@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelOption;
@@ -9,6 +9,10 @@ import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.LineOutput;
+import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.Response;
 import io.starling.server.api.json.Line;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -24,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * One reader of {@code /v1/watch}, as a subscriber of the gateway. While the reader is behind, frames queue up, and the
  * gateway sees the backlog and merges changes instead.
  */
-final class WatchStream implements QueryPort.Subscriber {
-    static final String PATH = "/v1/watch";
+public final class WatchStream implements QueryPort.Subscriber {
+    public static final String PATH = "/v1/watch";
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -33,7 +37,7 @@ final class WatchStream implements QueryPort.Subscriber {
     private static final int SOCKET_BYTES = 128 << 10;
 
     /** Whoever knows it can steer the stream, so it cannot be guessed. */
-    final String id;
+    public final String id;
 
     /** Completes once lines from other requests no longer have to wait for the opening body's. */
     final CompletableFuture<@Nullable Void> opened = new CompletableFuture<>();
@@ -49,7 +53,7 @@ final class WatchStream implements QueryPort.Subscriber {
     private boolean saidLeaving;
 
     /** @param leaving whether to tell the reader now that this node is about to leave */
-    WatchStream(Exchange exchange, QueryPort queries, Streams streams, BooleanSupplier leaving) {
+    public WatchStream(Exchange exchange, QueryPort queries, Streams streams, BooleanSupplier leaving) {
         this.leaving = leaving;
         byte[] secret = new byte[18];
         RANDOM.nextBytes(secret);
@@ -132,7 +136,7 @@ final class WatchStream implements QueryPort.Subscriber {
                 watching.changes()));
     }
 
-    void close() {
+    public void close() {
         streams.remove(this);
         QueryPort.Stream open = gateway;
         if (open != null) {

@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.exchange;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -7,18 +7,18 @@ import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
 
 /** Gathers a body that is one JSON object. */
-final class WholeBody implements Body {
+public final class WholeBody implements Body {
     /** A growing array may be twice its contents, and is copied once more at the end. */
     static final int COPIES = 3;
 
     /** So much is allowed to every request, so that small ones go on while large ones have used up the budget. */
-    static final int FREE_BYTES = 4 << 10;
+    public static final int FREE_BYTES = 4 << 10;
 
     private final Exchange exchange;
     private final Consumer<byte[]> reader;
     private ByteArrayOutputStream gathered = new ByteArrayOutputStream();
 
-    WholeBody(Exchange exchange, Consumer<byte[]> reader) {
+    public WholeBody(Exchange exchange, Consumer<byte[]> reader) {
         this.exchange = exchange;
         this.reader = reader;
         long length = HttpUtil.getContentLength(exchange.request, 0L);

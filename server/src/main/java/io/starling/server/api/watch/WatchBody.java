@@ -1,7 +1,10 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
 import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
+import io.starling.server.api.exchange.Body;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.json.Line;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Passes a body's lines to a stream. Those of a later request wait for the opening body's. */
-final class WatchBody implements Body {
+public final class WatchBody implements Body {
     /** A chunked opening body that brings less than this in a period is being kept open, and holds nobody up. */
     private static final int TRICKLE_BYTES = 16 << 10;
 
@@ -30,7 +33,7 @@ final class WatchBody implements Body {
         splitter = new LineSplitter(Limits.MESSAGE_BYTES, exchange.memory, lines::add);
     }
 
-    static WatchBody opening(Exchange exchange, WatchStream stream) {
+    public static WatchBody opening(Exchange exchange, WatchStream stream) {
         var body = new WatchBody(exchange, stream, true);
         if (!HttpUtil.isContentLengthSet(exchange.request)) {
             body.awaitTrickle();
@@ -39,7 +42,7 @@ final class WatchBody implements Body {
     }
 
     /** Its reply counts the lines, once the stream has them all. */
-    static WatchBody later(Exchange exchange, WatchStream stream) {
+    public static WatchBody later(Exchange exchange, WatchStream stream) {
         if (!stream.opened.isDone()) {
             var unused = stream.opened.thenRun(() -> exchange.run(() -> {}));
         }

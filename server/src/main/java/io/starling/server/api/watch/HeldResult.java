@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
 import io.starling.api.ChangeReader;
 import io.starling.server.api.json.MemberFields;

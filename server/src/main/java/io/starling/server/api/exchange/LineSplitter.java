@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.exchange;
 
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.json.Line;
@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Cuts a body into parsed lines, wherever its chunks end. A line that is too long is skipped, and fails alone. */
-final class LineSplitter {
+public final class LineSplitter {
     private static final byte[] EMPTY = new byte[0];
 
     private final int mostLineBytes;
@@ -17,13 +17,13 @@ final class LineSplitter {
     private int partialLength;
     private boolean skipping;
 
-    LineSplitter(int mostLineBytes, Budget.Account memory, Consumer<Line> lines) {
+    public LineSplitter(int mostLineBytes, Budget.Account memory, Consumer<Line> lines) {
         this.mostLineBytes = mostLineBytes;
         this.memory = memory;
         this.lines = lines;
     }
 
-    void chunk(byte[] bytes) {
+    public void chunk(byte[] bytes) {
         int start = 0;
         for (int end = lineEnd(bytes, 0); end >= 0; end = lineEnd(bytes, start)) {
             if (partialLength == 0 && !skipping && end - start <= mostLineBytes) {
@@ -38,18 +38,18 @@ final class LineSplitter {
     }
 
     /** Call it at the body's end too, since the last line needs no line end. */
-    void endLine() {
+    public void endLine() {
         parse(partial, 0, partialLength);
         forget();
         skipping = false;
     }
 
     /** The bytes of the line that has begun. */
-    int begunBytes() {
+    public int begunBytes() {
         return partialLength;
     }
 
-    static int lineEnd(byte[] bytes, int from) {
+    public static int lineEnd(byte[] bytes, int from) {
         for (int i = from; i < bytes.length; i++) {
             if (bytes[i] == '\n') {
                 return i;

@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.exchange;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.buffer.ByteBuf;
@@ -23,23 +23,23 @@ import org.slf4j.LoggerFactory;
  * holds only while it has work. So a task may take long or wait for the client, and delays nobody else.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
-final class Exchange {
+public final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
     private static final byte[] END = new byte[0];
 
-    interface Task {
+    public interface Task {
         void run() throws IOException;
     }
 
-    interface Use<T> {
+    public interface Use<T> {
         void accept(T value) throws IOException;
     }
 
-    final Connection channel;
-    final HttpRequest request;
-    final Response response;
-    final Budget.Account memory;
-    final Workers workers;
+    public final Connection channel;
+    public final HttpRequest request;
+    public final Response response;
+    public final Budget.Account memory;
+    public final Workers workers;
 
     private final Executor lane;
     private final @Nullable Writer writer;
@@ -51,12 +51,18 @@ final class Exchange {
     private boolean received;
 
     /** @param changed runs on the event loop when the response has left, or there is room for more of the body */
-    Exchange(Connection channel, HttpRequest request, Budget budget, Workers workers, Runnable changed) {
+    public Exchange(
+            Connection channel,
+            HttpRequest request,
+            @Nullable Writer writer,
+            Budget budget,
+            Workers workers,
+            Runnable changed) {
         this.channel = channel;
         this.request = request;
         this.workers = workers;
         memory = budget.open();
-        writer = WriteBody.writerOf(channel, request);
+        this.writer = writer;
         chunks = new BodyQueue(channel, writer, memory, changed);
         lane = MoreExecutors.newSequentialExecutor(workers);
         response = new Response(channel, request, memory, () -> onRoom.run(), () -> {
@@ -66,7 +72,7 @@ final class Exchange {
     }
 
     /** Runs a task on the lane, unless the response has ended. */
-    void run(Task task) {
+    public void run(Task task) {
         lane.execute(() -> {
             guarded(task);
             guarded(this::feed);
@@ -74,12 +80,12 @@ final class Exchange {
     }
 
     /** Runs on the event loop when the response has room again. By default the body hears of that, as a lull. */
-    void whenRoom(Runnable task) {
+    public void whenRoom(Runnable task) {
         onRoom = task;
     }
 
     /** Parses an input on the lane, unless the client has gone by the time that a large one has its turn. */
-    void parse(long bytes, Runnable parsing) {
+    public void parse(long bytes, Runnable parsing) {
         workers.parse(bytes, () -> {
             if (!over.isDone()) {
                 parsing.run();
@@ -88,22 +94,22 @@ final class Exchange {
     }
 
     /** Runs when the response has left or the client has gone. */
-    void whenOver(Runnable cleanUp) {
+    public void whenOver(Runnable cleanUp) {
         over.thenRunAsync(cleanUp, lane);
     }
 
     /** Starts to hand the body over. Without this call it is thrown away. */
-    void read(Body reader) {
+    public void read(Body reader) {
         body = reader;
         response.inviteBody();
     }
 
-    boolean hasUnreadBody() {
+    public boolean hasUnreadBody() {
         return !chunks.isEmpty();
     }
 
     /** A reply that is used on the lane, or that gives status 503. */
-    <T> Reply<T> reply(Use<T> use) {
+    public <T> Reply<T> reply(Use<T> use) {
         return new Reply<>() {
             @Override
             public void done(T value) {
@@ -118,14 +124,14 @@ final class Exchange {
     }
 
     /** Writes the whole response. */
-    void answer(Use<LineOutput> writer) throws IOException {
+    public void answer(Use<LineOutput> writer) throws IOException {
         LineOutput output = new LineOutput(response::send);
         writer.accept(output);
         response.end(output.rest());
     }
 
     /** Runs a task here, and turns what it throws into a response. */
-    void guarded(Task task) {
+    public void guarded(Task task) {
         if (response.isEnded() || over.isDone()) {
             return;
         }
@@ -180,7 +186,7 @@ final class Exchange {
 
     // The rest is for the event loop.
 
-    void onContent(ByteBuf bytes, boolean last) {
+    public void onContent(ByteBuf bytes, boolean last) {
         received = last;
         if (response.isEnded()) {
             return;
@@ -195,25 +201,25 @@ final class Exchange {
     }
 
     /** What waits behind a response that its client does not read is late by the client's own doing. */
-    void onUnwritable() {
+    public void onUnwritable() {
         if (writer != null && received) {
             writer.close();
         }
     }
 
-    boolean hasRoomForContent() {
+    public boolean hasRoomForContent() {
         return sent || received || !chunks.isFull();
     }
 
-    boolean isReceived() {
+    public boolean isReceived() {
         return received;
     }
 
-    boolean isSent() {
+    public boolean isSent() {
         return sent;
     }
 
-    void close() {
+    public void close() {
         if (writer != null) {
             writer.close();
         }

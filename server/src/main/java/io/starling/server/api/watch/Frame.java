@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.Bytes;

@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.exchange;
 
 import io.starling.cluster.port.Arrival;
 import io.starling.server.api.guard.Budget;

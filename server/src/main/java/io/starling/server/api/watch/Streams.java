@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
 import java.util.HashSet;
 import java.util.Iterator;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A node's HTTP streams. New ones start a few at a time, at the pace at which the gateway answers them, so that the
  * thousands that come when another node fails do not hold up its other callers. Any thread may call.
  */
-final class Streams {
+public final class Streams {
     /** A start takes a cut or two, so this lets in some thousands a second. */
     private static final int MOST_STARTING = 128;
 
@@ -21,11 +21,11 @@ final class Streams {
     private final Set<WatchStream> starting = new HashSet<>();
 
     @Nullable
-    WatchStream find(String id) {
+    public WatchStream find(String id) {
         return byId.get(id);
     }
 
-    synchronized void add(WatchStream stream) {
+    public synchronized void add(WatchStream stream) {
         byId.put(stream.id, stream);
         waiting.add(stream);
         startMore();
@@ -37,7 +37,7 @@ final class Streams {
         startMore();
     }
 
-    synchronized void remove(WatchStream stream) {
+    public synchronized void remove(WatchStream stream) {
         byId.remove(stream.id);
         waiting.remove(stream);
         onStarted(stream);

@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.api.watch;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
