@@ -15,6 +15,11 @@ paths:
     post:
       operationId: write
       summary: Updates, removes and marks objects. Needs the role write.
+      parameters:
+        - name: live
+          in: query
+          description: False for a file's load, whose delays and refusals then make no result stale.
+          schema: {type: boolean, default: true}
       requestBody:
         content:
           application/x-ndjson:
@@ -50,6 +55,12 @@ paths:
               schema: {$ref: "#/components/schemas/Answer"}
         default: {$ref: "#/components/responses/Error"}
   /v1/watch:
+    get:
+      operationId: watchOnWebSocket
+      summary: The lines of the POST, both ways on a WebSocket, and also {"leaving":true}. Needs the role read.
+      responses:
+        "101": {description: Each line from the node is one text message.}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: watch
       summary: Opens a stream of standing queries. Needs the role read.
@@ -199,8 +210,8 @@ components:
         seq: {$ref: "#/components/schemas/Count"}
         lon: {$ref: "#/components/schemas/Lon"}
         lat: {$ref: "#/components/schemas/Lat"}
-        speed: {type: number, minimum: 0}
-        heading: {type: number, minimum: 0, maximum: 360}
+        speed: {type: [number, "null"], minimum: -1, description: Null or -1 counts as absent.}
+        heading: {type: [number, "null"], minimum: -1, maximum: 360, description: Null or -1 counts as absent.}
         tags: {$ref: "#/components/schemas/Tags"}
         ttlSeconds: {type: number, exclusiveMinimum: 0, maximum: 315360000}
         fixTime: {type: number, minimum: 0, description: Milliseconds since 1970.}

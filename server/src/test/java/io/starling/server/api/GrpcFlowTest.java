@@ -20,6 +20,8 @@ import io.starling.api.v1.Receipt;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.QueryPort;
@@ -131,6 +133,33 @@ class GrpcFlowTest {
             log.removeHandler(handler);
         }
         assertThat(lines).doesNotContain("Stream Error");
+    }
+
+    @Test
+    void largeMessagesAreTakenOffTheLoopAndInOrder() throws Exception {
+        Queue<String> threads = new ConcurrentLinkedQueue<>();
+        cluster.onWatch = () -> threads.add(Thread.currentThread().getName());
+        try (var served = new Served(cluster.ports())) {
+            var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).watch();
+            for (int ping = 1; ping <= 20; ping++) {
+                call.write(WatchRequest.newBuilder()
+                        .addOps(WatchOp.newBuilder().setPing(ping))
+                        .addOps(WatchOp.newBuilder().setUnwatch("x".repeat(ping % 2 * 2_000_000)))
+                        .build());
+            }
+            for (int ping = 1; ping <= 20; ping++) {
+                assertThat(cluster.watchRequests.take().getOps(0).getPing()).isEqualTo(ping);
+                assertThat(threads.remove()).startsWith(ping % 2 == 1 ? "api" : "public");
+            }
+
+            // The client's side closes while its one message is still being parsed.
+            var query = Query.newBuilder()
+                    .setCircle(Circle.newBuilder().setLon(0).setLat(0).setMeters(1));
+            query.addAllExclude(Collections.nCopies(10_000, "x".repeat(60)));
+            assertThat(StarlingGrpc.newBlockingStub(served.grpc()).query(query.build()))
+                    .toIterable()
+                    .hasSize(1);
+        }
     }
 
     @Test

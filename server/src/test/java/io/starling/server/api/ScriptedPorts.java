@@ -47,6 +47,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Executor acknowledger = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
     volatile long answerHeldBytes;
+    volatile Runnable onWatch = () -> {};
     volatile Duty duty = Duty.SERVING;
     volatile String nodeName = "n:1";
     volatile Optional<String> outage = Optional.empty();
@@ -137,6 +138,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         return new Stream() {
             @Override
             public void submit(WatchRequest request) {
+                onWatch.run();
                 watchRequests.add(request);
             }
 
