@@ -2,17 +2,19 @@ package io.starling.client;
 
 import io.starling.api.v1.WriteRequest;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The writes of one attempt, which go to one gateway in one request. */
 final class Batch {
     static final int MAX_BYTES = 1 << 20;
     private static final int MAX_WRITES = 4096;
 
-    /** Enough for a batch to each call that the largest {@link ClientOptions#maxPendingBytes} has room for. */
-    static final int NUMBER_BITS = 23;
+    /** Its name among the {@link Holders}, or 0 while it holds nothing. */
+    int number;
 
-    /** Never 0. It is used again once this batch has ended. */
-    final int number;
+    /** The writes that wait for its objects, in their order. */
+    @Nullable
+    Batch waiting;
 
     /** The attempts that these writes have had. */
     final int failures;
@@ -30,8 +32,7 @@ final class Batch {
     private int bytes;
     private long oldestNanos = Long.MAX_VALUE;
 
-    Batch(int number, int failures) {
-        this.number = number;
+    Batch(int failures) {
         this.failures = failures;
     }
 
@@ -49,10 +50,6 @@ final class Batch {
 
     int size() {
         return size;
-    }
-
-    int bytes() {
-        return bytes;
     }
 
     boolean isFull() {

@@ -231,7 +231,7 @@ public final class WriteBuffer {
         for (int at = from; at < to; at += Long.BYTES) {
             hash = ((Long.rotateLeft(hash, 29) * 0xC2B2AE3D27D4EB4FL) ^ word(id, at, from, to)) * 0x9E3779B97F4A7C15L;
         }
-        return hash >>> Batch.NUMBER_BITS;
+        return hash >>> Holders.NUMBER_BITS;
     }
 
     /** Eight bytes of an id. The last word overlaps the one before it, unless the id is shorter than one. */

@@ -5,11 +5,8 @@ import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -32,10 +29,7 @@ final class Writer implements WriteLinks.Listener {
     /** A gateway asks for a wait this long when the cause will not pass by itself. */
     private static final int LASTING_REFUSAL_MS = 1_000;
 
-    private record Waiting(Submission submission, int index) {}
-
-    /** Kept so that the compiler cannot drop the reads that make it. */
-    int fetched;
+    private static final int FETCHED_TOGETHER = 256;
 
     private final Loop loop;
     private final WriteLinks links;
@@ -52,12 +46,10 @@ final class Writer implements WriteLinks.Listener {
     private final AtomicBoolean intakeDue = new AtomicBoolean();
     private volatile boolean closing;
 
-    private final PackedTable holderById = new PackedTable(Batch.NUMBER_BITS, 30);
-    private final Map<Long, Queue<Waiting>> waitingById = new HashMap<>();
+    private final Holders holders = new Holders();
     private final ArrayDeque<Batch> ready = new ArrayDeque<>();
     private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
-    private final BitSet numbersTaken = new BitSet();
-    private Batch filling = newBatch(0);
+    private Batch filling = new Batch(0);
     private boolean ticking;
     private boolean closed;
 
@@ -149,9 +141,9 @@ final class Writer implements WriteLinks.Listener {
         for (int count = inbox.size(); count > 0; count--) {
             Submission submission = inbox.remove();
             for (int index = 0; index < submission.size(); index++) {
-                fetched += holderById.fetch(submission.idHash(index));
-            }
-            for (int index = 0; index < submission.size(); index++) {
+                if (index % FETCHED_TOGETHER == 0) {
+                    holders.fetch(submission, index, Math.min(submission.size(), index + FETCHED_TOGETHER));
+                }
                 admit(submission, index);
             }
         }
@@ -165,33 +157,25 @@ final class Writer implements WriteLinks.Listener {
             settle(submission, index, Outcome.INVALID, 0, error(cause));
             return;
         }
-        long id = submission.idHash(index);
-        int holder = holderById.putIfAbsent(id, filling.number);
-        if (holder == PackedTable.ABSENT || (holder == filling.number && !waitingById.containsKey(id))) {
+        Batch holder = holders.claim(submission.idHash(index), filling);
+        if (holder == filling) {
             filling.add(submission, index);
-            sealIfFull();
+            if (filling.isFull()) {
+                seal();
+            }
         } else {
-            waitingById.computeIfAbsent(id, unused -> new ArrayDeque<>(2)).add(new Waiting(submission, index));
-        }
-    }
-
-    private void sealIfFull() {
-        if (filling.isFull()) {
-            seal();
+            if (holder.waiting == null) {
+                holder.waiting = new Batch(0);
+            }
+            holder.waiting.add(submission, index);
         }
     }
 
     private void seal() {
         if (filling.size() > 0) {
             ready.add(filling);
-            filling = newBatch(0);
+            filling = new Batch(0);
         }
-    }
-
-    private Batch newBatch(int failures) {
-        int number = numbersTaken.nextClearBit(1);
-        numbersTaken.set(number);
-        return new Batch(number, failures);
     }
 
     private void tick() {
@@ -199,7 +183,6 @@ final class Writer implements WriteLinks.Listener {
             return;
         }
         links.tick();
-        holderById.trim();
         long now = loop.now();
         onRoom();
         List<Batch> overdue = new ArrayList<>();
@@ -294,7 +277,7 @@ final class Writer implements WriteLinks.Listener {
     }
 
     private Batch retryOf(Batch batch, String reason, boolean atOnce, long atLeastNanos) {
-        Batch retry = newBatch(batch.failures + 1);
+        Batch retry = new Batch(batch.failures + 1);
         retry.reason = reason;
         retry.failedAt = batch.failedAt;
         retry.notBeforeNanos = loop.now() + (atOnce ? 0 : Backoff.delayNanos(loop, retry.failures, atLeastNanos));
@@ -319,7 +302,7 @@ final class Writer implements WriteLinks.Listener {
 
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
     private void giveUp(Batch batch, String reason, long now) {
-        Batch rest = newBatch(batch.failures);
+        Batch rest = new Batch(batch.failures);
         rest.reason = batch.reason;
         WriteDetail cause = error(reason);
         for (int position = 0; position < batch.size(); position++) {
@@ -335,41 +318,18 @@ final class Writer implements WriteLinks.Listener {
 
     /** Hands a finished batch's objects to its retry, or else to the writes that wait for them. */
     private void conclude(Batch batch, Batch retry) {
+        holders.release(batch);
         for (int position = 0; position < retry.size(); position++) {
-            holderById.put(retry.idHash(position), retry.number);
+            holders.claim(retry.idHash(position), retry);
         }
         if (retry.size() > 0) {
             resting.add(retry);
-        } else {
-            numbersTaken.clear(retry.number);
         }
-        for (int position = 0; position < batch.size(); position++) {
-            fetched += holderById.fetch(batch.idHash(position));
+        Batch waiting = batch.waiting;
+        for (int position = 0; waiting != null && position < waiting.size(); position++) {
+            admit(waiting.submission(position), waiting.index(position));
         }
-        for (int position = 0; position < batch.size(); position++) {
-            long id = batch.idHash(position);
-            if (holderById.remove(id, batch.number) && !waitingById.isEmpty()) {
-                handOn(id);
-            }
-        }
-        numbersTaken.clear(batch.number);
         seal();
-    }
-
-    private void handOn(long id) {
-        Queue<Waiting> queue = waitingById.get(id);
-        if (queue == null) {
-            return;
-        }
-        holderById.put(id, filling.number);
-        while (!queue.isEmpty() && !filling.isFull()) {
-            Waiting next = queue.remove();
-            filling.add(next.submission, next.index);
-        }
-        if (queue.isEmpty()) {
-            waitingById.remove(id);
-        }
-        sealIfFull();
     }
 
     private void settle(

@@ -33,7 +33,7 @@ class WriteBufferTest {
 
             Submission submission = buffer.submit(results -> {}, 0);
 
-            var batch = new Batch(1, 0);
+            var batch = new Batch(0);
             List<Write> chosen = new ArrayList<>();
             for (int index = 0; index < submission.size(); index++) {
                 long hash = submission.idHash(index);

@@ -1,0 +1,109 @@
+package io.starling.client;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which open batch holds each object, by the hash of its id. Nothing is taken out when a batch ends, since that would
+ * cost as much again. Once the table is half full, it is made anew from the batches that are still open.
+ */
+final class Holders {
+    /** Enough for a batch to each call that the largest {@link ClientOptions#maxPendingBytes} has room for. */
+    static final int NUMBER_BITS = 23;
+
+    private static final int LEAST_SLOTS = 1 << 8;
+
+    /** Kept so that the compiler cannot drop the reads that make it. */
+    long fetched;
+
+    /** A hash above the number of a batch, or 0 in a free slot. Probing is linear. */
+    private long[] slots = new long[LEAST_SLOTS];
+
+    private int used;
+
+    /** By number, from 1. One that has ended is null. */
+    private final List<@Nullable Batch> batches = new ArrayList<>(Arrays.asList((Batch) null));
+
+    /** Returns the batch that holds the object, which is this one if no other did. Then add the write to it. */
+    Batch claim(long idHash, Batch batch) {
+        if (2 * used >= slots.length
+                || (batch.number == 0 && batches.size() >= Math.min(slots.length, 1 << NUMBER_BITS))) {
+            renew();
+        }
+        int at = find(idHash);
+        if (slots[at] == 0) {
+            used++;
+        } else {
+            Batch holder = batches.get((int) slots[at] & ((1 << NUMBER_BITS) - 1));
+            if (holder != null) {
+                return holder;
+            }
+        }
+        slots[at] = idHash << NUMBER_BITS | numberOf(batch);
+        return batch;
+    }
+
+    void release(Batch batch) {
+        batches.set(batch.number, null);
+        batch.number = 0;
+    }
+
+    /** Reads the places of some writes into the processor's cache, in a loop so tight that the misses overlap. */
+    void fetch(Submission submission, int from, int to) {
+        long read = 0;
+        for (int index = from; index < to; index++) {
+            read += slots[home(submission.idHash(index))];
+        }
+        fetched += read;
+    }
+
+    private int numberOf(Batch batch) {
+        if (batch.number == 0) {
+            batch.number = batches.size();
+            batches.add(batch);
+        }
+        return batch.number;
+    }
+
+    private void renew() {
+        List<Batch> open = new ArrayList<>();
+        long held = 0;
+        for (Batch batch : batches) {
+            if (batch != null) {
+                open.add(batch);
+                held += batch.size();
+            }
+        }
+        batches.subList(1, batches.size()).clear();
+        int length = (int) Math.min(1 << 30, Math.max(LEAST_SLOTS, 8 * Long.highestOneBit(held)));
+        if (length > slots.length || 4L * length <= slots.length) {
+            slots = new long[length];
+        } else {
+            Arrays.fill(slots, 0);
+        }
+        used = 0;
+        for (Batch batch : open) {
+            batch.number = 0;
+            int number = numberOf(batch);
+            for (int position = 0; position < batch.size(); position++) {
+                int at = find(batch.idHash(position));
+                used += slots[at] == 0 ? 1 : 0;
+                slots[at] = batch.idHash(position) << NUMBER_BITS | number;
+            }
+        }
+    }
+
+    private int find(long idHash) {
+        int at = home(idHash);
+        while (slots[at] != 0 && slots[at] >>> NUMBER_BITS != idHash) {
+            at = (at + 1) & (slots.length - 1);
+        }
+        return at;
+    }
+
+    private int home(long idHash) {
+        return (int) ((idHash * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(slots.length - 1L));
+    }
+}
