@@ -1,6 +1,8 @@
 package io.starling.api;
 
+import com.google.protobuf.WireFormat;
 import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
 import java.util.Arrays;
 
 /**
@@ -21,6 +23,12 @@ public final class ChangeList {
     private static final int ID_FIELD_END = 4;
     private static final int END = 5;
     private static final int INTS = 6;
+
+    private static final int LEFT_TAG = Change.LEFT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int ENTERED_TAG = Change.ENTERED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int MOVED_TAG = Change.MOVED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int KEY_TAG = Member.KEY_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+    private static final int ID_TAG = Member.ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     final MembersPrefetcher prefetcher = new MembersPrefetcher();
     private final ChangeReader change = new ChangeReader();
@@ -57,6 +65,14 @@ public final class ChangeList {
 
     /** Adds to the newest change. Protobuf lets a message come in several parts, which count as joined. */
     public void read(int from, int to) {
+        int unusual = readUsual(from, to);
+        if (unusual < to) {
+            readAny(unusual, to);
+        }
+        firstEntries[size] = entryCount;
+    }
+
+    private void readAny(int from, int to) {
         for (change.open(bytes, from, to); change.next(); ) {
             switch (change.step()) {
                 case RESET -> resets[size - 1] = true;
@@ -65,7 +81,6 @@ public final class ChangeList {
                 case MOVED -> addMember(MOVED);
             }
         }
-        firstEntries[size] = entryCount;
     }
 
     /** Whether a change applies to an empty result. */
@@ -141,6 +156,44 @@ public final class ChangeList {
         byte[] rest = new byte[restLength(entry)];
         copyRest(entry, rest, 0);
         return rest;
+    }
+
+    /**
+     * Reads fields for as long as they are short and laid out as the servers write them, and returns where it stopped.
+     * That takes half of the general reader's time.
+     */
+    private int readUsual(int from, int to) {
+        byte[] in = bytes;
+        int at = from;
+        // A key is read as eight bytes, which must not pass the array's end.
+        while (at + 2 < to && at + 3 + Long.BYTES <= in.length) {
+            int tag = in[at];
+            int start = at + 2;
+            int end = start + in[at + 1];
+            if (end <= start || end > to) {
+                break;
+            } else if (tag == LEFT_TAG) {
+                long word = Varints.word(in, start);
+                if (start + Varints.length(word) != end) {
+                    break;
+                }
+                addEntry(LEFT, Varints.intValue(word), 0, 0, 0, 0);
+            } else {
+                long word = Varints.word(in, start + 1);
+                int id = start + 1 + Varints.length(word);
+                if (in[start] != KEY_TAG || id + ChangeReader.ID_HEADER_BYTES > end) {
+                    break;
+                } else if (tag == MOVED_TAG) {
+                    addEntry(MOVED, Varints.intValue(word), start, start, start, end);
+                } else if (tag == ENTERED_TAG && in[id] == ID_TAG && in[id + 1] > 0 && id + 2 + in[id + 1] <= end) {
+                    addEntry(ENTERED, Varints.intValue(word), start, id, id + 2 + in[id + 1], end);
+                } else {
+                    break;
+                }
+            }
+            at = end;
+        }
+        return at;
     }
 
     private void addMember(int kind) {

@@ -1,8 +1,36 @@
 package io.starling.api;
 
-/** Protobuf's variable-length numbers, for encoders that fill an array themselves. */
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Protobuf's variable-length numbers, for those who fill or read an array themselves. */
 public final class Varints {
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long HIGH_BITS = 0x8080808080808080L;
+
     private Varints() {}
+
+    /** Eight bytes, from which the next two methods read a number without a branch. */
+    static long word(byte[] bytes, int at) {
+        return (long) LONG.get(bytes, at);
+    }
+
+    /** The bytes that the word's first number takes, or 9 if it goes on beyond the word. */
+    static int length(long word) {
+        return (Long.numberOfTrailingZeros(~word & HIGH_BITS) >>> 3) + 1;
+    }
+
+    /** The low 32 bits of that number. */
+    static int intValue(long word) {
+        long ends = ~word & HIGH_BITS;
+        long own = word & (ends ^ (ends - 1));
+        return (int) ((own & 0x7F)
+                | ((own >>> 1) & (0x7FL << 7))
+                | ((own >>> 2) & (0x7FL << 14))
+                | ((own >>> 3) & (0x7FL << 21))
+                | ((own >>> 4) & (0x7FL << 28)));
+    }
 
     /** Writes an unsigned number, in ten bytes at most, and returns where it ends. */
     public static int put(byte[] bytes, int start, long value) {
