@@ -1,11 +1,13 @@
 package io.starling.cli.remote;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DearQuery;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
+import io.starling.model.BadInput;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -47,6 +49,14 @@ final class StatusReport {
                 "GATEWAY|STREAMS|SLOW|QUERIES|ON BORDERS|LATE|AGE",
                 cluster.getNodesList().stream().filter(StatusReport::isGatewayInUse),
                 StatusReport::gatewayRow);
+        List<Dear> dearest = cluster.getNodesList().stream()
+                .flatMap(node ->
+                        node.getGateway().getDearestList().stream().map(query -> new Dear(node.getApi(), query)))
+                .sorted(Comparator.comparingDouble(dear -> -dear.query.getBusy()))
+                .toList();
+        if (!dearest.isEmpty()) {
+            table("queries", "DEAREST QUERY|GATEWAY|BUSY|STATE", dearest.stream(), Dear::row);
+        }
         table(
                 "regions",
                 "REGION|OWNER|THREAD|PHASE|OBJECTS|QUERIES|BUSY|WEST,SOUTH,EAST,NORTH",
@@ -55,6 +65,13 @@ final class StatusReport {
                                 .thenComparing(RegionStatus::getBusy, Comparator.reverseOrder())),
                 StatusReport::regionRow);
         return text.toString();
+    }
+
+    private record Dear(String gateway, DearQuery query) {
+        List<String> row() {
+            String state = query.getResting().isEmpty() ? "served" : "set aside: " + query.getResting();
+            return List.of(BadInput.quote(query.getName()), gateway, percent(query.getBusy()), state);
+        }
     }
 
     /** What a node has yet to hand over. */
@@ -77,6 +94,18 @@ final class StatusReport {
                         + " standing queries wait for the cluster.");
             } else if (gateway.getQueries() > 0 && gateway.getAgeMs() >= LATE_MS) {
                 ours.add("Results at gateway " + node.getApi() + " are " + gateway.getAgeMs() + " ms old.");
+            }
+            if (gateway.getUnreachableHostsCount() > 0) {
+                ours.add("Gateway " + node.getApi() + " cannot reach region "
+                        + String.join(", ", gateway.getUnreachableHostsList()) + ".");
+            }
+            if (gateway.getSlowHostsCount() > 0) {
+                ours.add("Gateway " + node.getApi() + " has moved its queries off region "
+                        + String.join(", ", gateway.getSlowHostsList()) + ", since twins are ahead.");
+            }
+            if (gateway.getRestingQueries() > 0) {
+                ours.add("Gateway " + node.getApi() + " has set " + gateway.getRestingQueries()
+                        + " standing queries aside, for lack of time or memory.");
             }
             if (gateway.getSlowStreams() > 0) {
                 theirs.add(

@@ -3,6 +3,7 @@ package io.starling.cli.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DearQuery;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
@@ -39,6 +40,21 @@ class StatusReportTest {
                         "\n12 ",
                         "1 more regions")
                 .doesNotContain("\none ", "\n11 ");
+    }
+
+    @Test
+    void namesTheDearestQueriesAndTheHostsOutOfReach() {
+        cluster.getNodesBuilder(0)
+                .getGatewayBuilder()
+                .addUnreachableHosts("host 0 of two")
+                .addDearest(DearQuery.newBuilder()
+                        .setName("all\nof it")
+                        .setBusy(0.4)
+                        .setResting("No time."));
+
+        assertThat(report(20))
+                .contains("Gateway one:7000 cannot reach region host 0 of two.", "40%", "set aside: No time.")
+                .doesNotContain("all\nof it");
     }
 
     private String report(int rows) {

@@ -32,7 +32,10 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
             Relayed.spawn(platform, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
         }
         for (int host = 0; host < settings.regionHosts(); host++) {
-            Relayed.spawn(platform, Address.FIRST_HOST + host, RegionHost::new);
+            Relayed.spawn(
+                    platform,
+                    Address.FIRST_HOST + host,
+                    env -> new RegionHost(env, platform.heapBytes() / settings.regionHosts()));
         }
         if (settings.regionHosts() > 0) {
             platform.spawn(Address.RELAY, Forwarder::new);

@@ -6,4 +6,9 @@ public interface Reply<T> {
 
     /** The node cannot answer now. The reason is meant for the user. */
     void unavailable(String reason);
+
+    /** Whether the caller has gone, so that work for it can be dropped without an outcome. */
+    default boolean isAbandoned() {
+        return false;
+    }
 }

@@ -6,9 +6,6 @@ import java.util.function.DoubleConsumer;
 
 /** The metrics of a gateway's standing queries. */
 final class GatewayMeters {
-    final DoubleConsumer freshnessSeconds;
-    final DoubleConsumer sessionResets;
-
     private final DoubleConsumer querySeconds;
     private final DoubleConsumer staleQuerySeconds;
     private final DoubleConsumer streams;
@@ -16,12 +13,9 @@ final class GatewayMeters {
     private final DoubleConsumer queries;
     private final DoubleConsumer borderQueries;
     private final DoubleConsumer lateQueries;
+    private final DoubleConsumer restingQueries;
 
     GatewayMeters(Meters meters) {
-        freshnessSeconds = meters.histogram(
-                "freshness_seconds", "At each progress, how long ago the oldest write that it may lack arrived.");
-        sessionResets =
-                meters.counter("region_session_resets_total", "Times that a host's queries were installed anew.");
         querySeconds = meters.counter("query_seconds_total", "The time that standing queries have stood, summed.");
         staleQuerySeconds = meters.counter("stale_query_seconds_total", "The part of that time that they were stale.");
         streams = meters.gauge("streams", "Open watch streams.");
@@ -29,6 +23,8 @@ final class GatewayMeters {
         queries = meters.gauge("standing_queries", "Standing queries.");
         borderQueries = meters.gauge("border_queries", "Standing queries that draw on several regions.");
         lateQueries = meters.gauge("late_queries", "Standing queries that are stale because a region is late or lost.");
+        restingQueries =
+                meters.gauge("resting_queries", "Standing queries that are set aside for lack of time or memory.");
     }
 
     void record(GatewayStatus status, boolean allStale, double seconds) {
@@ -39,5 +35,6 @@ final class GatewayMeters {
         queries.accept(status.getQueries());
         borderQueries.accept(status.getBorderQueries());
         lateQueries.accept(status.getLateQueries());
+        restingQueries.accept(status.getRestingQueries());
     }
 }

@@ -1,105 +1,112 @@
 package io.starling.cluster.queries;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.Query;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.hosts.Hosts;
+import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.queries.oneshots.OneShots;
+import io.starling.cluster.queries.plans.Plans;
+import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.streams.Mailbox;
+import io.starling.cluster.queries.streams.Streams;
+import io.starling.cluster.region.Strain;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.PartialFrame;
 import io.starling.cluster.wire.RegionMessage;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
-import io.starling.model.geo.Footprint;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The actor that answers a gateway's queries, standing and one-shot, from the regions. */
+/**
+ * The actor that answers a gateway's queries, standing and one-shot, from the regions. It keeps time for the others: at
+ * each cut it starts what is due and sends the hosts their orders, and once their frames have come it sends the streams
+ * theirs.
+ */
 public final class QueryGateway implements Actor, QueryPort {
-    private static final Logger LOG = LoggerFactory.getLogger(QueryGateway.class);
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long MIGRATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** How long results wait for those of other hosts to share their frames. */
+    private static final long LINGER_NANOS = MILLISECONDS.toNanos(6);
 
-    /** The rest after a full turn of planning, which keeps a flood of watches from swamping the hosts. */
-    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** How long the orders of a cut wait for a flood of plans to be placed. */
+    private static final long ORDERS_WAIT_NANOS = MILLISECONDS.toNanos(8);
 
-    private static final int HEAP_PARTS_FOR_STANDING = 5;
-    private static final int HEAP_PARTS_FOR_ONE_SHOTS = 6;
-    private static final int HEAP_PARTS_FOR_OPERATIONS = 8;
-    private static final int HEAP_PARTS_FOR_A_HOSTS_FRAMES = 32;
-    private static final long MOST_QUEUED_BYTES = 48L << 20;
+    /** Streams get progress this often even if nothing arrives. */
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
+
+    private static final long REPORT_NANOS = MILLISECONDS.toNanos(100);
 
     private final Env env;
-    private final long mostQueuedBytes;
-    private final Freshness freshness = new Freshness();
+    private final Timeline timeline;
+    private final ReadBarrier barrier;
+    private final Mailbox mailbox;
     private final Hosts hosts;
-    private final Frontier frontier;
     private final Plans plans;
-    private final Publisher publisher;
-    private final Migration migration;
     private final Streams streams;
-    private final Door door;
-    private final Inbox inbox;
     private final OneShots oneShots;
+    private final Strain strain;
     private final GatewayMeters meters;
-    private final List<HostLink> due = new ArrayList<>();
-    private final List<HostLink> leftBehind = new ArrayList<>();
-
     private volatile boolean draining;
-    private boolean ticking;
-    private boolean ticked;
-    private boolean migrating;
-    private boolean resting;
-    private boolean barrierAsked;
+
     private boolean cutArrived;
+    private long cutNanos;
+    private boolean ordersDue;
+    private boolean pacing;
+
+    /** The streams may have something to send, and have waited long enough for more. */
+    private boolean news;
+
+    private boolean newsDue;
+    private long sends;
+    private long sentNanos;
+    private boolean lingering;
+    private boolean ticking;
     private long reportedNanos;
 
     /** @param heapBytes the most that the node's heap can hold, of which queries get a share */
     public QueryGateway(Env env, long heapBytes) {
         this.env = env;
-        mostQueuedBytes = Math.min(MOST_QUEUED_BYTES, heapBytes / HEAP_PARTS_FOR_A_HOSTS_FRAMES);
-        QueryMemory memory = new QueryMemory(heapBytes / HEAP_PARTS_FOR_STANDING);
-        Reach reach = new Reach();
-        hosts = new Hosts(env);
-        frontier = new Frontier(env, freshness);
-        plans = new Plans(env, hosts, freshness, reach, memory);
-        migration = new Migration(hosts, plans);
-        streams = new Streams(env, plans, freshness, memory);
-        publisher = new Publisher(env, plans, streams);
-        door = new Door(env);
-        inbox = new Inbox(env, door, streams, heapBytes / HEAP_PARTS_FOR_OPERATIONS);
-        oneShots = new OneShots(env, hosts, freshness, reach, heapBytes / HEAP_PARTS_FOR_ONE_SHOTS);
+        timeline = new Timeline(env);
+        barrier = new ReadBarrier(env);
+        mailbox = new Mailbox(env);
+        hosts = new Hosts(env, timeline);
+        plans = new Plans(env, hosts, timeline);
+        streams = new Streams(env, mailbox, timeline, barrier, plans, heapBytes);
+        oneShots = new OneShots(env, timeline, barrier, plans, heapBytes);
+        strain = new Strain(env.nanos());
         meters = new GatewayMeters(env.meters());
         reportedNanos = env.nanos();
+        cutNanos = reportedNanos;
+        sentNanos = reportedNanos;
         env.repeat(REPORT_NANOS, this::report);
     }
 
     @Override
     public void query(Query query, Reply<Answers> reply) {
-        OneShot shot = new OneShot(Search.of(query), Footprint.of(query), reply, env.nanos());
-        door.post(() -> oneShots.add(shot));
+        long arrivedNanos = env.nanos();
+        // With moves, since the places in the answer must be those of its snapshot.
+        Search search = Search.of(query, true);
+        mailbox.post(() -> oneShots.add(search, reply, arrivedNanos));
     }
 
     @Override
     public Stream open(Subscriber subscriber) {
-        return inbox.open(subscriber);
+        return streams.connect(subscriber);
     }
 
     @Override
     public Optional<String> unready() {
         return draining
                 ? Optional.of("The node is being drained. Try another node.")
-                : freshness.lease.refusal(env.nanos());
+                : timeline.lease.refusal(env.nanos());
     }
 
     @Override
@@ -114,150 +121,110 @@ public final class QueryGateway implements Actor, QueryPort {
 
     @Override
     public void onIdle() {
-        boolean beat = cutArrived || ticked;
+        mailbox.empty();
         publish();
-        door.admit(barrierAsked && ticking);
-        if (inbox.turn() || frontier.unfinished()) {
-            env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.
-        }
         if (cutArrived) {
             cutArrived = false;
-            streams.onBarrier();
-            oneShots.restart();
-            oneShots.onBarrier();
+            ordersDue = true;
+            hosts.review(plans);
+            plans.onCut();
+            oneShots.onCut();
+            streams.onCut();
         }
-        if (!resting && streams.hasBulkWork() && !streams.turn()) {
-            resting = true;
-            env.schedule(REST_NANOS, () -> resting = false);
+        boolean unfinished = streams.turn();
+        unfinished |= plans.placeSome();
+        if (ordersDue && (!unfinished || env.nanos() - cutNanos >= ORDERS_WAIT_NANOS)) {
+            ordersDue = false;
+            pacing = plans.pace();
+            hosts.sendOrders(plans);
         }
-        hosts.flush(beat, freshness.newestSnapshot());
-        if (!barrierAsked && (streams.awaitsBarrier() || oneShots.awaitsCut())) {
-            barrierAsked = true;
-            tellAgent(Report.newBuilder().setBarrier(true));
+        if (unfinished) {
+            env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.
+        }
+        boolean awaitsCut = streams.awaitsCut() || !oneShots.isEmpty() || pacing || hosts.haveInstallsToSend();
+        if (awaitsCut) {
+            barrier.want();
         }
         startTimers();
+        mailbox.setDueSoon(awaitsCut && ticking);
     }
 
     private void onView(View view) {
-        freshness.lease.onView(view);
+        timeline.lease.onView(view);
         draining = view.getDraining();
-        Hosts.MapChange change = hosts.onView(view);
-        if (change.closed()) {
-            abandonAll(route -> route.state == Route.State.CLOSED);
-        }
-        if (change.moved()) {
-            migration.onMapChanged();
-        }
-        if (change.opened() || change.closed()) {
-            streams.onNewMap();
-        }
+        hosts.onView(view, plans);
     }
 
     private void onCut(Cut cut) {
-        freshness.onCut(cut);
-        hosts.onCut(cut);
-        barrierAsked = false;
+        timeline.onCut(cut);
+        barrier.onCut(cut);
         cutArrived = true;
+        cutNanos = env.nanos();
+        newsDue |= news || !hosts.haveParts();
     }
 
     private void onHostMessage(Address from, RegionMessage message) {
-        HostLink link = hosts.link(from);
-        if (link == null) {
-            return;
+        long beganNanos = env.nanos();
+        long snapshot = hosts.onMessage(from, message, plans);
+        if (snapshot != 0) {
+            news = true;
+            strain.onSnapshot(snapshot, beganNanos);
         }
-        if (!link.inSession(message)) {
-            if (message.hasFrame()) {
-                link.onStrayFrame();
-            }
-        } else if (!message.hasFrame()) {
-            reset(link, message.getRefusal());
-        } else if (!link.onFrame(message.getNumber(), message.getFrame())) {
-            reset(link, "a message from the host was lost");
-        } else if (link.overflowing(mostQueuedBytes)) {
-            reset(link, "it has been out of step with the other hosts for too long");
-        } else {
-            onFrame(link, message.getFrame());
-        }
-    }
-
-    private void onFrame(HostLink link, PartialFrame frame) {
-        boolean closed = false;
-        for (int i = 0; i < frame.getClosedRegionsCount(); i++) {
-            closed |= hosts.close(frame.getClosedRegions(i));
-        }
-        if (closed) {
-            abandonAll(route -> route.state == Route.State.CLOSED);
-        }
-        oneShots.onFrame(link, frame);
-        frontier.onFrame(link);
-    }
-
-    private void reset(HostLink link, String reason) {
-        LOG.info("Installing {} queries at {} again, because {}", link.standingParts, link, reason);
-        meters.sessionResets.accept(1);
-        abandonAll(route -> route.link.address.equals(link.address));
-        link.reset();
-    }
-
-    private void abandonAll(Predicate<Route> broken) {
-        plans.abandonAll(broken);
-        oneShots.abandonAll(broken);
+        strain.onWork(env.nanos() - beganNanos);
     }
 
     private void publish() {
-        long before = frontier.snapshot();
-        boolean moved = frontier.advance(freshness.newestSnapshot(), due, leftBehind);
-        if (!moved && due.isEmpty() && !ticked) {
-            return;
+        long beganNanos = env.nanos();
+        plans.publish();
+        oneShots.reply();
+        if (newsDue || (news && hosts.areLevel())) {
+            news = false;
+            newsDue = false;
+            lingering = false;
+            sends++;
+            sentNanos = beganNanos;
+            streams.send();
         }
-        ticked = false;
-        publisher.step(before, frontier.snapshot(), due, leftBehind);
-        due.clear();
-        leftBehind.clear();
-        streams.sendProgress();
-        if (moved && !streams.isEmpty()) {
-            meters.freshnessSeconds.accept(streams.ageNanos() / 1e9);
+        long now = env.nanos();
+        strain.onWork(now - beganNanos);
+        if (strain.review(now)) {
+            plans.shed(strain);
         }
     }
 
     /** An idle gateway has no timer but that of its report. */
     private void startTimers() {
+        if (news && !lingering) {
+            lingering = true;
+            long awaited = sends;
+            env.schedule(LINGER_NANOS, () -> newsDue |= sends == awaited);
+        }
         if (!ticking && !(streams.isEmpty() && oneShots.isEmpty())) {
             ticking = true;
             env.schedule(TICK_NANOS, () -> {
                 ticking = false;
-                ticked = true;
-                barrierAsked = false;
-                frontier.leaveOutStragglers();
-                streams.endHopeless();
-            });
-        }
-        if (!migrating && migration.unfinished()) {
-            migrating = true;
-            env.schedule(MIGRATION_NANOS, () -> {
-                migrating = false;
-                migration.turn();
+                newsDue |= env.nanos() - sentNanos >= TICK_NANOS;
             });
         }
     }
 
     private void report() {
-        hosts.tick();
-        oneShots.failOverdue();
         long now = env.nanos();
-        long ageNanos = freshness.ageNanos(frontier.snapshot(), now);
-        GatewayStatus status = streams.status()
-                .setBusy(env.busy())
-                .setAgeMs((int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, ageNanos)))
-                .build();
-        meters.record(status, freshness.stale(ageNanos, now), (now - reportedNanos) / 1e9);
+        ordersDue |= now - cutNanos > 2 * REPORT_NANOS; // Sessions outlast a pause in the cuts.
+        streams.endHopeless();
+        oneShots.tick();
+        plans.tick(Strain.spareAt(strain.load()));
+        GatewayStatus.Builder status = GatewayStatus.newBuilder().setBusy(env.busy());
+        hosts.describe(status);
+        plans.describe(status);
+        long snapshot = streams.describe(status);
+        status.setAgeMs((int) NANOSECONDS.toMillis(Math.max(0, timeline.ageNanos(snapshot, now))));
+        meters.record(status.build(), timeline.isStale(snapshot, now), (now - reportedNanos) / 1e9);
         reportedNanos = now;
-        tellAgent(Report.newBuilder().setQueries(status));
-    }
-
-    private void tellAgent(Report.Builder report) {
         env.send(
                 new Address(env.self().node(), Address.AGENT),
-                Envelope.newBuilder().setReport(report).build());
+                Envelope.newBuilder()
+                        .setReport(Report.newBuilder().setQueries(status))
+                        .build());
     }
 }

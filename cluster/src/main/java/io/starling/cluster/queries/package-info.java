@@ -1,6 +1,6 @@
 /**
- * Owns a gateway's queries: it installs each in the regions that it touches, and turns their partial results into
- * exact ones. {@code docs/gateway.md} explains parts, plans and the frontier.
+ * Owns the actor that answers a gateway's queries. Its parts depend one way: {@code streams} and {@code oneshots} read
+ * {@code plans}, which run on {@code hosts}. {@code docs/gateway.md} explains them.
  */
 @NullMarked
 package io.starling.cluster.queries;

@@ -1,218 +1,208 @@
 package io.starling.cluster.region;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.starling.api.v1.Query;
-import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Env;
-import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.region.PartialEntries.Kind;
 import io.starling.cluster.wire.Install;
 import io.starling.cluster.wire.Orders;
-import io.starling.cluster.wire.PartialFrame;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RegionMessage;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The host's end of a session: one gateway's parts, and the frame that is being filled for it. */
+/** One gateway's parts at a host, and its orders that wait for their turn. */
 final class GatewaySession {
-    /** An index tag holds the session's slot, then the kind of part, then the part. */
-    private static final int SLOT_SHIFT = 50;
+    /** An index's tag holds the session's number at the host, whether the part is wanted once, and the part's id. */
+    private static final long ONCE = 1L << PartIds.BITS;
 
-    private static final int KIND_SHIFT = 48;
-    private static final long PART_MASK = (1L << KIND_SHIFT) - 1;
+    private static final int NUMBER_SHIFT = PartIds.BITS + 1;
 
-    private static final int FRAME_BYTES = 1 << 20;
-    private static final long MOST_UNREAD_BYTES = 128L << 20;
-    private static final long MOST_SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A long query takes as long to start as one short one for each of these. */
+    private static final int BYTES_PER_START = 2000;
 
-    private record Waiting(Install install, long notBefore) {}
+    private record Waiting(HostedPart part, long id, long notBefore) {
+        boolean isVoid() {
+            return part.waiting == null || part.id != id;
+        }
+    }
 
     final Peer gateway;
-    final long id;
-    final int slot;
+    final Session session;
+    final FrameSender frame;
+    final int number;
 
-    private final Env env;
-    private final Address address;
-    private final Long2ObjectLinkedOpenHashMap<Waiting> waitingOneShots = new Long2ObjectLinkedOpenHashMap<>();
-    private final Long2ObjectLinkedOpenHashMap<Waiting> waitingStanding = new Long2ObjectLinkedOpenHashMap<>();
+    long heardNanos;
 
-    /** For each region, the index's handle of each part. */
-    private final Map<HostedRegion, Long2IntOpenHashMap> handles = new LinkedHashMap<>();
-
+    private final QueryRoom room;
+    private final Int2ObjectOpenHashMap<HostedPart> parts = new Int2ObjectOpenHashMap<>();
+    private final ArrayDeque<Waiting> urgent = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> patient = new ArrayDeque<>();
     private final LongArrayList answeredOnce = new LongArrayList();
-    private final LongLinkedOpenHashSet closedRegions = new LongLinkedOpenHashSet();
-    private final PartialEntries.Writer standing = new PartialEntries.Writer();
-    private final PartialEntries.Writer oneShots = new PartialEntries.Writer();
-    private final IntArrayFIFOQueue unreadFrameBytes = new IntArrayFIFOQueue();
-    private long unreadBytes;
-    private int installed;
-    private boolean continued;
-    private long received;
-    private long sent;
-    private long heardNanos;
+    private boolean owesFrame;
+    private boolean owesFrameNow;
 
-    GatewaySession(Env env, Address address, Peer gateway, long id, int slot) {
-        this.env = env;
-        this.address = address;
+    GatewaySession(Peer gateway, Session session, int number, QueryRoom room, long snapshot) {
         this.gateway = gateway;
-        this.id = id;
-        this.slot = slot;
+        this.session = session;
+        this.number = number;
+        this.room = room;
+        frame = new FrameSender(session, snapshot);
     }
 
-    static int slotOf(long tag) {
-        return (int) (tag >>> SLOT_SHIFT);
+    static int numberOf(long tag) {
+        return (int) (tag >>> NUMBER_SHIFT);
     }
 
-    /** Returns false, and takes nothing, if a message before this one was lost. */
-    boolean onOrders(long number, Orders orders) {
-        if (number != received + 1) {
-            return false;
-        }
-        received = number;
-        heardNanos = env.nanos();
-        while (!unreadFrameBytes.isEmpty() && sent - unreadFrameBytes.size() < orders.getHeard()) {
-            unreadBytes -= unreadFrameBytes.dequeueInt();
+    void onMessage(RegionMessage message, long nowNanos) {
+        heardNanos = nowNanos;
+        Orders orders = message.getOrders();
+        owesFrame = true;
+        owesFrameNow |= orders.getOverdue();
+        if (!session.receive(message)) {
+            return;
         }
         for (Install install : orders.getInstallsList()) {
-            boolean stands = install.getKind() == Install.Kind.STANDING;
-            long notBefore = Math.max(orders.getNotBefore(), stands ? orders.getStandingNotBefore() : 0);
-            (stands ? waitingStanding : waitingOneShots).put(install.getPart(), new Waiting(install, notBefore));
+            accept(install, orders.getNotBefore());
         }
         for (int i = 0; i < orders.getDropsCount(); i++) {
-            long part = orders.getDrops(i);
-            if (waitingStanding.remove(part) == null && waitingOneShots.remove(part) == null) {
-                unwatch(part);
+            drop(orders.getDrops(i));
+        }
+        for (int i = 0; i < orders.getPullsCount(); i++) {
+            HostedPart part = find(orders.getPulls(i));
+            if (part != null) {
+                part.pull();
             }
         }
-        return true;
     }
 
-    /** Whether the gateway has stopped reading, or has forgotten the session. */
-    boolean abandoned() {
-        return unreadBytes > MOST_UNREAD_BYTES || env.nanos() - heardNanos > MOST_SILENT_NANOS;
+    boolean hasDueParts(long snapshot) {
+        return isDue(urgent, snapshot) || isDue(patient, snapshot);
     }
 
-    boolean hasDueInstalls(long snapshot) {
-        return due(waitingOneShots, snapshot) || due(waitingStanding, snapshot);
-    }
-
-    /** Starts up to {@code most} of the parts that wait for nothing later than the snapshot, one-shots first. Returns how many. */
-    int install(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
-        int before = installed;
-        for (int i = 0; i < most && hasDueInstalls(snapshot); i++) {
-            Install install = (due(waitingOneShots, snapshot) ? waitingOneShots : waitingStanding)
-                    .removeFirst()
-                    .install();
+    /** Starts about this many of the parts that wait for no later snapshot. */
+    void startParts(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
+        for (int left = most; left > 0 && hasDueParts(snapshot); ) {
+            HostedPart part =
+                    (isDue(urgent, snapshot) ? urgent : patient).removeFirst().part();
+            Install install = Objects.requireNonNull(part.waiting);
+            part.waiting = null;
             HostedRegion region = regions.apply(install.getRegion());
             if (region == null || !region.isReady()) {
                 // A gateway learns of a region only after it was ready, so this one is gone and will not be back.
-                closedRegions.add(install.getRegion());
+                frame.onRegionClosed(install.getRegion());
+                drop(part.id);
                 continue;
             }
-            long tag = (long) slot << SLOT_SHIFT | (long) install.getKindValue() << KIND_SHIFT | install.getPart();
             region.begin();
-            int handle = region.index.watch(parse(install), install.getReachMeters(), install.getMoves(), tag);
-            if (install.getQuiet()) {
-                region.index.keepQuiet(handle);
-            }
+            part.start(install, region, (long) number << NUMBER_SHIFT | (install.getOnce() ? ONCE : 0) | part.id);
             region.endQueryWork();
-            region.onNewPart();
-            handles.computeIfAbsent(region, GatewaySession::noHandles).put(install.getPart(), handle);
-            installed++;
-        }
-        return installed - before;
-    }
-
-    void add(long snapshot, long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int size) {
-        int kind = (int) (tag >>> KIND_SHIFT) & 3;
-        long part = tag & PART_MASK;
-        (kind == Install.Kind.STANDING_VALUE ? standing : oneShots)
-                .add(part, count, lastMeters, complete, change, at, size);
-        if (kind == Install.Kind.ONCE_VALUE && complete) {
-            answeredOnce.add(part);
-        }
-        if (standing.bytes() + oneShots.bytes() >= FRAME_BYTES) {
-            send(snapshot, true);
+            left -= 1 + (install.getQuery().size() + install.getPolygons().size()) / BYTES_PER_START;
         }
     }
 
-    /** Sends what has been added. A new snapshot is news by itself, to a gateway that has parts here. */
-    void flush(long snapshot, boolean newSnapshot) {
-        boolean hasParts = installed + waitingStanding.size() + waitingOneShots.size() > 0;
-        boolean hasNews = continued || standing.bytes() + oneShots.bytes() > 0 || !closedRegions.isEmpty();
-        if (hasNews || (newSnapshot && hasParts)) {
-            send(snapshot, false);
+    void onResult(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
+        long id = tag & PartIds.MASK;
+        frame.entries.add(id, complete ? Kind.WHOLE : Kind.UNFINISHED, count, lastMeters, change, at, length);
+        if (complete && (tag & ONCE) != 0) {
+            answeredOnce.add(id);
         }
+        frame.sendIfFull();
+    }
+
+    void note(long tag, Kind kind, double measure) {
+        frame.entries.add(tag & PartIds.MASK, kind, measure);
+    }
+
+    void evict(long tag, double load) {
+        if (drop(tag & PartIds.MASK)) {
+            note(tag, Kind.EVICTED, load);
+        }
+    }
+
+    /** The index may not be called while it settles. */
+    void afterSettling() {
         for (int i = 0; i < answeredOnce.size(); i++) {
-            unwatch(answeredOnce.getLong(i));
+            drop(answeredOnce.getLong(i));
         }
         answeredOnce.clear();
     }
 
+    /** A new snapshot is news by itself, to a gateway that has parts here. */
+    void sendAfterSnapshot(float load) {
+        if (owesFrame || !parts.isEmpty() || frame.hasNews()) {
+            frame.send(load);
+            owesFrame = false;
+            owesFrameNow = false;
+        }
+    }
+
+    /** Between snapshots only what cannot wait is sent, since the next may be long in coming. */
+    void sendIfPressing(float load) {
+        if (owesFrameNow || frame.hasClosedRegions()) {
+            frame.send(load);
+            owesFrameNow = false;
+        }
+    }
+
     void onRegionClosed(HostedRegion region) {
-        Long2IntOpenHashMap parts = handles.remove(region);
-        if (parts != null && !parts.isEmpty()) {
-            installed -= parts.size();
-            closedRegions.add(region.id);
+        List<HostedPart> ended = parts.values().stream()
+                .filter(part -> region.equals(part.region))
+                .toList();
+        if (!ended.isEmpty()) {
+            ended.forEach(part -> drop(part.id));
+            frame.onRegionClosed(region.id);
         }
     }
 
     void close() {
-        handles.forEach((region, parts) -> parts.values().forEach((int handle) -> region.index.unwatch(handle)));
+        parts.values().forEach(this::release);
     }
 
-    private void unwatch(long part) {
-        for (Map.Entry<HostedRegion, Long2IntOpenHashMap> entry : handles.entrySet()) {
-            if (entry.getValue().containsKey(part)) {
-                entry.getKey().index.unwatch(entry.getValue().remove(part));
-                installed--;
-                return;
-            }
+    private void accept(Install install, long notBefore) {
+        HostedPart part = parts.computeIfAbsent(PartIds.slot(install.getPart()), slot -> new HostedPart());
+        part.id = install.getPart();
+        if (!room.fits(install.getBytes() - part.bytes)) {
+            drop(part.id);
+            note(part.id, Kind.REFUSED, 0);
+            return;
         }
-    }
-
-    private void send(long snapshot, boolean more) {
-        int bytes = standing.bytes() + oneShots.bytes();
-        unreadFrameBytes.enqueue(bytes);
-        unreadBytes += bytes;
-        PartialFrame.Builder frame = PartialFrame.newBuilder()
-                .setSnapshot(snapshot)
-                .setContinued(more)
-                .setHeard(received)
-                .setStanding(standing.take())
-                .setOneShots(oneShots.take())
-                .addAllClosedRegions(closedRegions);
-        closedRegions.clear();
-        continued = more;
-        RegionMessage.Builder message = RegionMessage.newBuilder()
-                .setGatewayIncarnation(gateway.getIncarnation())
-                .setSession(id)
-                .setNumber(++sent)
-                .setFrame(frame);
-        env.send(address, Envelope.newBuilder().setRegion(message).build());
-    }
-
-    private static Long2IntOpenHashMap noHandles(HostedRegion region) {
-        return new Long2IntOpenHashMap();
-    }
-
-    private static boolean due(Long2ObjectLinkedOpenHashMap<Waiting> waiting, long snapshot) {
-        return !waiting.isEmpty() && waiting.get(waiting.firstLongKey()).notBefore() <= snapshot;
-    }
-
-    private static Query parse(Install install) {
-        try {
-            return Query.parseFrom(install.getQuery());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A gateway sent a broken query for region " + install.getRegion(), e);
+        room.charge(install.getBytes() - part.bytes);
+        part.bytes = install.getBytes();
+        if (!part.canMoveTo(install)) {
+            part.stop();
         }
+        part.waiting = install;
+        (install.getUrgent() ? urgent : patient).add(new Waiting(part, part.id, notBefore));
+    }
+
+    /** Returns whether there was such a part. */
+    private boolean drop(long id) {
+        HostedPart part = find(id);
+        if (part != null) {
+            parts.remove(PartIds.slot(id));
+            release(part);
+        }
+        return part != null;
+    }
+
+    private void release(HostedPart part) {
+        part.stop();
+        part.waiting = null;
+        room.charge(-part.bytes);
+    }
+
+    private @Nullable HostedPart find(long id) {
+        HostedPart part = parts.get(PartIds.slot(id));
+        return part != null && part.id == id ? part : null;
+    }
+
+    private static boolean isDue(ArrayDeque<Waiting> queue, long snapshot) {
+        while (!queue.isEmpty() && queue.getFirst().isVoid()) {
+            queue.removeFirst();
+        }
+        return !queue.isEmpty() && queue.getFirst().notBefore <= snapshot;
     }
 }

@@ -28,7 +28,7 @@ final class HostedRegion implements RegionSink {
     private final PartServer server;
     private final Consumer<HostedRegion> onReadyOrLost;
     private State state = State.LOADING;
-    private boolean newParts;
+    private boolean newWork;
     private long beganNanos;
 
     HostedRegion(Env env, long id, Box box, PartServer server, Consumer<HostedRegion> onReadyOrLost) {
@@ -57,7 +57,11 @@ final class HostedRegion implements RegionSink {
 
     @Override
     public void end() {
-        meter.onRows(env.nanos() - beganNanos);
+        long nanos = env.nanos() - beganNanos;
+        meter.onRows(nanos);
+        if (isReady()) {
+            server.onUpkeep(nanos);
+        }
     }
 
     /** Like {@link #end}, for work that only a copy with queries has. */
@@ -94,28 +98,25 @@ final class HostedRegion implements RegionSink {
         return state == State.LOST;
     }
 
-    void onNewPart() {
-        newParts = true;
+    void onNewWork() {
+        newWork = true;
     }
 
-    boolean hasNewParts() {
-        return newParts;
+    /** Whether another settle at the same snapshot would answer more. */
+    boolean hasWork() {
+        return isReady() && (newWork || index.gathering());
     }
 
-    boolean gathering() {
-        return isReady() && index.gathering();
-    }
-
-    void settle(long snapshot, PartialSink sink) {
+    void settle(long snapshot, long searchNanos, PartialSink sink) {
         if (state == State.LOADED) {
             state = State.READY;
             meter.onReady(env.nanos());
             onReadyOrLost.accept(this);
         }
-        newParts = false;
+        newWork = false;
         if (isReady()) {
             begin();
-            index.settle(snapshot, sink);
+            index.settle(snapshot, searchNanos, sink);
             endQueryWork();
         }
     }

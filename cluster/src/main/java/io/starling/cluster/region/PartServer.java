@@ -2,184 +2,176 @@ package io.starling.cluster.region;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RegionMessage;
-import io.starling.index.results.PartialSink;
+import io.starling.index.QueryCost;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.DoubleConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Serves the gateways from one host's regions: it starts their parts, settles the regions and sends the results. */
-final class PartServer implements PartialSink {
-    /** Keeps a turn to a few milliseconds, so that a flood of new queries does not delay the next snapshot. */
-    private static final int INSTALLS_PER_TURN = 400;
+/**
+ * Divides a host's time. Positions and the upkeep of results come first, at each snapshot. Searches get a few
+ * milliseconds then, and the rest of them go on in slices between snapshots. If even the upkeep is too much, the dearest
+ * parts are ended.
+ */
+final class PartServer {
+    private static final Logger LOG = LoggerFactory.getLogger(PartServer.class);
 
-    /** A region that is loading may be a lost one, whose queries have further to go than any that wait here. */
-    private static final int INSTALLS_WHILE_LOADING = 60;
-    /** A new host's code is not compiled yet, so its turns start small and grow with the parts that it has started. */
-    private static final int FIRST_INSTALLS_PER_TURN = 16;
+    private static final int STARTS_PER_TURN = 1000;
+    private static final long SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(4);
 
-    private static final int INSTALLS_TO_GROW = 16;
-    /** Paces a large first result to what a subscriber can read. */
-    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** Each region gets this much even when others have used up the turn, so that none holds up their new queries. */
+    private static final long LEAST_SEARCH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    private static final long DEAR_REPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int DEAR_PARTS_REPORTED = 5;
+    private static final double LEAST_REPORTED_LOAD = 0.002;
+
+    final GatewaySessions sessions;
 
     private final Env env;
     private final Long2ObjectMap<HostedRegion> regions;
-    private final Map<String, GatewaySession> sessions = new LinkedHashMap<>();
-    private final List<@Nullable GatewaySession> bySlot = new ArrayList<>();
-    private List<Peer> gateways = List.of();
+    private final Strain strain;
+    private final DoubleConsumer evictions;
     private long snapshot;
-    private long installed;
-    private boolean gatherScheduled;
-    private boolean gatherDue;
+    private float load;
+    private long searchNanos = SEARCH_NANOS_PER_TURN;
+    private long dearReportNanos;
 
-    PartServer(Env env, Long2ObjectMap<HostedRegion> regions) {
+    PartServer(Env env, Long2ObjectMap<HostedRegion> regions, long heapBytes) {
         this.env = env;
         this.regions = regions;
+        sessions = new GatewaySessions(env, heapBytes);
+        strain = new Strain(env.nanos());
+        evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
+        dearReportNanos = env.nanos();
     }
 
     long snapshot() {
         return snapshot;
     }
 
-    void onGateways(List<Peer> members) {
-        gateways = members;
-        closeIf(session -> !members.contains(session.gateway));
-    }
-
-    void closeAbandoned() {
-        closeIf(GatewaySession::abandoned);
+    void onMessage(Address from, RegionMessage message) {
+        sessions.onMessage(from, message, snapshot);
     }
 
     void onRegionClosed(HostedRegion region) {
-        sessions.values().forEach(session -> session.onRegionClosed(region));
+        sessions.all().forEach(session -> session.onRegionClosed(region));
     }
 
-    void onMessage(Address from, RegionMessage message) {
-        if (!message.hasOrders() || message.getOrders().getHostIncarnation() != env.incarnation()) {
-            return;
-        }
-        GatewaySession session = sessions.get(from.node());
-        if (session == null
-                || session.id != message.getSession()
-                || session.gateway.getIncarnation() != message.getGatewayIncarnation()) {
-            session = open(from, message);
-        }
-        if (session != null && !session.onOrders(message.getNumber(), message.getOrders())) {
-            close(session);
-            refuse(from, message, "a message to the host was lost");
-        }
+    /** Counts work that cannot wait. */
+    void onUpkeep(long nanos) {
+        strain.onWork(nanos);
     }
 
     /** Settles a region while its new rows are in the cache. The others follow at once, and then {@link #onSnapshot}. */
     void onReached(HostedRegion region, long next) {
         moveTo(next);
-        region.settle(snapshot, this);
+        long beganNanos = env.nanos();
+        long searchedNanos = settle(region);
+        onUpkeep(Math.max(0, env.nanos() - beganNanos - searchedNanos));
     }
 
     /** Every ready region has been settled at the snapshot. */
     void onSnapshot(long next) {
         moveTo(next);
-        for (GatewaySession session : sessions.values()) {
-            session.flush(snapshot, true);
+        long beganNanos = env.nanos();
+        load = Math.max(strain.load(), env.busy());
+        for (GatewaySession session : sessions.all()) {
+            session.sendAfterSnapshot(load);
+        }
+        onUpkeep(env.nanos() - beganNanos);
+        strain.onSnapshot(next, env.nanos());
+        if (strain.review(env.nanos())) {
+            shed();
         }
     }
 
-    /** Between snapshots, answers new parts and goes on with large results. */
+    /** Ends a turn, with a slice of the work that has had to wait. */
     void serve() {
-        install();
-        for (HostedRegion region : regions.values()) {
-            if (region.hasNewParts() || (gatherDue && region.gathering())) {
-                region.settle(snapshot, this);
-            }
-            if (!gatherScheduled && region.gathering()) {
-                gatherScheduled = true;
-                env.schedule(GATHER_NANOS, () -> {
-                    gatherScheduled = false;
-                    gatherDue = true;
-                });
-            }
-        }
-        gatherDue = false;
         boolean unfinished = false;
-        for (GatewaySession session : sessions.values()) {
-            session.flush(snapshot, false);
-            unfinished |= session.hasDueInstalls(snapshot);
+        if (searchNanos > 0) {
+            startParts();
+        }
+        for (HostedRegion region : regions.values()) {
+            if (searchNanos > 0 && region.hasWork()) {
+                settle(region);
+            }
+            unfinished |= region.hasWork();
+        }
+        searchNanos = SEARCH_NANOS_PER_TURN;
+        for (GatewaySession session : sessions.all()) {
+            session.sendIfPressing(load);
+            unfinished |= session.hasDueParts(snapshot);
         }
         if (unfinished) {
             env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.
         }
     }
 
-    @Override
-    public void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
-        Objects.requireNonNull(bySlot.get(GatewaySession.slotOf(tag)))
-                .add(snapshot, tag, count, lastMeters, complete, change, at, length);
+    void tick() {
+        sessions.closeAbandoned();
+        if (env.nanos() - dearReportNanos >= DEAR_REPORT_NANOS) {
+            dearReportNanos = env.nanos();
+            dearest(DEAR_PARTS_REPORTED).stream()
+                    .limit(DEAR_PARTS_REPORTED)
+                    .filter(cost -> loadOf(cost) >= LEAST_REPORTED_LOAD)
+                    .forEach(cost -> sessions.of(cost.tag()).note(cost.tag(), PartialEntries.Kind.DEAR, loadOf(cost)));
+        }
     }
 
     private void moveTo(long next) {
         if (snapshot != next) {
             snapshot = next;
-            install();
+            sessions.all().forEach(session -> session.frame.moveTo(next));
+            if (searchNanos > 0) {
+                startParts();
+            }
         }
     }
 
-    private void install() {
-        int limit = INSTALLS_PER_TURN;
-        for (HostedRegion region : regions.values()) {
-            limit = region.isReady() ? limit : INSTALLS_WHILE_LOADING;
-        }
-        int most = (int) Math.min(limit, FIRST_INSTALLS_PER_TURN + installed / INSTALLS_TO_GROW);
-        for (GatewaySession session : sessions.values()) {
-            installed += session.install(snapshot, 1 + most / sessions.size(), regions);
+    private void startParts() {
+        for (GatewaySession session : sessions.all()) {
+            session.startParts(snapshot, 1 + STARTS_PER_TURN / sessions.all().size(), regions);
         }
     }
 
-    private @Nullable GatewaySession open(Address from, RegionMessage message) {
-        Peer gateway = Peer.newBuilder()
-                .setNode(from.node())
-                .setIncarnation(message.getGatewayIncarnation())
-                .build();
-        if (!gateways.contains(gateway)) {
-            refuse(from, message, "the host does not know this gateway as a member");
-            return null;
-        }
-        if (message.getNumber() != 1) {
-            refuse(from, message, "the host has no such session");
-            return null;
-        }
-        GatewaySession earlier = sessions.get(from.node());
-        if (earlier != null) {
-            close(earlier);
-        }
-        if (!bySlot.contains(null)) {
-            bySlot.add(null);
-        }
-        GatewaySession session = new GatewaySession(env, from, gateway, message.getSession(), bySlot.indexOf(null));
-        bySlot.set(session.slot, session);
-        sessions.put(from.node(), session);
-        return session;
+    /** Returns the time that searches took, if they used up what they were given. Shorter ones count as upkeep. */
+    private long settle(HostedRegion region) {
+        long budgetNanos = Math.max(LEAST_SEARCH_NANOS, searchNanos / 2);
+        region.settle(snapshot, budgetNanos, sessions);
+        sessions.all().forEach(GatewaySession::afterSettling);
+        long searchedNanos = region.hasWork() ? budgetNanos : 0;
+        searchNanos -= searchedNanos;
+        return searchedNanos;
     }
 
-    private void closeIf(Predicate<GatewaySession> test) {
-        sessions.values().stream().filter(test).toList().forEach(this::close);
+    private void shed() {
+        List<QueryCost> costs = dearest(Integer.MAX_VALUE);
+        List<QueryCost> evicted = strain.toShed(costs, PartServer::loadOf);
+        evicted.forEach(cost -> sessions.of(cost.tag()).evict(cost.tag(), loadOf(cost)));
+        if (!evicted.isEmpty()) {
+            evictions.accept(evicted.size());
+            LOG.info(
+                    "Host {} is short of time, and has ended the dearest {} of its {} queries",
+                    env.self(),
+                    evicted.size(),
+                    costs.size());
+        }
     }
 
-    private void close(GatewaySession session) {
-        session.close();
-        sessions.remove(session.gateway.getNode());
-        bySlot.set(session.slot, null);
+    private List<QueryCost> dearest(int mostInEachRegion) {
+        return regions.values().stream()
+                .filter(HostedRegion::isReady)
+                .flatMap(region -> region.index.dearest(mostInEachRegion).stream())
+                .sorted(Comparator.comparingLong(QueryCost::nanosPerSecond).reversed())
+                .toList();
     }
 
-    private void refuse(Address to, RegionMessage message, String reason) {
-        RegionMessage refusal = message.toBuilder().setRefusal(reason).build();
-        env.send(to, Envelope.newBuilder().setRegion(refusal).build());
+    private static double loadOf(QueryCost cost) {
+        return cost.nanosPerSecond() / 1e9;
     }
 }

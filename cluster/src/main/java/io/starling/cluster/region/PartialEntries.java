@@ -2,102 +2,148 @@ package io.starling.cluster.region;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.Bytes;
-import java.nio.ByteBuffer;
+import io.starling.api.v1.Change;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
- * The packed entries of a {@code PartialFrame}. Each holds, little-endian: the part (8 bytes), the member count with
- * its bits inverted while the result is incomplete (4), the farthest member's metres (8), the length of the encoded
- * {@code Change} (4), and that change.
+ * What a host says of its parts, packed. Each entry holds, little-endian: the part's id (6 bytes), the kind (2), the
+ * member count (4), a measure (8), the length of an encoded {@code Change} (4), and that change.
  */
+@SuppressWarnings("EnumOrdinal") // The kind travels as one.
 public final class PartialEntries {
-    private static final int HEADER_BYTES = 24;
+    public static final int HEADER_BYTES = 24;
+
+    /** A change that is a reset begins with that field. */
+    public static final int RESET_BYTES = 2;
+
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final Kind[] KINDS = Kind.values();
+    private static final byte[] EMPTY = new byte[0];
+
+    public enum Kind {
+        /** After this change the part's result is whole. The measure is the metres to its farthest member. */
+        WHOLE,
+        /** After this change it is not, and another entry will follow. */
+        UNFINISHED,
+        /** The part waits to be asked for the next piece of its first result. */
+        AWAITING_PULL,
+        /** The part is one of the host's dearest. The measure is the share of the thread that it takes. */
+        DEAR,
+        /** The host is short of time, and has ended the part. The measure is the same. */
+        EVICTED,
+        /** The host has no memory for the part. */
+        REFUSED
+    }
 
     private PartialEntries() {}
+
+    public static boolean isReset(byte[] change, int offset, int length) {
+        return length > 0 && change[offset] == Change.RESET_FIELD_NUMBER << 3;
+    }
 
     static final class Writer {
         private static final int KEPT_BYTES = 1 << 21;
 
-        private ByteBuffer buffer = ByteBuffer.allocate(0);
+        private byte[] bytes = EMPTY;
+        private int size;
 
-        void add(long part, int count, double lastMeters, boolean complete, byte[] change, int offset, int length) {
-            if (buffer.remaining() < HEADER_BYTES + length) {
-                int capacity = Math.max(2 * buffer.capacity(), buffer.position() + HEADER_BYTES + length);
-                buffer = ByteBuffer.allocate(capacity)
-                        .order(ByteOrder.LITTLE_ENDIAN)
-                        .put(buffer.flip());
+        void add(long part, Kind kind, int count, double measure, byte[] change, int offset, int length) {
+            int end = size + HEADER_BYTES + length;
+            if (end > bytes.length) {
+                bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, end));
             }
-            buffer.putLong(part)
-                    .putInt(complete ? count : ~count)
-                    .putDouble(lastMeters)
-                    .putInt(length)
-                    .put(change, offset, length);
+            LONGS.set(bytes, size, (long) kind.ordinal() << PartIds.BITS | part);
+            INTS.set(bytes, size + 8, count);
+            LONGS.set(bytes, size + 12, Double.doubleToRawLongBits(measure));
+            INTS.set(bytes, size + 20, length);
+            System.arraycopy(change, offset, bytes, size + HEADER_BYTES, length);
+            size = end;
         }
 
-        int bytes() {
-            return buffer.position();
+        void add(long part, Kind kind, double measure) {
+            add(part, kind, 0, measure, EMPTY, 0, 0);
+        }
+
+        int size() {
+            return size;
         }
 
         ByteString take() {
-            ByteString entries = ByteString.copyFrom(buffer.array(), 0, buffer.position());
-            buffer = buffer.capacity() > KEPT_BYTES ? ByteBuffer.allocate(0) : buffer.clear();
+            ByteString entries = ByteString.copyFrom(bytes, 0, size);
+            bytes = bytes.length > KEPT_BYTES ? EMPTY : bytes;
+            size = 0;
             return entries;
         }
     }
 
     /** A cursor, which starts before the first entry. */
     public static final class Reader {
-        private final byte[] bytes;
-        private final ByteBuffer buffer;
+        private byte[] bytes = EMPTY;
         private int at;
         private int next;
+        private int end;
 
-        public Reader(ByteString entries) {
+        public Reader open(ByteString entries) {
             Bytes shared = Bytes.of(entries);
             bytes = shared.array();
-            buffer = ByteBuffer.wrap(bytes, 0, shared.to()).order(ByteOrder.LITTLE_ENDIAN);
             next = shared.from();
+            end = shared.to();
+            return this;
         }
 
-        /** Where the next entry starts. */
-        public int position() {
-            return next;
-        }
-
-        /** Moves before the entry at a position that {@link #position} has given. */
-        public void seek(int position) {
-            next = position;
+        /** Moves onto the one entry that starts here. */
+        public Reader at(byte[] source, int position) {
+            bytes = source;
+            at = position;
+            next = position + size();
+            end = next;
+            return this;
         }
 
         public boolean next() {
             at = next;
-            if (at == buffer.limit()) {
+            if (at == end) {
                 return false;
             }
-            next = changeOffset() + changeLength();
+            next = at + size();
             return true;
         }
 
         public long part() {
-            return buffer.getLong(at);
+            return (long) LONGS.get(bytes, at) & PartIds.MASK;
+        }
+
+        public Kind kind() {
+            return KINDS[bytes[at + PartIds.BITS / Byte.SIZE]];
         }
 
         public int count() {
-            int count = buffer.getInt(at + 8);
-            return count < 0 ? ~count : count;
+            return (int) INTS.get(bytes, at + 8);
         }
 
-        public boolean complete() {
-            return buffer.getInt(at + 8) >= 0;
+        public double measure() {
+            return Double.longBitsToDouble((long) LONGS.get(bytes, at + 12));
         }
 
-        public double lastMeters() {
-            return buffer.getDouble(at + 12);
-        }
-
-        /** Holds every entry's change, and is never written again. */
         public byte[] bytes() {
             return bytes;
+        }
+
+        public int position() {
+            return at;
+        }
+
+        /** With its header. */
+        public int size() {
+            return HEADER_BYTES + changeLength();
+        }
+
+        public boolean isReset() {
+            return PartialEntries.isReset(bytes, changeOffset(), changeLength());
         }
 
         public int changeOffset() {
@@ -105,7 +151,7 @@ public final class PartialEntries {
         }
 
         public int changeLength() {
-            return buffer.getInt(at + 20);
+            return (int) INTS.get(bytes, at + 20);
         }
     }
 }

@@ -34,9 +34,10 @@ public final class RegionHost implements Actor {
     private final DoubleConsumer partGauge;
     private boolean reportDue;
 
-    public RegionHost(Env env) {
+    /** @param heapBytes this thread's share of the most that the node's heap can hold */
+    public RegionHost(Env env, long heapBytes) {
         this.env = env;
-        server = new PartServer(env, regions);
+        server = new PartServer(env, regions, heapBytes);
         feeds = new FeedReader(env, server::onSnapshot);
         regionGauge = env.meters().gauge("host_regions", "Regions on this thread.");
         objectGauge = env.meters().gauge("host_objects", "Objects in this thread's regions.");
@@ -65,13 +66,13 @@ public final class RegionHost implements Actor {
 
     private void tick() {
         env.schedule(REPORT_NANOS, this::tick);
-        server.closeAbandoned();
+        server.tick();
         reportDue = true;
     }
 
     private void onView(View view) {
         feeds.onView(view);
-        server.onGateways(view.getGatewaysList());
+        server.sessions.onGateways(view.getGatewaysList());
         LongOpenHashSet listed = new LongOpenHashSet();
         for (Region region : view.getRegionsList()) {
             if (isOwn(region) && listed.add(region.getId())) {

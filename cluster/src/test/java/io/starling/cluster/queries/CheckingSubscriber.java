@@ -18,6 +18,7 @@ import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +30,13 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     private static final class Watched {
         final Watch watch;
         final long floor;
-        final Members members = new Members();
+        Members members = new Members();
         boolean begun;
         boolean answered;
         boolean partial;
         boolean dropped;
+        boolean stale;
+        long exactAt;
 
         Watched(Watch watch, long floor) {
             this.watch = watch;
@@ -53,8 +56,13 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     int pieces;
     int progressesWithStaleness;
     long longestSilenceNanos;
+    int resets;
+
+    /** The furthest that any query with a result has been behind the newest snapshot. */
+    long mostBehindMicros;
 
     private final Rig rig;
+    private final boolean eager;
     private final ArrayDeque<Watched> unreceipted = new ArrayDeque<>();
     private final Map<Integer, Watched> byNumber = new LinkedHashMap<>();
     private long snapshot;
@@ -62,7 +70,12 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     private long progressNanos;
 
     CheckingSubscriber(Rig rig) {
+        this(rig, false);
+    }
+
+    CheckingSubscriber(Rig rig, boolean eager) {
         this.rig = rig;
+        this.eager = eager;
         snapshot = rig.snapshot;
         progressNanos = rig.world.nanos();
         stream = rig.gateway.open(this);
@@ -79,6 +92,33 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
         submit(WatchOp.newBuilder().setWatch(watch));
     }
 
+    /** Asks for an area that another subscriber holds, as a client does when it changes gateway. */
+    void resume(String name, CheckingSubscriber other) {
+        Watched held = other.named(name);
+        Watched watched =
+                new Watched(held.watch.toBuilder().setSince(held.exactAt).build(), rig.snapshot);
+        watched.members = held.members.copy();
+        watched.begun = true;
+        unreceipted.add(watched);
+        submit(WatchOp.newBuilder().setWatch(watched.watch));
+    }
+
+    /** How far the query is behind the newest snapshot. */
+    long behindMicros(String name) {
+        return rig.snapshot - named(name).exactAt;
+    }
+
+    boolean isStale(String name) {
+        return progress.getStale() || named(name).stale;
+    }
+
+    private Watched named(String name) {
+        return byNumber.values().stream()
+                .filter(watched -> !watched.dropped && watched.watch.getName().equals(name))
+                .findAny()
+                .orElseThrow();
+    }
+
     void unwatch(String name) {
         Stream.concat(unreceipted.stream(), byNumber.values().stream())
                 .filter(watched -> watched.watch.getName().equals(name))
@@ -87,15 +127,15 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     }
 
     void submit(WatchOp.Builder op) {
-        stream.submit(WatchRequest.newBuilder().addOps(op).build());
+        stream.submit(WatchRequest.newBuilder().addOps(op).setEager(eager).build());
     }
 
     /** Whether every query has a result, and the last progress vouches for all of them. */
     boolean allFresh() {
         return unreceipted.isEmpty()
                 && !progress.getStale()
-                && progress.getExceptCount() == 0
-                && byNumber.values().stream().allMatch(watched -> watched.answered || watched.dropped);
+                && byNumber.values().stream()
+                        .allMatch(watched -> (watched.answered && !watched.stale) || watched.dropped);
     }
 
     @Override
@@ -140,7 +180,9 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     private void onResult(Result result, long at) {
         Watched watched = Objects.requireNonNull(byNumber.get(result.getNumber()));
         Change change = result.getChange();
-        assertThat(at).isGreaterThanOrEqualTo(snapshot).isGreaterThanOrEqualTo(watched.floor);
+        assertThat(at)
+                .isGreaterThanOrEqualTo(eager ? watched.exactAt : snapshot)
+                .isGreaterThanOrEqualTo(watched.floor);
         assertThat(watched.begun || change.getReset()).as("first is a reset").isTrue();
         List<Integer> keys = new ArrayList<>(change.getLeftList());
         Stream.concat(change.getEnteredList().stream(), change.getMovedList().stream())
@@ -154,31 +196,47 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
                 .isEqualTo(expectedSize);
         snapshot = at;
         results++;
+        resets += change.getReset() ? 1 : 0;
         watched.begun = true;
         watched.partial = result.getMore();
         if (result.getMore()) {
             pieces++;
         } else {
             watched.answered = true;
+            watched.exactAt = at;
             check(watched);
         }
     }
 
     private void onProgress(Progress next) {
-        assertThat(next.getSnapshot()).isGreaterThanOrEqualTo(snapshot);
+        assertThat(next.getSnapshot()).isGreaterThanOrEqualTo(eager ? 0 : snapshot);
+        assertThat(eager || next.getBehind().isEmpty()).isTrue();
         longestSilenceNanos = Math.max(longestSilenceNanos, rig.world.nanos() - progressNanos);
         progressNanos = rig.world.nanos();
         progress = next;
         snapshot = next.getSnapshot();
         progressesWithStaleness += next.getStale() || next.getExceptCount() > 0 ? 1 : 0;
+        BitSet behind = BitSet.valueOf(next.getBehind().toByteArray());
         byNumber.forEach((number, watched) -> {
-            if (watched.answered && !watched.dropped && !next.getExceptList().contains(number)) {
-                assertThat(watched.partial).as("a partial result is excepted").isFalse();
-                if (rig.random.nextInt(8) == 0) {
-                    check(watched);
+            if (watched.answered && !watched.dropped) {
+                mostBehindMicros = Math.max(mostBehindMicros, rig.snapshot - watched.exactAt);
+                watched.stale |= next.getExceptList().contains(number);
+                if (!next.getExceptList().contains(number) && !behind.get(number)) {
+                    onCovered(watched);
                 }
             }
         });
+    }
+
+    private void onCovered(Watched watched) {
+        assertThat(watched.partial).as("progress leaves out a partial result").isFalse();
+        watched.stale = false;
+        if (snapshot > watched.exactAt) {
+            watched.exactAt = snapshot;
+            if (rig.random.nextInt(4) == 0) {
+                check(watched);
+            }
+        }
     }
 
     private void check(Watched watched) {

@@ -1,16 +1,20 @@
 package io.starling.cluster.queries;
 
+import static io.starling.cluster.queries.Callers.NAMES;
+import static io.starling.cluster.queries.Callers.OBJECTS;
+import static io.starling.cluster.queries.Callers.nearest;
+import static io.starling.cluster.queries.Callers.square;
+import static io.starling.cluster.queries.Callers.watchMany;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.api.Members;
-import io.starling.api.v1.Answer;
-import io.starling.api.v1.Member;
-import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
 import io.starling.api.v1.WatchOp;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.wire.RegionMessage;
 import io.starling.model.geo.Degrees;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,13 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class QueryGatewayTest {
-    private static final int OBJECTS = 300;
-    private static final int NAMES = 24;
-
-    /** "answered", or why not, for each one-shot query that has had its reply. */
-    private final List<String> outcomes = new ArrayList<>();
-
-    private int asked;
+    private final Callers callers = new Callers();
 
     static LongStream seeds() {
         long first = Long.getLong("seed", 1);
@@ -40,11 +38,12 @@ final class QueryGatewayTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void answersStayExactThroughFaultsAndAreFreshAfterThem(long seed) {
-        Rig rig = new Rig(seed, OBJECTS);
-        CheckingSubscriber subscriber = watchMany(rig);
+        Rig rig = seed % 3 == 0 ? new Rig(seed, OBJECTS) : new Rig(seed, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchMany(rig, seed % 2 == 0);
+        CheckingSubscriber other = watchMany(rig, seed % 2 != 0);
         for (int round = 0; round < 12; round++) {
             String host = rig.anyHost();
-            switch (rig.random.nextInt(8)) {
+            switch (rig.random.nextInt(10)) {
                 case 0 -> rig.restart(host);
                 case 1 -> rig.world.node(host).pause();
                 case 2 -> rig.world.network().loss(0.02);
@@ -52,10 +51,13 @@ final class QueryGatewayTest {
                 case 4 -> rig.world.network().hold(host, Rig.GATEWAY);
                 case 5 -> rig.world.network().cut(Rig.GATEWAY, host);
                 case 6 -> subscriber.backlogBytes = 1 << 30;
+                case 7 -> rig.strain(host, rig.random.nextInt(3, 8));
+                case 8 -> rig.shuffleShares();
                 default -> rig.changeMap();
             }
             rig.changeMap();
-            churn(rig, subscriber, rig.random.nextInt(5, 60));
+            callers.churn(rig, other, rig.random.nextInt(5));
+            callers.churn(rig, subscriber, rig.random.nextInt(5, 60));
             rig.world.node(host).resume();
             rig.world.network().heal();
             rig.world.network().loss(0);
@@ -63,21 +65,27 @@ final class QueryGatewayTest {
             subscriber.backlogBytes = 0;
         }
         assertThat(rig.world.runUntil(
-                        () -> rig.settled() && subscriber.allFresh() && outcomes.size() == asked, millis(5000)))
+                        () -> rig.settled()
+                                && subscriber.allFresh()
+                                && other.allFresh()
+                                && callers.outcomes.size() == callers.asked,
+                        millis(5000)))
                 .as("fresh again, with last progress %s", subscriber.progress)
                 .isTrue();
         assertThat(subscriber.errors).isEmpty();
-        assertThat(outcomes).contains("answered");
+        assertThat(callers.outcomes).contains("answered");
 
         subscriber.stream.close();
+        other.stream.close();
         rig.world.runFor(millis(600));
         assertThat(rig.parts()).containsOnly(0);
     }
 
-    @Test
-    void movingRegionsMakesNothingStale() {
-        Rig rig = new Rig(1, OBJECTS);
-        CheckingSubscriber subscriber = new CheckingSubscriber(rig);
+    @ParameterizedTest(name = "eager {0}")
+    @ValueSource(booleans = {false, true})
+    void movingRegionsAndSharesMakesNothingStale(boolean eager) {
+        Rig rig = new Rig(1, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, eager);
         for (int i = 0; i < NAMES; i++) {
             Query area = Query.newBuilder()
                     .setWithin(Town.square(rig.town.place(), rig.town.place(), 10 * Town.STEP_E7))
@@ -86,9 +94,11 @@ final class QueryGatewayTest {
         }
         for (int i = 0; i < 12; i++) {
             rig.changeMap();
+            rig.shuffleShares();
             assertThat(rig.world.runUntil(rig::settled, millis(2000))).isTrue();
         }
         assertThat(subscriber.allFresh()).isTrue();
+        assertThat(subscriber.mostBehindMicros).isLessThan(60_000);
         assertThat(subscriber.progressesWithStaleness).isZero();
     }
 
@@ -97,7 +107,7 @@ final class QueryGatewayTest {
         Rig rig = new Rig(2, OBJECTS);
         CheckingSubscriber subscriber = new CheckingSubscriber(rig);
         for (int i = 0; i < 100; i++) {
-            subscriber.watch("q" + i, nearest(0, 1), false, 0);
+            subscriber.watch("q" + i, nearest(i, 1), false, 0);
         }
         rig.world.runFor(millis(100));
         rig.mirror(rig.firstBox());
@@ -116,9 +126,9 @@ final class QueryGatewayTest {
         rig.world.runFor(millis(200));
 
         rig.world.node("h3").pause();
-        ask(rig, nearest(0, 1));
+        callers.ask(rig, nearest(0, 1));
         rig.world.runFor(millis(40));
-        assertThat(outcomes).containsExactly("answered");
+        assertThat(callers.outcomes).containsExactly("answered");
         rig.world.runFor(millis(600));
         assertThat(subscriber.progress.getExceptList()).containsExactly(1);
         assertThat(subscriber.progress.getStale()).isFalse();
@@ -129,33 +139,217 @@ final class QueryGatewayTest {
         assertThat(subscriber.longestSilenceNanos).isLessThan(millis(100));
     }
 
-    /** Otherwise each lost session costs a start at every host, and a gateway that is busy with those loses more. */
     @Test
-    void lostSessionsRestartAWideOneShotOnlyOnceACut() {
+    void aLostMessageIsSentAgainAndCostsNoPlan() {
         Rig rig = new Rig(13, OBJECTS);
-        rig.world.node("h3").pause();
-        ask(
-                rig,
-                Query.newBuilder()
-                        .setWithin(Town.square(0, 0, Town.STEPS * Town.STEP_E7))
-                        .build());
-        rig.world.runFor(millis(50));
-
-        List<String> installedAt = new ArrayList<>();
-        Set<String> toLoseAFrame = new HashSet<>(Rig.HOSTS);
-        rig.cutsReachGateway = false;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig);
+        for (int i = 0; i < NAMES; i++) {
+            subscriber.watch("q" + i, square(rig.town.place(), rig.town.place(), 10), true, 0);
+        }
+        rig.world.runFor(millis(200));
+        Set<Address> toLoseOne = new HashSet<>();
+        Set<Long> installed = new HashSet<>();
         rig.world.network().tap((from, to, message) -> {
-            message.getRegion().getOrders().getInstallsList().forEach(install -> installedAt.add(to.node()));
-            return message.getRegion().hasFrame() && toLoseAFrame.remove(from.node()) ? null : message;
+            message.getRegion().getOrders().getInstallsList().forEach(install -> installed.add(install.getPart()));
+            return message.hasRegion()
+                            && toLoseOne.add(from.slot() == Address.QUERIES ? new Address(to.node(), 0) : from)
+                    ? null
+                    : message;
         });
-        rig.world.runFor(millis(150));
-        assertThat(installedAt).isEmpty();
+        callers.ask(rig, square(0, 0, Town.STEPS));
+        rig.world.runFor(millis(300));
+        assertThat(toLoseOne).as("each host lost orders and a frame").hasSize(8);
+        assertThat(callers.outcomes).containsExactly("answered");
+        assertThat(installed).as("only the one-shot query's parts").hasSize(4);
+        assertThat(subscriber.resets).isEqualTo(NAMES);
+        assertThat(subscriber.progressesWithStaleness).isZero();
+    }
 
-        rig.cutsReachGateway = true;
+    @Test
+    void anEagerStreamWaitsOnlyForEachQuerysOwnHosts() {
+        Rig rig = new Rig(3, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.watch("south-west", nearest(0, 1), false, 0);
+        subscriber.watch("north-east", nearest(Town.STEPS * Town.STEP_E7, 1), false, 0);
+        subscriber.watch("south", square(0, -Town.STEPS * Town.STEP_E7 * 3 / 4, Town.STEPS), false, 0);
+        rig.world.runFor(millis(200));
+        rig.world.node("h3").pause();
+        for (int millis = 10; millis <= 600; millis += 10) {
+            rig.world.runFor(millis(10));
+            assertThat(subscriber.behindMicros("south-west")).isLessThan(25_000);
+            assertThat(subscriber.behindMicros("south")).isLessThan(25_000);
+            if (millis <= 400 || millis >= 460) {
+                assertThat(subscriber.isStale("north-east")).isEqualTo(millis > 400);
+            }
+        }
+        assertThat(rig.status.getLateQueries()).isEqualTo(1);
         rig.world.node("h3").resume();
-        assertThat(rig.world.runUntil(() -> !outcomes.isEmpty(), millis(1000))).isTrue();
-        assertThat(outcomes).containsExactly("answered");
-        assertThat(installedAt).as("it was started again").containsAll(Rig.HOSTS);
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(100))).isTrue();
+    }
+
+    @Test
+    void aStreamDoesNotWaitForAnothersHost() {
+        Rig rig = new Rig(3, OBJECTS);
+        CheckingSubscriber unlucky = watchMany(rig, false);
+        CheckingSubscriber lucky = new CheckingSubscriber(rig);
+        lucky.watch("south-west", nearest(0, 1), false, 0);
+        rig.world.runFor(millis(100));
+        rig.world.node("h3").pause();
+        rig.world.runFor(millis(600));
+        assertThat(unlucky.mostBehindMicros).isGreaterThan(500_000);
+        assertThat(lucky.mostBehindMicros).isLessThan(35_000);
+    }
+
+    @Test
+    void eachCutBringsAHostOneMessageAtMostAndTakesOneFromIt() {
+        Rig rig = new Rig(16, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchMany(rig, true);
+        Set<String> seen = new HashSet<>();
+        int[] orders = {0};
+        rig.world.network().tap((from, to, message) -> {
+            RegionMessage region = message.getRegion();
+            orders[0] += region.hasOrders() ? 1 : 0;
+            long snapshot =
+                    region.getOrders().getNotBefore() + region.getFrame().getSnapshot();
+            assertThat(!message.hasRegion() || seen.add(from + " " + to + " " + snapshot))
+                    .isTrue();
+            return message;
+        });
+        callers.churn(rig, subscriber, 200);
+        subscriber.stream.close();
+        new CheckingSubscriber(rig).watch("all", square(0, 0, Town.STEPS), false, 0);
+        rig.world.runFor(millis(500));
+        orders[0] = 0;
+        rig.world.runFor(millis(2000));
+        assertThat(orders[0])
+                .as("with nothing to say, one a second for each host")
+                .isLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void equalQueriesShareTheirParts() {
+        Rig rig = new Rig(17, OBJECTS);
+        List<CheckingSubscriber> riders = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            riders.add(new CheckingSubscriber(rig, i % 2 == 0));
+            riders.get(i).watch("rider", nearest(0, 3), false, 0);
+            rig.world.runFor(millis(7));
+        }
+        riders.remove(0).stream.close();
+        rig.world.runFor(millis(500));
+        assertThat(riders).allMatch(CheckingSubscriber::allFresh).allMatch(rider -> rider.progressesWithStaleness == 0);
+        assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
+    }
+
+    @ParameterizedTest(name = "eager {0}")
+    @ValueSource(booleans = {false, true})
+    void aRareTagsQueryIsNeverStaleAsItsMatchesComeAndGo(boolean eager) {
+        Rig rig = new Rig(18, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, eager);
+        for (int i = 0; i < NAMES; i++) {
+            Query.Builder query = nearest(rig.town.place(), 1 + i % 3).toBuilder();
+            query.getFilterBuilder().addAll("rare");
+            subscriber.watch("q" + i, query.build(), false, 0);
+        }
+        rig.world.runFor(millis(10_000));
+        assertThat(subscriber.resets).as("they had to change their reach").isGreaterThan(2 * NAMES);
+        assertThat(subscriber.progressesWithStaleness).isZero();
+        assertThat(subscriber.mostBehindMicros).isLessThan(100_000);
+    }
+
+    @Test
+    void aLargePolygonGoesToEachRegionAsItsOwnPiece() {
+        Rig rig = new Rig(19, OBJECTS);
+        Query.Builder query = square(0, 0, Town.STEPS).toBuilder();
+        // The same square, with thousands of corners along its closing side.
+        Ring.Builder ring = query.getWithinBuilder().getPolygonsBuilder(0).getRingsBuilder(0);
+        List<Double> corners = List.copyOf(ring.getLonLatList().subList(0, 8));
+        ring.clearLonLat().addAllLonLat(corners);
+        for (int lat = Town.STEPS * Town.STEP_E7 - 50; lat >= 0; lat -= 50) {
+            ring.addLonLat(0).addLonLat(Degrees.fromE7(lat));
+        }
+        List<Integer> sizes = new ArrayList<>();
+        rig.world.network().tap((from, to, message) -> {
+            message.getRegion()
+                    .getOrders()
+                    .getInstallsList()
+                    .forEach(install -> sizes.add(install.getSerializedSize()));
+            return message;
+        });
+        callers.ask(rig, query.build());
+        rig.world.runFor(millis(200));
+        assertThat(callers.outcomes).containsExactly("answered");
+        assertThat(sizes).hasSize(4).allMatch(bytes -> bytes < query.build().getSerializedSize() / 2);
+    }
+
+    @Test
+    void workForACallerWhoHasGoneIsDropped() {
+        Rig rig = new Rig(20, OBJECTS);
+        rig.world.node("h3").pause();
+        boolean[] gone = {false};
+        rig.gateway.query(square(0, 0, Town.STEPS), new Reply<>() {
+            @Override
+            public void done(Answers answers) {
+                throw new AssertionError();
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                throw new AssertionError(reason);
+            }
+
+            @Override
+            public boolean isAbandoned() {
+                return gone[0];
+            }
+        });
+        rig.world.runFor(millis(400));
+        assertThat(rig.parts()).containsExactly(1, 1, 1, 0);
+        gone[0] = true;
+        rig.world.runFor(millis(500));
+        assertThat(rig.parts()).containsOnly(0);
+    }
+
+    @Test
+    void aHostThatIsShortOfTimeSetsOnlyItsDearestQueryAside() {
+        Rig rig = new Rig(21, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.watch("dear", square(0, 0, Town.STEPS / 2 - 1), true, 0);
+        subscriber.watch("cheap", square(0, 0, 1), false, 0);
+        rig.world.runFor(millis(1000));
+        // It comes back at once the first time, and ever later while it goes on straining its host.
+        for (int restMillis : new int[] {0, 250, 500, 1000}) {
+            assertThat(rig.world.runUntil(() -> subscriber.behindMicros("dear") < 25_000, millis(1000)))
+                    .isTrue();
+            rig.strain("h0", 4);
+            rig.world.runFor(millis(Math.max(100, restMillis - 100)));
+        }
+        assertThat(subscriber.isStale("dear")).isTrue();
+        assertThat(rig.status.getDearest(0).getName()).isEqualTo("dear");
+        assertThat(rig.status.getDearest(0).getResting()).contains("host 0 of h0 is short of time");
+        assertThat(rig.status.getLateQueries()).isEqualTo(1);
+        assertThat(subscriber.behindMicros("cheap")).isLessThan(25_000);
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(1000))).isTrue();
+    }
+
+    @Test
+    void aHostWithoutMemoryRefusesLargeQueriesAndServesSmallOnes() {
+        Rig rig = new Rig(22, OBJECTS, 4L << 30, 1 << 20);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < 15; i++) {
+            subscriber.watch("q" + i, nearest(i, 1000, 1), false, 0);
+        }
+        rig.world.runFor(millis(300));
+        callers.ask(rig, nearest(0, 1000, 1));
+        callers.ask(rig, nearest(0, 1));
+        rig.world.runFor(millis(100));
+        assertThat(callers.outcomes).hasSize(2).contains("answered").anyMatch(outcome -> outcome.contains("no memory"));
+        assertThat(rig.world.runUntil(() -> rig.status.getRestingQueries() == 6, millis(200)))
+                .isTrue();
+        for (int i = 0; i < 6; i++) {
+            subscriber.unwatch("q" + i);
+        }
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(2000))).isTrue();
     }
 
     @Test
@@ -181,7 +375,7 @@ final class QueryGatewayTest {
     @Test
     void aHostThatIsOneSnapshotBehindWhenTheCutsPauseIsNotLeftOut() {
         Rig rig = new Rig(14, OBJECTS);
-        CheckingSubscriber subscriber = watchMany(rig);
+        CheckingSubscriber subscriber = watchMany(rig, false);
         rig.world.node("h3").pause();
         rig.world.runFor(millis(15));
         rig.world.node(Rig.LEDGER).pause();
@@ -194,7 +388,7 @@ final class QueryGatewayTest {
     @Test
     void whileCutsCoverNoNewWritesALateHostIsLeftOutOnlyOnceAllIsStale() {
         Rig rig = new Rig(15, OBJECTS);
-        CheckingSubscriber subscriber = watchMany(rig);
+        CheckingSubscriber subscriber = watchMany(rig, false);
         rig.world.node("h3").pause();
         rig.cutsCoverWrites = false;
         rig.world.runFor(millis(400));
@@ -209,20 +403,20 @@ final class QueryGatewayTest {
     @Test
     void aGatewayThatIsCutOffMarksItsStreamsAndRefuses() {
         Rig rig = new Rig(4, OBJECTS);
-        CheckingSubscriber subscriber = watchMany(rig);
+        CheckingSubscriber subscriber = watchMany(rig, false);
         subscriber.submit(WatchOp.newBuilder().setPing(7));
         rig.world.runFor(millis(100));
         assertThat(subscriber.progress.getPong()).isEqualTo(7);
 
         rig.cutsReachGateway = false;
         subscriber.submit(WatchOp.newBuilder().setPing(8));
-        ask(rig, nearest(0, 1));
+        callers.ask(rig, nearest(0, 1));
         rig.world.runFor(millis(500));
         assertThat(subscriber.progress.getStale()).isTrue();
         rig.world.runFor(millis(500));
         assertThat(subscriber.progress.getPong()).isEqualTo(7);
         assertThat(rig.gateway.unready()).isPresent();
-        assertThat(outcomes).singleElement().asString().contains("majority");
+        assertThat(callers.outcomes).singleElement().asString().contains("majority");
 
         rig.cutsReachGateway = true;
         assertThat(rig.world.runUntil(subscriber::allFresh, millis(100))).isTrue();
@@ -232,7 +426,7 @@ final class QueryGatewayTest {
     @Test
     void aSlowSubscriberGetsNothingAndAStuckOneIsEnded() {
         Rig rig = new Rig(5, OBJECTS);
-        CheckingSubscriber subscriber = watchMany(rig);
+        CheckingSubscriber subscriber = watchMany(rig, false);
         subscriber.backlogBytes = 1 << 30;
         rig.world.runFor(millis(50));
         int frames = subscriber.frames;
@@ -250,7 +444,7 @@ final class QueryGatewayTest {
                 .setWithin(Town.square(0, 0, Town.STEPS * Town.STEP_E7))
                 .build();
         subscriber.watch("all", all, true, 0);
-        ask(rig, all);
+        callers.ask(rig, all);
         List<Integer> partSizes = new ArrayList<>();
         rig.gateway.query(all, new Reply<>() {
             @Override
@@ -263,11 +457,11 @@ final class QueryGatewayTest {
                 throw new AssertionError(reason);
             }
         });
-        assertThat(rig.world.runUntil(() -> subscriber.allFresh() && !outcomes.isEmpty(), millis(1000)))
+        assertThat(rig.world.runUntil(() -> subscriber.allFresh() && !callers.outcomes.isEmpty(), millis(1000)))
                 .isTrue();
         assertThat(subscriber.pieces).isPositive();
         assertThat(partSizes).hasSizeGreaterThan(1).allMatch(bytes -> bytes < 300_000);
-        assertThat(outcomes).containsExactly("answered");
+        assertThat(callers.outcomes).containsExactly("answered");
     }
 
     @Test
@@ -340,10 +534,10 @@ final class QueryGatewayTest {
         Rig rig = new Rig(8, OBJECTS, 16 << 20);
         CheckingSubscriber first = new CheckingSubscriber(rig);
         for (int i = 0; i < 35; i++) {
-            first.watch("q" + i, nearest(0, 1000, 1), false, 0);
+            first.watch("q" + i, nearest(i, 1000, 1), false, 0);
         }
         assertThat(rig.world.runUntil(first::allFresh, millis(200))).isTrue();
-        assertThat(first.errors).hasSizeBetween(1, 15).allMatch(error -> error.contains("limit of 3 MiB"));
+        assertThat(first.errors).hasSizeBetween(1, 15).allMatch(error -> error.contains("limit of 4 MiB"));
 
         first.errors.clear();
         first.watch("q0", nearest(Town.STEP_E7, 1000, 1), false, 0);
@@ -363,71 +557,12 @@ final class QueryGatewayTest {
         CheckingSubscriber modest = new CheckingSubscriber(rig);
         modest.watch("q", nearest(0, 3), false, 0);
         CheckingSubscriber greedy = new CheckingSubscriber(rig);
-        for (int i = 0; i < 20; i++) {
-            greedy.watch("q" + i, nearest(0, 1000), false, 0); // Each comes to need all four regions.
+        for (int i = 0; i < 30; i++) {
+            greedy.watch("q" + i, nearest(i, 1000), false, 0); // Each comes to need all four regions.
         }
         rig.world.runFor(millis(500));
-        assertThat(greedy.ending).contains("limit of 3 MiB");
+        assertThat(greedy.ending).contains("limit of 4 MiB");
         assertThat(modest.ending).isEmpty();
         assertThat(modest.allFresh()).isTrue();
-    }
-
-    private static Query nearest(int placeE7, int k, double maxMeters) {
-        Query.Builder query = nearest(placeE7, k).toBuilder();
-        query.getNearestBuilder().setMaxMeters(maxMeters);
-        return query.build();
-    }
-
-    private static Query nearest(int placeE7, int k) {
-        double degrees = Degrees.fromE7(placeE7);
-        return Query.newBuilder()
-                .setNearest(Nearest.newBuilder().setLon(degrees).setLat(degrees).setK(k))
-                .build();
-    }
-
-    private static CheckingSubscriber watchMany(Rig rig) {
-        CheckingSubscriber subscriber = new CheckingSubscriber(rig);
-        for (int i = 0; i < NAMES; i++) {
-            subscriber.watch("q" + i, rig.town.randomQuery(), rig.random.nextBoolean(), 0);
-        }
-        assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
-        return subscriber;
-    }
-
-    private void churn(Rig rig, CheckingSubscriber subscriber, int steps) {
-        for (int step = 0; step < steps; step++) {
-            String name = "q" + rig.random.nextInt(NAMES);
-            switch (rig.random.nextInt(12)) {
-                case 0 -> subscriber.unwatch(name);
-                case 1, 2, 3 -> subscriber.watch(name, rig.town.randomQuery(), rig.random.nextBoolean(), 0);
-                default -> ask(rig, rig.town.randomQuery());
-            }
-            rig.world.runFor(rig.random.nextLong(millis(20)));
-        }
-    }
-
-    private void ask(Rig rig, Query query) {
-        long floor = rig.snapshot;
-        asked++;
-        rig.gateway.query(query, new Reply<>() {
-            @Override
-            public void done(Answers parts) {
-                Answer whole = parts.decoded();
-                List<Member> members = new ArrayList<>(whole.getMembersList());
-                if (!query.hasNearest()) {
-                    members.sort(Members.RANK);
-                }
-                assertThat(whole.getSnapshot()).isGreaterThanOrEqualTo(floor);
-                assertThat(Town.describe(members, true))
-                        .as("%s", query)
-                        .isEqualTo(rig.town.answer(query, whole.getSnapshot(), true));
-                outcomes.add("answered");
-            }
-
-            @Override
-            public void unavailable(String reason) {
-                outcomes.add(reason);
-            }
-        });
     }
 }

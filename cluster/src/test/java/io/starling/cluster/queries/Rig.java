@@ -2,9 +2,11 @@ package io.starling.cluster.queries;
 
 import static io.starling.cluster.sim.World.millis;
 
+import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.feed.FeedPublisher;
@@ -45,12 +47,15 @@ final class Rig {
     boolean cutsReachGateway = true;
     boolean cutsCoverWrites = true;
     boolean shedding;
+    GatewayStatus status = GatewayStatus.getDefaultInstance();
 
     private final Map<Long, Region> regions = new LinkedHashMap<>();
     private final Map<Long, RegionReport> reports = new HashMap<>();
     private final Map<Long, Long> retiredNanos = new HashMap<>();
     private final Map<String, Long> viewDueNanos = new HashMap<>();
     private final List<Swap> swaps = new ArrayList<>();
+    private final Map<String, Integer> slowFrames = new HashMap<>();
+    private final long hostHeapBytes;
     private long regionsMade;
     private long version;
     private long coveredNanos;
@@ -61,6 +66,11 @@ final class Rig {
     }
 
     Rig(long seed, int objects, long heapBytes) {
+        this(seed, objects, heapBytes, 4L << 30);
+    }
+
+    Rig(long seed, int objects, long heapBytes, long hostHeapBytes) {
+        this.hostHeapBytes = hostHeapBytes;
         world = new World(seed);
         random = world.random();
         town = new Town(random, objects, snapshot);
@@ -73,7 +83,7 @@ final class Rig {
         gateway = boot(GATEWAY).spawn(Address.QUERIES, env -> new QueryGateway(env, heapBytes));
         int middle = Town.STEP_E7 * Town.STEPS / 2;
         for (int i = 0; i < HOSTS.size(); i++) {
-            boot(HOSTS.get(i)).spawn(Address.FIRST_HOST, RegionHost::new);
+            bootHost(HOSTS.get(i));
             Box half = i < 2 ? Boxes.below(Box.GLOBE, true, middle) : Boxes.from(Box.GLOBE, true, middle);
             Box box = i % 2 == 0 ? Boxes.below(half, false, middle) : Boxes.from(half, false, middle);
             swaps.add(new Swap(List.of(), List.of(build(box, HOSTS.get(i)))));
@@ -120,6 +130,55 @@ final class Rig {
         publishView();
     }
 
+    /** Gives each box a copy that stands by, on the host after its own. */
+    Rig withTwins() {
+        for (Region region : serving()) {
+            String host = HOSTS.get((HOSTS.indexOf(region.getOwner().getNode()) + 1) % HOSTS.size());
+            swaps.add(new Swap(List.of(), List.of(build(Boxes.of(region.getBounds()), host))));
+            regions.put(region.getId(), region.toBuilder().setShare(1).build());
+        }
+        publishView();
+        world.runUntil(swaps::isEmpty, millis(2000));
+        world.runFor(millis(100));
+        return this;
+    }
+
+    /** Gives every region a new share, from 0 to 2. */
+    void shuffleShares() {
+        regions.replaceAll(
+                (id, region) -> region.toBuilder().setShare(random.nextInt(3)).build());
+        publishView();
+    }
+
+    /** The host's clock shows its next few frames to take 200 ms each, as though its queries did. */
+    void strain(String host, int frames) {
+        slowFrames.put(host, frames);
+    }
+
+    private void bootHost(String host) {
+        boot(host)
+                .spawn(
+                        Address.FIRST_HOST,
+                        env -> new RegionHost(
+                                new ForwardingEnv(env) {
+                                    private long aheadNanos;
+
+                                    @Override
+                                    public long nanos() {
+                                        return env.nanos() + aheadNanos;
+                                    }
+
+                                    @Override
+                                    public void send(Address to, Envelope message) {
+                                        if (message.hasRegion() && slowFrames.merge(host, -1, Integer::sum) >= 0) {
+                                            aheadNanos += millis(200);
+                                        }
+                                        env.send(to, message);
+                                    }
+                                },
+                                hostHeapBytes));
+    }
+
     Box firstBox() {
         return Boxes.of(serving().get(0).getBounds());
     }
@@ -127,7 +186,7 @@ final class Rig {
     /** Restarts a host. Some time later the view shows holes, and then new regions in them. */
     void restart(String host) {
         world.node(host).crash();
-        boot(host).spawn(Address.FIRST_HOST, RegionHost::new);
+        bootHost(host);
         world.runFor(millis(random.nextInt(400)));
         for (Region region : List.copyOf(regions.values())) {
             if (region.getOwner().getNode().equals(host)) {
@@ -184,10 +243,10 @@ final class Rig {
 
     private SimNode boot(String name) {
         SimNode node = world.node(name).boot();
-        node.spawn(
-                Address.AGENT,
-                env -> (from, message) ->
-                        message.getReport().getHost().getRegionsList().forEach(this::onReport));
+        node.spawn(Address.AGENT, env -> (from, message) -> {
+            status = message.getReport().hasQueries() ? message.getReport().getQueries() : status;
+            message.getReport().getHost().getRegionsList().forEach(this::onReport);
+        });
         return node;
     }
 

@@ -32,6 +32,6 @@ enum Cargo {
 
     /** The protocols slice such work by counts that the simulated data never reaches, so the threads must slice it. */
     boolean isBulk() {
-        return this == CONTENTS || this == IMAGE;
+        return this == CONTENTS || this == IMAGE || this == QUERIES;
     }
 }

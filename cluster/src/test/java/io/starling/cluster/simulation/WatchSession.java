@@ -17,6 +17,7 @@ import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Violation.Promise;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,10 @@ final class WatchSession implements QueryPort.Subscriber {
         boolean answered;
         boolean assembling;
         boolean dropped;
+        boolean stale;
+
+        /** The newest pong of a progress that spoke for it. */
+        long pong;
 
         Held(Watch watch) {
             this.watch = watch;
@@ -65,6 +70,7 @@ final class WatchSession implements QueryPort.Subscriber {
     /** How many progress messages have called some query stale. */
     int staleMarks;
 
+    private final boolean eager;
     private final World world;
     private final History history;
     private final ArrayDeque<Held> unreceipted = new ArrayDeque<>();
@@ -80,6 +86,7 @@ final class WatchSession implements QueryPort.Subscriber {
         this.gateway = gateway;
         this.world = world;
         this.history = history;
+        eager = world.random().nextBoolean();
         gateway.call(() -> stream = gateway.ports.queries().open(this));
     }
 
@@ -108,7 +115,7 @@ final class WatchSession implements QueryPort.Subscriber {
         gateway.call(() -> {
             onArrival.run();
             Objects.requireNonNull(stream)
-                    .submit(WatchRequest.newBuilder().addOps(op).build());
+                    .submit(WatchRequest.newBuilder().addOps(op).setEager(eager).build());
         });
     }
 
@@ -126,11 +133,14 @@ final class WatchSession implements QueryPort.Subscriber {
     boolean freshSince(long nanos) {
         return !broken()
                 && unreceipted.isEmpty()
-                && byNumber.values().stream().allMatch(held -> held.dropped || held.answered)
+                && byNumber.values().stream()
+                        .allMatch(held -> held.dropped || (!held.stale && isSince(held.pong, nanos)))
                 && !progress.getStale()
-                && progress.getExceptCount() == 0
-                && progress.getPong() > 0
-                && pingNanos.get((int) progress.getPong() - 1) >= nanos;
+                && isSince(progress.getPong(), nanos);
+    }
+
+    private boolean isSince(long pong, long nanos) {
+        return pong > 0 && pingNanos.get((int) pong - 1) >= nanos;
     }
 
     /** How long ago a progress last called every query fresh. */
@@ -196,24 +206,29 @@ final class WatchSession implements QueryPort.Subscriber {
 
     private void onProgress(Progress next) {
         long snapshot = next.getSnapshot();
-        history.requireAtLeast("the progress at " + gateway.machine.name(), snapshot, progress.getSnapshot());
+        history.requireAtLeast(
+                "the progress at " + gateway.machine.name(), snapshot, eager ? 0 : progress.getSnapshot());
         progress = next;
         boolean sampled = ++progressCount % PROGRESS_SAMPLE == 0;
+        BitSet behind = BitSet.valueOf(next.getBehind().toByteArray());
         byNumber.forEach((number, held) -> {
-            if (held.answered
-                    && !held.dropped
-                    && snapshot > held.snapshot
-                    && !next.getExceptList().contains(number)) {
+            held.stale = next.getExceptList().contains(number) || (held.stale && behind.get(number));
+            if (!held.answered || held.dropped || held.stale || behind.get(number)) {
+                return;
+            }
+            held.pong = Math.max(held.pong, next.getPong());
+            if (snapshot > held.snapshot) {
                 held.snapshot = snapshot;
                 if (sampled) {
                     held.judge("unchanged ");
                 }
             }
         });
-        staleMarks += next.getStale() || next.getExceptCount() > 0 ? 1 : 0;
+        boolean someStale = byNumber.values().stream().anyMatch(held -> held.stale && !held.dropped);
+        staleMarks += next.getStale() || next.getExceptCount() > 0 || someStale ? 1 : 0;
         if (!next.getStale()) {
             calledFresh("a progress", snapshot);
-            freshNanos = next.getExceptCount() == 0 ? world.nanos() : freshNanos;
+            freshNanos = !someStale ? world.nanos() : freshNanos;
         }
         if (next.getPong() > 0) {
             history.covers("a pong at " + gateway.machine.name(), snapshot, pingNanos.get((int) next.getPong() - 1));

@@ -96,8 +96,10 @@ final class Wire {
                 region.getOrders()
                         .getInstallsList()
                         .forEach(part -> scales.add(Cargo.QUERIES, part.getSerializedSize()));
-                scales.add(Cargo.RESULTS, region.getFrame().getStanding().size());
-                scales.add(Cargo.RESULTS, region.getFrame().getOneShots().size());
+                region.getFrame()
+                        .getBatchesList()
+                        .forEach(batch ->
+                                scales.add(Cargo.RESULTS, batch.getEntries().size()));
             }
             case BUNDLE -> weigh(message.getBundle(), scales);
             default -> {}

@@ -120,6 +120,11 @@ public final class Exchange {
             public void unavailable(String reason) {
                 run(() -> refuse(Refusal.unavailable(reason)));
             }
+
+            @Override
+            public boolean isAbandoned() {
+                return over.isDone();
+            }
         };
     }
 

@@ -131,6 +131,11 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> {
             public void unavailable(String reason) {
                 fail(Status.UNAVAILABLE, reason);
             }
+
+            @Override
+            public boolean isAbandoned() {
+                return closed;
+            }
         };
     }
 

@@ -1,0 +1,62 @@
+package io.starling.cluster.queries.hosts;
+
+import io.starling.cluster.env.BoxTree;
+import io.starling.model.geo.Box;
+import io.starling.model.geo.Footprint;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The serving regions of one view, in a tree that cuts the globe along their edges. A place with none is a hole. */
+public final class RegionMap {
+    private final Map<Box, Twins> byBox = new LinkedHashMap<>();
+    private final BoxTree<Twins> tree;
+
+    RegionMap(Collection<Route> serving) {
+        for (Route route : serving) {
+            byBox.computeIfAbsent(route.box, box -> new Twins(box, new ArrayList<>(2)))
+                    .routes()
+                    .add(route);
+        }
+        tree = new BoxTree<>(List.copyOf(byBox.values()), Twins::box);
+    }
+
+    /** Returns boxes that hold every place of the footprint exactly once, or none if it touches a hole. */
+    public List<Twins> tile(Footprint footprint, double reachMeters) {
+        List<Twins> boxes = new ArrayList<>(2);
+        if (!tree.allMatch(cell -> footprint.touches(cell, reachMeters), leaf -> collect(leaf, boxes))) {
+            return List.of();
+        }
+        if (boxes.isEmpty()) {
+            // No object can match, but only a region can say at which snapshot.
+            byBox.values().stream().findFirst().ifPresent(boxes::add);
+        }
+        return boxes;
+    }
+
+    /** The serving regions with just these bounds, if there are any. */
+    public @Nullable Twins twinsOf(Box box) {
+        return byBox.get(box);
+    }
+
+    public Collection<Twins> all() {
+        return byBox.values();
+    }
+
+    /** Adds the box that holds a leaf. Returns false for a hole. */
+    private static boolean collect(BoxTree.Leaf<Twins> leaf, List<Twins> boxes) {
+        // Different boxes that both hold this cell would count its objects twice.
+        if (leaf.items().size() != 1) {
+            return false;
+        }
+        Twins twins = leaf.items().get(0);
+        // Only a box that a line has cut can be reached twice.
+        if (twins.box().equals(leaf.cell()) || !boxes.contains(twins)) {
+            boxes.add(twins);
+        }
+        return true;
+    }
+}

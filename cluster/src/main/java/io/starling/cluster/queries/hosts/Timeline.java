@@ -1,0 +1,97 @@
+package io.starling.cluster.queries.hosts;
+
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Lease;
+import io.starling.cluster.wire.Cut;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** What the cuts say of a snapshot: how far it is behind the newest, and how old the writes are that it may lack. */
+public final class Timeline {
+    /** Leaves room, within the promised 500 ms, for the wait until the next progress. */
+    private static final long STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(430);
+
+    private static final long UNKNOWN_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
+    private static final int KEPT_CUTS = 512;
+
+    public final Lease lease = new Lease();
+
+    private final Env env;
+
+    // For each recent cut: its snapshot, when it arrived, and up to what time it covers all writes.
+    private final LongArrayList snapshots = new LongArrayList();
+    private final LongArrayList arrivedNanos = new LongArrayList();
+    private final LongArrayList coveredNanos = new LongArrayList();
+
+    private long newestReported;
+    private boolean shedding;
+
+    public Timeline(Env env) {
+        this.env = env;
+    }
+
+    public void onCut(Cut cut) {
+        lease.onCut(cut);
+        shedding = cut.getShedding();
+        if (snapshots.size() == KEPT_CUTS) {
+            snapshots.removeElements(0, KEPT_CUTS / 2);
+            arrivedNanos.removeElements(0, KEPT_CUTS / 2);
+            coveredNanos.removeElements(0, KEPT_CUTS / 2);
+        }
+        snapshots.add(cut.getSnapshot());
+        arrivedNanos.add(env.nanos());
+        coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
+    }
+
+    void onReported(long snapshot) {
+        newestReported = Math.max(newestReported, snapshot);
+    }
+
+    /** The newest snapshot that any host has reported. */
+    long newestReported() {
+        return newestReported;
+    }
+
+    /** The newest snapshot that the gateway has heard of, in a cut or from a host. */
+    public long newest() {
+        return Math.max(newestReported, snapshots.isEmpty() ? 0 : snapshots.getLong(snapshots.size() - 1));
+    }
+
+    /** How long ago the first later cut arrived, or 0 if none has. */
+    public long lagNanos(long snapshot, long nowNanos) {
+        int later = cutsThrough(snapshot);
+        return later == snapshots.size() ? 0 : nowNanos - arrivedNanos.getLong(later);
+    }
+
+    /** The snapshot holds every write that reached a gateway longer ago than this. */
+    public long ageNanos(long snapshot, long nowNanos) {
+        int cuts = cutsThrough(snapshot);
+        return cuts == 0 ? UNKNOWN_AGE_NANOS : nowNanos - coveredNanos.getLong(cuts - 1);
+    }
+
+    public boolean isStale(long snapshot, long nowNanos) {
+        return shedding
+                || ageNanos(snapshot, nowNanos) > STALE_NANOS
+                || lease.refusal(nowNanos).isPresent();
+    }
+
+    /** Snapshots before this one are too old to be fresh. */
+    public long freshFrom(long nowNanos) {
+        int cut = snapshots.size();
+        while (cut > 0 && nowNanos - coveredNanos.getLong(cut - 1) <= STALE_NANOS) {
+            cut--;
+        }
+        return cut == snapshots.size() ? Long.MAX_VALUE : snapshots.getLong(cut);
+    }
+
+    /** Whether the cluster refuses writes because it is overloaded. */
+    public boolean isShedding() {
+        return shedding;
+    }
+
+    private int cutsThrough(long snapshot) {
+        int index = Arrays.binarySearch(snapshots.elements(), 0, snapshots.size(), snapshot);
+        return index >= 0 ? index + 1 : -index - 1;
+    }
+}

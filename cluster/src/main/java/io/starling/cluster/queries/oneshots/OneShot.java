@@ -1,0 +1,89 @@
+package io.starling.cluster.queries.oneshots;
+
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.plans.Reader;
+import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.region.PartialEntries;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** One query that is answered once, and the pieces of its answer so far. */
+final class OneShot extends Reader {
+    final Search search;
+    final Reply<Answers> reply;
+    final long arrivedNanos;
+    final List<byte[]> changes = new ArrayList<>(1);
+
+    /** When it arrived, or last had a piece. */
+    long advancedNanos;
+
+    /** What its changes take, or before it has a plan, what its search does. */
+    long heldBytes;
+
+    /** The oldest snapshot that it may be answered from, or 0 until its read barrier has passed. */
+    long floor;
+
+    /** The snapshot of its whole result, or 0. */
+    long snapshot;
+
+    /** Why it can have no answer, if that is so. */
+    String failure = "";
+
+    private final OneShots all;
+
+    OneShot(OneShots all, Search search, Reply<Answers> reply, long nowNanos) {
+        super(all, 0);
+        this.all = all;
+        this.search = search;
+        this.reply = reply;
+        arrivedNanos = nowNanos;
+        advancedNanos = nowNanos;
+    }
+
+    void clear() {
+        changes.clear();
+        snapshot = 0;
+        all.hold(this, -heldBytes);
+    }
+
+    @Override
+    protected String name() {
+        return "";
+    }
+
+    @Override
+    protected boolean wantsOnce() {
+        return true;
+    }
+
+    @Override
+    protected void onCatchingUp(long at, byte[] change, int offset, int length, boolean more) {
+        if (PartialEntries.isReset(change, offset, length)) {
+            clear();
+        }
+        if (length > 0) {
+            changes.add(Arrays.copyOfRange(change, offset, offset + length));
+            all.onPiece(this, length);
+        }
+    }
+
+    @Override
+    protected void onLive(long at) {
+        snapshot = at;
+        all.onOutcome(this);
+    }
+
+    @Override
+    protected void onResting(String reason) {
+        failure = reason + " Try again, or ask for less.";
+        all.onOutcome(this);
+    }
+
+    @Override
+    protected void onInterrupted(long exactAt) {}
+
+    @Override
+    protected void onLeftBehind(long since) {}
+}

@@ -1,0 +1,186 @@
+package io.starling.cluster.queries.oneshots;
+
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.ReadBarrier;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.queries.plans.Audience;
+import io.starling.cluster.queries.plans.Pace;
+import io.starling.cluster.queries.plans.Plans;
+import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.region.QueryRoom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
+
+/**
+ * Answers one-shot queries. Each starts with the next cut, without waiting for its read barrier. Its answer then nearly
+ * always passes the barrier when that comes, and is asked for again if not.
+ */
+public final class OneShots implements Audience {
+    private static final int MOST_PENDING = 20_000;
+    private static final int HEAP_PARTS = 6;
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long BYTES_PER_SECOND = 128 << 20;
+
+    private final Env env;
+    private final Timeline timeline;
+    private final ReadBarrier barrier;
+    private final Plans plans;
+    private final QueryRoom room;
+    private final Pace pace;
+    private final DoubleConsumer seconds;
+    private final DoubleConsumer failures;
+    private final Set<OneShot> pending = new LinkedHashSet<>();
+    private final List<OneShot> unstarted = new ArrayList<>();
+    private final ArrayDeque<OneShot> awaitingBarrier = new ArrayDeque<>();
+    private final ArrayDeque<OneShot> decided = new ArrayDeque<>();
+
+    public OneShots(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, long heapBytes) {
+        this.env = env;
+        this.timeline = timeline;
+        this.barrier = barrier;
+        this.plans = plans;
+        room = new QueryRoom(heapBytes / HEAP_PARTS);
+        pace = new Pace(env.nanos());
+        seconds = env.meters().histogram("one_shot_seconds", "From a one-shot query's arrival to its answer.");
+        failures = env.meters().counter("one_shots_refused_total", "One-shot queries that got no answer.");
+    }
+
+    public boolean isEmpty() {
+        return pending.isEmpty();
+    }
+
+    public void add(Search search, Reply<Answers> reply, long arrivedNanos) {
+        OneShot shot = new OneShot(this, search, reply, arrivedNanos);
+        Optional<String> refusal = timeline.lease.refusal(env.nanos());
+        long bytes = plans.bytesFor(search);
+        pending.add(shot);
+        if (refusal.isPresent()) {
+            fail(shot, refusal.get());
+        } else if (pending.size() > MOST_PENDING) {
+            fail(shot, "The node has " + MOST_PENDING + " queries under way, which is its limit. Try again soon.");
+        } else if (!room.fits(bytes)) {
+            fail(shot, lackOfMemory());
+        } else {
+            hold(shot, bytes);
+            unstarted.add(shot);
+            awaitingBarrier.add(shot);
+        }
+    }
+
+    public void onCut() {
+        pending.forEach(plans::hurry);
+        while (!awaitingBarrier.isEmpty() && barrier.hasPassed(awaitingBarrier.getFirst().arrivedNanos)) {
+            OneShot shot = awaitingBarrier.removeFirst();
+            shot.floor = barrier.floor();
+            decided.add(shot);
+        }
+        reply();
+        for (OneShot shot : unstarted) {
+            if (pending.contains(shot)) {
+                shot.clear();
+                plans.open(shot, shot.search, 0, room);
+            }
+        }
+        unstarted.clear();
+    }
+
+    /** Replies to those whose outcome is known. */
+    public void reply() {
+        while (!decided.isEmpty()) {
+            OneShot shot = decided.remove();
+            if (!shot.failure.isEmpty()) {
+                fail(shot, shot.failure);
+            } else if (shot.snapshot != 0 && shot.snapshot < shot.floor) {
+                shot.snapshot = 0;
+                unstarted.add(shot);
+            } else if (shot.snapshot != 0 && shot.floor != 0 && finish(shot)) {
+                long now = env.nanos();
+                seconds.accept((now - shot.arrivedNanos) / 1e9);
+                boolean stale = timeline.isStale(shot.snapshot, now);
+                shot.reply.done(new AnswerParts(shot.changes, shot.search.isNearest(), shot.snapshot, stale));
+            }
+        }
+        while (room.isOverdrawn() && !pending.isEmpty()) {
+            fail(
+                    Collections.max(pending, Comparator.comparingLong(shot -> shot.heldBytes + shot.bytes())),
+                    lackOfMemory());
+        }
+    }
+
+    /** Gives up on those that have waited too long, and on those whose caller has gone. */
+    public void tick() {
+        long now = env.nanos();
+        Optional<String> refusal = timeline.lease.refusal(now);
+        for (OneShot shot : List.copyOf(pending)) {
+            if (shot.reply.isAbandoned()) {
+                finish(shot);
+            } else if (refusal.isPresent() || now - shot.advancedNanos > PATIENCE_NANOS) {
+                fail(shot, refusal.orElse("The query's regions did not answer in time. Try again."));
+            }
+        }
+        unstarted.removeIf(shot -> !pending.contains(shot));
+        awaitingBarrier.removeIf(shot -> !pending.contains(shot));
+    }
+
+    @Override
+    public boolean isReading() {
+        return true;
+    }
+
+    @Override
+    public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
+        throw new IllegalStateException("A one-shot query got a change after its answer");
+    }
+
+    @Override
+    public Pace pace() {
+        return pace;
+    }
+
+    @Override
+    public long firstBytesPerSecond() {
+        return BYTES_PER_SECOND;
+    }
+
+    void onPiece(OneShot shot, int bytes) {
+        shot.advancedNanos = env.nanos();
+        hold(shot, bytes);
+    }
+
+    void onOutcome(OneShot shot) {
+        decided.add(shot);
+    }
+
+    void hold(OneShot shot, long bytes) {
+        shot.heldBytes += bytes;
+        room.charge(bytes);
+    }
+
+    private String lackOfMemory() {
+        return "The queries under way would exceed " + room.limitMiB() + " MiB. Try again soon, or ask for less.";
+    }
+
+    /** Returns false if it had been finished before. */
+    private boolean finish(OneShot shot) {
+        plans.close(shot);
+        hold(shot, -shot.heldBytes);
+        return pending.remove(shot);
+    }
+
+    private void fail(OneShot shot, String reason) {
+        if (finish(shot)) {
+            failures.accept(1);
+            shot.reply.unavailable(reason);
+        }
+    }
+}

@@ -1,0 +1,285 @@
+package io.starling.cluster.queries.plans;
+
+import io.starling.api.ChangeReader;
+import io.starling.api.v1.Change;
+import io.starling.model.Invariant;
+import java.util.Arrays;
+
+/**
+ * The nearest members of all the parts of one query, in rank order, and which of them its readers hold. It keeps only
+ * a few times k, however many parts there are.
+ *
+ * <p>Members stay encoded, in slots of one array: the id field, then the other fields. All else that a change needs is
+ * in one short row for each member, since each array and each line is a cache miss.
+ */
+final class NearestMerge {
+    private static final int USUAL_SLOTS = 12;
+
+    /** A row's columns: the distance's bits, which order as it does; the part and the key; and how it is stored. */
+    private static final int METERS = 0;
+
+    private static final int NAME = 1;
+    private static final int STORED = 2;
+    private static final int COLUMNS = 3;
+
+    /** {@link #STORED} holds the slot, the encoded length, that of the id's field, and these flags. */
+    private static final int SLOT_SHIFT = 32;
+
+    private static final long SLOT_MASK = -1L << SLOT_SHIFT;
+    private static final int BYTES_SHIFT = 10;
+    private static final int ID_SHIFT = 2;
+    private static final long ID_MASK = 0xFFL << ID_SHIFT;
+    private static final long SENT = 1;
+    private static final long CHANGED = 2;
+
+    /** The members' rows by rank. The rows after them hold the free slots. */
+    private long[] rows = new long[0];
+
+    private byte[] encoded = new byte[0];
+    /** Keys that the readers hold and that have left their part, perhaps for another. */
+    private int[] departed = new int[USUAL_SLOTS];
+
+    private int departures;
+    private int slotBytes;
+    private int size;
+
+    /** Members at this distance or beyond may be missing. */
+    private double horizonMeters = Double.POSITIVE_INFINITY;
+
+    int size() {
+        return size;
+    }
+
+    double horizonMeters() {
+        return horizonMeters;
+    }
+
+    long bytes() {
+        return encoded.length + (long) Long.BYTES * rows.length;
+    }
+
+    /** The distance of the member with this rank, from 0. */
+    double meters(int rank) {
+        return Double.longBitsToDouble(rows[rank * COLUMNS + METERS]);
+    }
+
+    void clear() {
+        size = 0;
+        departures = 0;
+        horizonMeters = Double.POSITIVE_INFINITY;
+    }
+
+    void removePart(int part) {
+        for (int rank = size - 1; rank >= 0; rank--) {
+            if (rows[rank * COLUMNS + NAME] >>> Integer.SIZE == part) {
+                leave(rank);
+            }
+        }
+    }
+
+    /**
+     * Applies the change at which the reader was opened. Parts need not stand at one snapshot meanwhile.
+     *
+     * @param most how many members are worth keeping
+     */
+    void apply(int part, ChangeReader change, int most) {
+        while (change.next()) {
+            switch (change.step()) {
+                case RESET -> removePart(part);
+                case ENTERED -> {
+                    if (change.meters() < horizonMeters) {
+                        enter(nameOf(part, change), change);
+                        keepNearest(most);
+                    }
+                }
+                case LEFT, MOVED -> update(rankOf(nameOf(part, change)), change);
+            }
+        }
+    }
+
+    /** Writes the first k for a reader who holds none. */
+    void writeWhole(int k, ProtoBuffer change) {
+        change.varintField(Change.RESET_FIELD_NUMBER, 1);
+        for (int rank = 0; rank < Math.min(k, size); rank++) {
+            write(Change.ENTERED_FIELD_NUMBER, rank * COLUMNS, 0, change);
+        }
+    }
+
+    /** Writes what turns the readers' members into the first k. The parts stand at one snapshot. */
+    void diff(int k, ProtoBuffer change) {
+        for (int rank = 0; rank < size; rank++) {
+            int row = rank * COLUMNS;
+            long stored = rows[row + STORED];
+            if (rank >= k) {
+                unsend(row);
+            } else if ((stored & (SENT | CHANGED)) != SENT) {
+                boolean held = (stored & SENT) != 0 || undepart((int) rows[row + NAME]);
+                write(
+                        held ? Change.MOVED_FIELD_NUMBER : Change.ENTERED_FIELD_NUMBER,
+                        row,
+                        held ? idBytes(row) : 0,
+                        change);
+                rows[row + STORED] = (stored & ~CHANGED) | SENT;
+            }
+        }
+        for (int i = 0; i < departures; i++) {
+            change.varintField(Change.LEFT_FIELD_NUMBER, departed[i]);
+        }
+        departures = 0;
+    }
+
+    private void write(int field, int row, int skippedBytes, ProtoBuffer change) {
+        int length = ((int) rows[row + STORED] >>> BYTES_SHIFT) - skippedBytes;
+        change.beginField(field, length);
+        change.append(encoded, offset(row) + skippedBytes, length);
+    }
+
+    private void update(int rank, ChangeReader change) {
+        boolean left = change.step() == ChangeReader.Step.LEFT;
+        if (rank < size && left) {
+            leave(rank);
+        } else if (rank < size) {
+            store(rank, change);
+        } else if (horizonMeters == Double.POSITIVE_INFINITY) {
+            Invariant.check(false, "A region changed object %d, which is no member of its result", change.key());
+        } else if (!left) {
+            horizonMeters = Math.min(horizonMeters, change.meters()); // Its id was not kept.
+        }
+    }
+
+    /** Members at one distance stay or go together, or a result that ends among them could never be certified. */
+    private void keepNearest(int most) {
+        int kept = most;
+        while (kept < size && meters(kept) == meters(kept - 1)) {
+            kept++;
+        }
+        while (size > kept) {
+            horizonMeters = Math.min(horizonMeters, meters(size - 1));
+            leave(size - 1);
+        }
+    }
+
+    private void enter(long name, ChangeReader member) {
+        int slots = rows.length / COLUMNS;
+        reserve(size == slots ? Math.max(USUAL_SLOTS, 2 * size) : slots, member.end() - member.start());
+        int row = size++ * COLUMNS;
+        rows[row + NAME] = name;
+        rows[row + STORED] = (rows[row + STORED] & SLOT_MASK) | (long) (member.idEnd() - member.idStart()) << ID_SHIFT;
+        System.arraycopy(member.bytes(), member.idStart(), encoded, offset(row), idBytes(row));
+        store(size - 1, member);
+    }
+
+    private void leave(int rank) {
+        unsend(rank * COLUMNS);
+        moveRow(rank, --size);
+    }
+
+    /** Stores all but the id, and moves the member to its new rank. */
+    private void store(int rank, ChangeReader member) {
+        int row = rank * COLUMNS;
+        int id = idBytes(row);
+        int head = member.idStart() - member.start();
+        int tail = member.end() - member.idEnd();
+        reserve(rows.length / COLUMNS, id + head + tail);
+        System.arraycopy(member.bytes(), member.start(), encoded, offset(row) + id, head);
+        System.arraycopy(member.bytes(), member.idEnd(), encoded, offset(row) + id + head, tail);
+        long kept = rows[row + STORED] & (SLOT_MASK | ID_MASK | SENT);
+        rows[row + STORED] = kept | (long) (id + head + tail) << BYTES_SHIFT | CHANGED;
+        rows[row + METERS] = Double.doubleToRawLongBits(Math.abs(member.meters()));
+        int to = rank;
+        while (to > 0 && precedes(row, (to - 1) * COLUMNS)) {
+            to--;
+        }
+        while (to >= rank && to < size - 1 && precedes((to + 1) * COLUMNS, row)) {
+            to++;
+        }
+        moveRow(rank, to);
+    }
+
+    private void moveRow(int from, int to) {
+        long meters = rows[from * COLUMNS + METERS];
+        long name = rows[from * COLUMNS + NAME];
+        long stored = rows[from * COLUMNS + STORED];
+        if (to < from) {
+            System.arraycopy(rows, to * COLUMNS, rows, (to + 1) * COLUMNS, (from - to) * COLUMNS);
+        } else {
+            System.arraycopy(rows, (from + 1) * COLUMNS, rows, from * COLUMNS, (to - from) * COLUMNS);
+        }
+        rows[to * COLUMNS + METERS] = meters;
+        rows[to * COLUMNS + NAME] = name;
+        rows[to * COLUMNS + STORED] = stored;
+    }
+
+    private void unsend(int row) {
+        if ((rows[row + STORED] & SENT) != 0) {
+            rows[row + STORED] &= ~SENT;
+            if (departures == departed.length) {
+                departed = Arrays.copyOf(departed, 2 * departures);
+            }
+            departed[departures++] = (int) rows[row + NAME];
+        }
+    }
+
+    /** Returns whether the key had departed. */
+    private boolean undepart(int key) {
+        for (int i = 0; i < departures; i++) {
+            if (departed[i] == key) {
+                departed[i] = departed[--departures];
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean precedes(int row, int other) {
+        if (rows[row + METERS] != rows[other + METERS]) {
+            return rows[row + METERS] < rows[other + METERS];
+        }
+        int id = offset(row) + ChangeReader.ID_HEADER_BYTES;
+        int otherId = offset(other) + ChangeReader.ID_HEADER_BYTES;
+        return Arrays.compareUnsigned(
+                        encoded, id, offset(row) + idBytes(row), encoded, otherId, offset(other) + idBytes(other))
+                < 0;
+    }
+
+    private static long nameOf(int part, ChangeReader member) {
+        return (long) part << Integer.SIZE | Integer.toUnsignedLong(member.key());
+    }
+
+    /** Returns the size if there is no such member. */
+    private int rankOf(long name) {
+        int rank = 0;
+        while (rank < size && rows[rank * COLUMNS + NAME] != name) {
+            rank++;
+        }
+        return rank;
+    }
+
+    private int offset(int row) {
+        return (int) (rows[row + STORED] >>> SLOT_SHIFT) * slotBytes;
+    }
+
+    private int idBytes(int row) {
+        return (int) (rows[row + STORED] & ID_MASK) >>> ID_SHIFT;
+    }
+
+    private void reserve(int slots, int memberBytes) {
+        int before = rows.length / COLUMNS;
+        if (slots == before && memberBytes <= slotBytes) {
+            return;
+        }
+        int wider = memberBytes <= slotBytes ? slotBytes : memberBytes + 16;
+        byte[] moved = new byte[slots * wider];
+        for (int slot = 0; slot < before; slot++) {
+            System.arraycopy(encoded, slot * slotBytes, moved, slot * wider, slotBytes);
+        }
+        encoded = moved;
+        slotBytes = wider;
+        if (slots > before) {
+            rows = Arrays.copyOf(rows, slots * COLUMNS);
+            for (int slot = before; slot < slots; slot++) {
+                rows[slot * COLUMNS + STORED] = (long) slot << SLOT_SHIFT;
+            }
+        }
+    }
+}

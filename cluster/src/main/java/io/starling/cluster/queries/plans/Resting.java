@@ -1,0 +1,166 @@
+package io.starling.cluster.queries.plans;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.queries.hosts.Hosts;
+import io.starling.cluster.queries.hosts.Route;
+import io.starling.cluster.queries.hosts.Twins;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Sets aside the plans that cannot be afforded, so that they cost nothing and go stale alone, and brings each back when
+ * the thread that it troubled has time for it.
+ */
+final class Resting {
+    private static final long LEAST_RELAPSE_NANOS = MILLISECONDS.toNanos(250);
+    private static final long MOST_REST_NANOS = MILLISECONDS.toNanos(8000);
+
+    /** Trouble this soon after a return doubles the rest. */
+    private static final long RELAPSE_NANOS = MILLISECONDS.toNanos(3000);
+
+    /** Even the dearest query gets its tries. */
+    private static final double MOST_AWAITED_LOAD = 0.3;
+
+    private static final int REVIEWS_PER_TURN = 3000;
+    private static final long KEEPING_UP_NANOS = MILLISECONDS.toNanos(300);
+
+    enum Cause {
+        HOST_TIME("%s is short of time, and this is among its dearest queries."),
+        HOST_MEMORY("%s has no memory for more queries."),
+        HOST_LATE("%s is too far behind."),
+        GATEWAY_TIME("The gateway is short of time, and this is among its dearest queries.");
+
+        private final String words;
+
+        Cause(String words) {
+            this.words = words;
+        }
+    }
+
+    /** Why a plan last had to give way. */
+    static final class Trouble {
+        private final Cause cause;
+        private final Route route;
+        private final double load;
+        private final long restNanos;
+
+        /** When its rest may end, and then when it did. */
+        private long endNanos;
+
+        private Trouble(Cause cause, Route route, double load, long restNanos, long nowNanos) {
+            this.cause = cause;
+            this.route = route;
+            this.load = Math.min(load, MOST_AWAITED_LOAD);
+            this.restNanos = restNanos;
+            endNanos = nowNanos + restNanos;
+        }
+
+        /** The share of a host's thread that it waits for. */
+        double load() {
+            return cause == Cause.HOST_TIME ? load : 0;
+        }
+
+        String describe() {
+            return cause.words.replace("%s", "Region " + route.link);
+        }
+    }
+
+    private final Hosts hosts;
+    private final Placer placer;
+    private final Publisher publisher;
+    private final Set<Plan> plans = new LinkedHashSet<>();
+
+    Resting(Hosts hosts, Placer placer, Publisher publisher) {
+        this.hosts = hosts;
+        this.placer = placer;
+        this.publisher = publisher;
+    }
+
+    int size() {
+        return plans.size();
+    }
+
+    /** Takes a part out of its region. The first time, a twin with time to spare may have it at once. */
+    void giveWay(Part part, Cause cause, double load, long nowNanos) {
+        Plan plan = part.plan;
+        if (!publisher.interrupt(plan)) {
+            return;
+        }
+        placer.end(part);
+        Trouble last = plan.trouble;
+        long restNanos = last != null && nowNanos - last.endNanos < RELAPSE_NANOS
+                ? Math.min(MOST_REST_NANOS, Math.max(LEAST_RELAPSE_NANOS, 2 * last.restNanos))
+                : 0;
+        Trouble trouble = new Trouble(cause, part.route, load, restNanos, nowNanos);
+        plan.trouble = trouble;
+        Twins twins = hosts.map().twinsOf(part.route.box);
+        if (twins != null && restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
+            Route twin = twins.find(other -> !other.equals(part.route) && other.link.takeTime(trouble.load, nowNanos));
+            if (twin != null) {
+                plan.wanted = new ArrayList<>(plan.wanted);
+                plan.wanted.add(0, twin);
+                return;
+            }
+        }
+        rest(plan, trouble);
+    }
+
+    /** @param spare the share of the gateway's thread that plans may have back */
+    void review(double spare, long nowNanos) {
+        double left = spare;
+        for (int turns = Math.min(plans.size(), REVIEWS_PER_TURN); turns > 0; turns--) {
+            Iterator<Plan> first = plans.iterator();
+            Plan plan = first.next();
+            first.remove();
+            Trouble trouble = plan.trouble;
+            if (plan.state != Plan.State.RESTING || trouble == null) {
+                continue;
+            }
+            boolean own = trouble.cause == Cause.GATEWAY_TIME;
+            boolean due = nowNanos - trouble.endNanos >= 0 && (!own || (trouble.load < spare && left > 0.75 * spare));
+            if (due && findRoutes(plan, trouble, nowNanos)) {
+                left -= own ? trouble.load : 0;
+                trouble.endNanos = nowNanos;
+                placer.enqueue(plan);
+            } else {
+                plans.add(plan);
+            }
+        }
+    }
+
+    private void rest(Plan plan, Trouble trouble) {
+        placer.clear(plan, Plan.State.RESTING);
+        String reason = trouble.describe();
+        plan.readers.forEach(reader -> reader.onResting(reason));
+        if (plan.once) {
+            plan.remove(plan.readers.get(0));
+            placer.end(plan);
+        } else {
+            plans.add(plan);
+        }
+    }
+
+    /** Returns whether each of its boxes has a host that keeps up, and one with time where it was too dear. */
+    private boolean findRoutes(Plan plan, Trouble trouble, long nowNanos) {
+        List<Twins> boxes = hosts.map().tile(plan.search.footprint, plan.nextReachMeters());
+        List<Route> routes = new ArrayList<>();
+        for (Twins twins : boxes) {
+            Route route = twins.choose(plan.salt);
+            route.link.ask();
+            if (trouble.cause == Cause.HOST_TIME
+                    && twins.box().overlaps(trouble.route.box)
+                    && !route.link.takeTime(trouble.load, nowNanos)) {
+                route = twins.find(twin -> twin.link.takeTime(trouble.load, nowNanos));
+            }
+            if (route != null && route.link.isAnswering(nowNanos) && route.link.lagNanos(nowNanos) < KEEPING_UP_NANOS) {
+                routes.add(route);
+            }
+        }
+        plan.wanted = routes;
+        return routes.size() == boxes.size();
+    }
+}

@@ -1,0 +1,118 @@
+package io.starling.cluster.queries.streams;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.v1.Progress;
+import io.starling.cluster.env.Snapshots;
+import io.starling.cluster.queries.hosts.Timeline;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.BitSet;
+
+/**
+ * For a stream that has asked to wait for nothing. Each snapshot that one of its hosts has newly reached gets a progress,
+ * which leaves out the queries of the hosts that have not.
+ */
+final class Eager implements Progression {
+    private final Timeline timeline;
+    private final Coverage coverage;
+    private final Outlet outlet;
+    private BitSet toldStale = new BitSet(0);
+    private boolean toldAllStale;
+    private long snapshot;
+
+    Eager(Timeline timeline, Coverage coverage, Outlet outlet) {
+        this.timeline = timeline;
+        this.coverage = coverage;
+        this.outlet = outlet;
+    }
+
+    @Override
+    public void add(int number, long at, byte[] change, int offset, int length, boolean more, boolean first) {
+        outlet.results.add(at, number, change, offset, length, more);
+    }
+
+    @Override
+    public void forget(int number) {
+        toldStale.clear(number);
+    }
+
+    @Override
+    public boolean send(boolean overdue, int queries, long nowNanos) {
+        long lead = coverage.lead(timeline.newest());
+        boolean allStale = timeline.isStale(lead, nowNanos);
+        BitSet stale = allStale ? toldStale : findStale(nowNanos);
+        BitSet newlyStale = (BitSet) stale.clone();
+        newlyStale.andNot(toldStale);
+        toldStale = stale;
+        LongSortedSet reached = newlyReached();
+        if (overdue || allStale != toldAllStale || !newlyStale.isEmpty() || outlet.hasNews() || lead > snapshot) {
+            reached.add(lead);
+        }
+        toldAllStale = allStale;
+        boolean sent = false;
+        for (long each : reached) {
+            // A progress that is stale itself would say so of all queries.
+            if (!allStale && timeline.isStale(each, nowNanos)) {
+                outlet.sendThrough(each, null, nowNanos);
+            } else {
+                sendProgress(each, newlyStale, nowNanos);
+                newlyStale.clear();
+                sent = true;
+            }
+        }
+        return sent;
+    }
+
+    @Override
+    public int staleQueries() {
+        return toldStale.cardinality();
+    }
+
+    @Override
+    public long snapshot() {
+        return snapshot;
+    }
+
+    private void sendProgress(long at, BitSet newlyStale, long nowNanos) {
+        BitSet behind = coverage.notAt(at);
+        behind.or(toldStale);
+        Progress.Builder progress =
+                Progress.newBuilder().setBehind(UnsafeByteOperations.unsafeWrap(behind.toByteArray()));
+        newlyStale.stream().forEach(progress::addExcept);
+        outlet.sendThrough(at, progress, nowNanos);
+        coverage.onTold(at, behind);
+        snapshot = Math.max(snapshot, at);
+    }
+
+    /** Each host's newest snapshot, the anchors on its way there, and the snapshots of the results. */
+    private LongSortedSet newlyReached() {
+        LongSortedSet reached = new LongAVLTreeSet();
+        outlet.results.forEachSnapshot(reached::add);
+        for (Coverage.Tie tie : coverage.ties()) {
+            long newest = tie.newest();
+            for (long each = newest; each > tie.told && each >= tie.from; each = tie.link.reported.before(each)) {
+                if (each == newest || Snapshots.isAnchor(each)) {
+                    reached.add(each);
+                }
+            }
+            tie.told = newest;
+        }
+        return reached;
+    }
+
+    private BitSet findStale(long nowNanos) {
+        BitSet stale = new BitSet(0);
+        long freshFrom = timeline.freshFrom(nowNanos);
+        for (Coverage.Tie tie : coverage.ties()) {
+            if (tie.newest() < freshFrom) {
+                stale.or(tie.numbers);
+            }
+        }
+        for (Coverage.Gap gap : coverage.gaps()) {
+            if (gap.isOpen() && gap.after < freshFrom) {
+                stale.set(gap.number);
+            }
+        }
+        return stale;
+    }
+}

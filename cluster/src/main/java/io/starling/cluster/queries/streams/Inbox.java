@@ -1,0 +1,73 @@
+package io.starling.cluster.queries.streams;
+
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.port.QueryPort;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A stream as its subscriber's thread sees it. It checks the operations there, and bounds the memory of those that wait. */
+final class Inbox implements QueryPort.Stream {
+    /** A stream with no more than this waiting is not ended because other callers have filled the memory. */
+    private static final long MODEST_BYTES = 256 << 10;
+
+    /** Nor is one with this little because other streams have filled that for operations. */
+    private static final long FEW_BYTES = 4 << 10;
+
+    private final Env env;
+    private final Streams streams;
+    private final QueryPort.Subscriber subscriber;
+    private final AtomicLong ownBytes = new AtomicLong();
+    private final AtomicBoolean begun = new AtomicBoolean();
+    private @Nullable WatchStream stream;
+
+    Inbox(Env env, Streams streams, QueryPort.Subscriber subscriber) {
+        this.env = env;
+        this.streams = streams;
+        this.subscriber = subscriber;
+        long nowNanos = env.nanos();
+        streams.mailbox.post(() -> stream = streams.open(subscriber, this, nowNanos));
+    }
+
+    @Override
+    public void submit(WatchRequest request) {
+        long nowNanos = env.nanos();
+        if (!begun.getAndSet(true) && request.getEager()) {
+            streams.mailbox.post(() -> stream().becomeEager());
+        }
+        List<Operation> checked = request.getOpsList().stream()
+                .map(op -> Operation.of(op, nowNanos))
+                .toList();
+        long bytes = checked.stream().mapToLong(Operation::heapBytes).sum();
+        if (!hold(bytes)) {
+            hold(-bytes);
+            streams.mailbox.post(() -> streams.end(
+                    stream(),
+                    "The node has no room for more waiting watches. Send them more slowly, or give it more heap."));
+        } else if (checked.stream().allMatch(op -> op.kind() == WatchOp.OpCase.PING)) {
+            streams.mailbox.postQuietly(() -> streams.accept(stream(), checked));
+        } else {
+            streams.mailbox.post(() -> streams.accept(stream(), checked));
+        }
+    }
+
+    @Override
+    public void close() {
+        streams.mailbox.post(() -> streams.close(stream()));
+    }
+
+    /** Counts the bytes, or gives them back if negative. Returns whether they fit. */
+    boolean hold(long bytes) {
+        boolean nodeHasRoom = streams.holdOperations(bytes);
+        long own = ownBytes.addAndGet(bytes);
+        return (subscriber.hold(bytes) || own <= MODEST_BYTES) && (nodeHasRoom || own <= FEW_BYTES);
+    }
+
+    private WatchStream stream() {
+        return Objects.requireNonNull(stream);
+    }
+}

@@ -1,0 +1,47 @@
+package io.starling.cluster.queries.streams;
+
+import io.starling.cluster.env.Env;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Carries callers' requests to the gateway's thread, in order. A query can do nothing before the next cut, so while the
+ * gateway has asked for one it is not woken: that would cost more than most queries do. The callers bound what they bring.
+ */
+public final class Mailbox {
+    private final Env env;
+    private final Queue<Runnable> requests = new ConcurrentLinkedQueue<>();
+    private volatile boolean dueSoon;
+
+    public Mailbox(Env env) {
+        this.env = env;
+    }
+
+    /** May be called from any thread. */
+    public void post(Runnable request) {
+        postQuietly(request);
+        if (!dueSoon) {
+            env.execute(() -> {});
+        }
+    }
+
+    /** For a request that can wait until the gateway wakes for another reason. */
+    void postQuietly(Runnable request) {
+        requests.add(request);
+    }
+
+    public void empty() {
+        for (Runnable request = requests.poll(); request != null; request = requests.poll()) {
+            request.run();
+        }
+    }
+
+    /** Says whether the gateway has asked for a cut, and so is sure to look again soon. */
+    public void setDueSoon(boolean soon) {
+        boolean unheard = dueSoon && !soon;
+        dueSoon = soon;
+        if (unheard && !requests.isEmpty()) {
+            env.execute(() -> {});
+        }
+    }
+}

@@ -1,0 +1,264 @@
+package io.starling.cluster.queries.streams;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.api.v1.GatewayStatus;
+import io.starling.api.v1.WatchOp;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.ReadBarrier;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.queries.plans.Plans;
+import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.region.QueryRoom;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A gateway's streams, which take turns to have their operations applied and each get progress in time. */
+public final class Streams {
+    private static final Logger LOG = LoggerFactory.getLogger(Streams.class);
+
+    /** Above the pace of an idle cluster's cuts, so that the same snapshot is seldom sent twice. */
+    private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(60);
+
+    /** Progress without results goes out at once to a few streams, and at most 20,000 times a second in all. */
+    private static final long PROGRESS_NANOS_PER_STREAM = 50_000;
+
+    private static final long MOST_BARRIER_NANOS = MILLISECONDS.toNanos(2000);
+
+    // Work is counted in watches of an ordinary size. A stream's share for each cut grows with its queries.
+    private static final int WORK_PER_TURN = 2000;
+    private static final int LEAST_WORK_PER_CUT = 4000;
+    private static final int QUERIES_PER_EXTRA_WORK = 4;
+
+    private static final int HEAP_PARTS_FOR_QUERIES = 4;
+    private static final int HEAP_PARTS_FOR_OPERATIONS = 8;
+
+    final Mailbox mailbox;
+
+    private final Env env;
+    private final Timeline timeline;
+    private final ReadBarrier barrier;
+    private final Watches watches;
+    private final HeldResults.Spares spares = new HeldResults.Spares();
+    private final Set<WatchStream> open = new LinkedHashSet<>();
+
+    /** The streams with operations or queries that wait, and those of them that can go on before the next cut. */
+    private final Set<WatchStream> waiting = new LinkedHashSet<>();
+
+    private final ArrayDeque<WatchStream> ready = new ArrayDeque<>();
+    private final ArrayDeque<WatchStream> closing = new ArrayDeque<>();
+    private final AtomicLong operationBytes = new AtomicLong();
+    private final long mostOperationBytes;
+    private final DoubleConsumer freshnessSeconds;
+
+    public Streams(Env env, Mailbox mailbox, Timeline timeline, ReadBarrier barrier, Plans plans, long heapBytes) {
+        this.env = env;
+        this.mailbox = mailbox;
+        this.timeline = timeline;
+        this.barrier = barrier;
+        watches = new Watches(plans, new QueryRoom(heapBytes / HEAP_PARTS_FOR_QUERIES));
+        mostOperationBytes = heapBytes / HEAP_PARTS_FOR_OPERATIONS;
+        freshnessSeconds = env.meters()
+                .histogram(
+                        "freshness_seconds",
+                        "At each progress, how long ago the oldest write that it may lack arrived.");
+    }
+
+    /** May be called from any thread. */
+    public QueryPort.Stream connect(QueryPort.Subscriber subscriber) {
+        return new Inbox(env, this, subscriber);
+    }
+
+    public boolean isEmpty() {
+        return open.isEmpty();
+    }
+
+    public boolean awaitsCut() {
+        return !waiting.isEmpty();
+    }
+
+    public void onCut() {
+        ready.clear();
+        waiting.removeIf(stream ->
+                stream.operations.isEmpty() && stream.leftBehind.isEmpty() && barrier.hasPassed(stream.openedNanos));
+        for (WatchStream stream : waiting) {
+            stream.allowance = LEAST_WORK_PER_CUT + stream.queries() / QUERIES_PER_EXTRA_WORK;
+            ready.add(stream);
+        }
+    }
+
+    /** Applies some operations and releases some queries of closed streams. Returns whether more can be done now. */
+    public boolean turn() {
+        int left = WORK_PER_TURN;
+        for (; left > 0 && !closing.isEmpty(); left--) {
+            StandingQuery query = closing.getFirst().takeAny();
+            if (query == null) {
+                closing.removeFirst();
+            } else {
+                watches.release(query);
+            }
+        }
+        for (left = WORK_PER_TURN; left > 0 && !ready.isEmpty(); ) {
+            int share = Math.max(1, left / ready.size());
+            WatchStream stream = ready.removeFirst();
+            int done = work(stream, Math.min(share, stream.allowance));
+            stream.allowance -= done;
+            left -= done;
+            if (done > 0 && stream.allowance > 0) {
+                ready.add(stream);
+            }
+        }
+        if (watches.room.isOverdrawn() && closing.isEmpty() && !open.isEmpty()) {
+            end(Collections.max(open, Comparator.comparingLong(WatchStream::bytes)), watches.lackOfMemory());
+        }
+        return !ready.isEmpty() || !closing.isEmpty();
+    }
+
+    /** Sends frames to each stream that has news or has waited long enough. */
+    public void send() {
+        long now = env.nanos();
+        long paceNanos = Math.min(HEARTBEAT_NANOS, open.size() * PROGRESS_NANOS_PER_STREAM);
+        for (WatchStream stream : open) {
+            long waitedNanos = now - stream.progressNanos;
+            if ((waitedNanos >= paceNanos || stream.outlet.hasNews()) && barrier.hasPassed(stream.openedNanos)) {
+                boolean wasSlow = stream.outlet.isSlow();
+                stream.outlet.checkBacklog(stream.queries(), now);
+                if (stream.outlet.isSlow() && !wasSlow) {
+                    LOG.info("A subscriber with {} queries reads too slowly, and must catch up", stream.queries());
+                } else if (!stream.outlet.isSlow()) {
+                    send(stream, waitedNanos >= HEARTBEAT_NANOS, now);
+                }
+            }
+        }
+    }
+
+    /** Ends the streams that have no future here. */
+    public void endHopeless() {
+        Optional<String> standby = timeline.lease.standby();
+        long now = env.nanos();
+        for (WatchStream stream : List.copyOf(open)) {
+            if (standby.isPresent()) {
+                end(stream, standby.get());
+            } else if (stream.outlet.hasStoppedReading(now)) {
+                end(stream, "The subscriber has stopped reading. Connect again.");
+            } else if (!barrier.hasPassed(stream.openedNanos) && now - stream.openedNanos > MOST_BARRIER_NANOS) {
+                end(stream, "The node has not reached a majority of its cluster. Try another node.");
+            }
+        }
+    }
+
+    /** The newest snapshot of the stream with the most queries, which stands for them all, or the newest cut's. */
+    public long describe(GatewayStatus.Builder status) {
+        int late = 0;
+        int slow = 0;
+        WatchStream largest = null;
+        for (WatchStream stream : open) {
+            if (stream.outlet.isSlow()) {
+                slow++;
+            } else if (stream.progression.snapshot() != 0) {
+                late += stream.progression.staleQueries();
+                largest = largest == null || stream.queries() > largest.queries() ? stream : largest;
+            }
+        }
+        status.setStreams(open.size())
+                .setQueries(watches.queries())
+                .setLateQueries(late)
+                .setSlowStreams(slow);
+        return largest == null ? timeline.newest() : largest.progression.snapshot();
+    }
+
+    boolean holdOperations(long bytes) {
+        return operationBytes.addAndGet(bytes) <= mostOperationBytes;
+    }
+
+    WatchStream open(QueryPort.Subscriber subscriber, Inbox inbox, long nowNanos) {
+        WatchStream stream = new WatchStream(new Outlet(subscriber, timeline, spares), inbox, timeline, nowNanos);
+        open.add(stream);
+        waiting.add(stream);
+        return stream;
+    }
+
+    /** A ping counts at once. The others wait for their read barrier. */
+    void accept(WatchStream stream, List<Operation> operations) {
+        for (Operation op : operations) {
+            if (op.kind() == WatchOp.OpCase.PING) {
+                stream.outlet.pings.add(op.number(), op.arrivedNanos());
+            }
+            if (stream.closed || op.kind() == WatchOp.OpCase.PING) {
+                stream.inbox.hold(-op.heapBytes());
+            } else {
+                stream.operations.add(op);
+                waiting.add(stream);
+            }
+        }
+    }
+
+    void close(WatchStream stream) {
+        if (!stream.closed) {
+            stream.closed = true;
+            stream.inbox.hold(
+                    -stream.operations.stream().mapToLong(Operation::heapBytes).sum());
+            stream.operations.clear();
+            open.remove(stream);
+            waiting.remove(stream);
+            closing.add(stream);
+        }
+    }
+
+    void end(WatchStream stream, String reason) {
+        if (!stream.closed) {
+            LOG.warn("Ended a stream of {} queries: {}", stream.queries(), reason);
+            close(stream);
+            stream.outlet.subscriber.ended(reason);
+        }
+    }
+
+    private void send(WatchStream stream, boolean overdue, long nowNanos) {
+        if (!stream.leftBehind.isEmpty()) {
+            waiting.add(stream);
+        }
+        if (stream.progression.send(overdue, stream.queries(), nowNanos)) {
+            stream.progressNanos = nowNanos;
+            freshnessSeconds.accept(timeline.ageNanos(stream.progression.snapshot(), nowNanos) / 1e9);
+        }
+    }
+
+    /** Returns how much it did, which is about the share or less. */
+    private int work(WatchStream stream, int share) {
+        if (stream.closed || !stream.outlet.hasRoomForWatches()) {
+            return 0;
+        }
+        int done = 0;
+        while (done < share && !stream.leftBehind.isEmpty()) {
+            StandingQuery query = stream.numbered(stream.leftBehind.removeFirstInt());
+            watches.resume(query);
+            done += query.search.weight();
+        }
+        long bytes = 0;
+        while (done < share
+                && !stream.operations.isEmpty()
+                && barrier.hasPassed(stream.operations.getFirst().arrivedNanos())) {
+            Operation op = stream.operations.removeFirst();
+            if (op.kind() == WatchOp.OpCase.WATCH) {
+                watches.watch(stream, op);
+            } else if (op.kind() == WatchOp.OpCase.UNWATCH) {
+                watches.unwatch(stream, op.name());
+            }
+            Search search = op.search();
+            done += search == null ? 1 : search.weight();
+            bytes += op.heapBytes();
+        }
+        stream.inbox.hold(-bytes);
+        return done;
+    }
+}

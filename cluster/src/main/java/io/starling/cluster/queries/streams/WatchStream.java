@@ -1,0 +1,148 @@
+package io.starling.cluster.queries.streams;
+
+import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.queries.plans.Audience;
+import io.starling.cluster.queries.plans.Pace;
+import io.starling.cluster.queries.plans.Search;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One subscriber's standing queries. */
+final class WatchStream implements Audience {
+    /** Areas' first results take this many bytes a second at most, and more on a stream with many queries. */
+    private static final long FIRST_BYTES_PER_SECOND = 64 << 20;
+
+    private static final long FIRST_BYTES_PER_SECOND_AND_QUERY = 10 << 10;
+
+    final Outlet outlet;
+    final Inbox inbox;
+    final Coverage coverage = new Coverage();
+    final long openedNanos;
+
+    /** Operations that wait for their read barrier, or for their turn. */
+    final ArrayDeque<Operation> operations = new ArrayDeque<>(1);
+
+    /** The numbers of queries that lost their plan while the subscriber was slow. */
+    final IntLinkedOpenHashSet leftBehind = new IntLinkedOpenHashSet(0);
+
+    Progression progression;
+    long progressNanos;
+    boolean closed;
+
+    /** How much more work its operations may bring before the next cut. */
+    int allowance;
+
+    private final Timeline timeline;
+    private final Pace pace;
+    private final Map<String, StandingQuery> byName = new HashMap<>();
+    private final List<@Nullable StandingQuery> byNumber = new ArrayList<>();
+    private final IntArrayList freeNumbers = new IntArrayList(0);
+
+    WatchStream(Outlet outlet, Inbox inbox, Timeline timeline, long nowNanos) {
+        this.outlet = outlet;
+        this.inbox = inbox;
+        this.timeline = timeline;
+        openedNanos = nowNanos;
+        progressNanos = nowNanos;
+        pace = new Pace(nowNanos);
+        progression = new InOrder(timeline, coverage, outlet);
+    }
+
+    /** It has had no query yet. */
+    void becomeEager() {
+        progression = new Eager(timeline, coverage, outlet);
+    }
+
+    int queries() {
+        return byName.size();
+    }
+
+    long bytes() {
+        return byName.values().stream().mapToLong(StandingQuery::bytes).sum();
+    }
+
+    @Nullable
+    StandingQuery find(String name) {
+        return byName.get(name);
+    }
+
+    StandingQuery numbered(int number) {
+        return Objects.requireNonNull(byNumber.get(number));
+    }
+
+    StandingQuery add(String name, Search search) {
+        if (freeNumbers.isEmpty()) {
+            freeNumbers.add(byNumber.size());
+            byNumber.add(null);
+        }
+        StandingQuery query = new StandingQuery(this, freeNumbers.popInt(), name, search);
+        byNumber.set(query.number, query);
+        byName.put(name, query);
+        return query;
+    }
+
+    /** Nothing more is said of what the query was. It is not live. */
+    void forget(StandingQuery query) {
+        query.forgetResult();
+        coverage.removeGap(query.number);
+        progression.forget(query.number);
+        outlet.results.discard(query.number);
+        leftBehind.remove(query.number);
+    }
+
+    void remove(StandingQuery query) {
+        forget(query);
+        byName.remove(query.name);
+        byNumber.set(query.number, null);
+        freeNumbers.add(query.number);
+    }
+
+    /** Takes out one query of a closed stream, or returns null when none is left. */
+    @Nullable
+    StandingQuery takeAny() {
+        while (!byNumber.isEmpty()) {
+            StandingQuery query = byNumber.remove(byNumber.size() - 1);
+            if (query != null) {
+                return query;
+            }
+        }
+        return null;
+    }
+
+    void onCatchingUp(int number, long snapshot, byte[] change, int offset, int length, boolean more, boolean first) {
+        outlet.allow(length);
+        if (more) {
+            coverage.onPiece(number);
+        }
+        progression.add(number, snapshot, change, offset, length, more, first);
+    }
+
+    @Override
+    public boolean isReading() {
+        return !closed && !outlet.isSlow();
+    }
+
+    @Override
+    public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
+        progression.add(number, snapshot, change, offset, length, false, false);
+    }
+
+    @Override
+    public Pace pace() {
+        return pace;
+    }
+
+    @Override
+    public long firstBytesPerSecond() {
+        return !closed && outlet.hasRoomForFirstResults()
+                ? FIRST_BYTES_PER_SECOND + FIRST_BYTES_PER_SECOND_AND_QUERY * queries()
+                : 0;
+    }
+}

@@ -1,0 +1,96 @@
+package io.starling.cluster.queries.streams;
+
+import io.starling.api.v1.Receipt;
+import io.starling.cluster.queries.plans.Plans;
+import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.region.QueryRoom;
+import io.starling.model.Limits;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, replaces and ends the standing queries of all streams, within the node's limits. */
+final class Watches {
+    /** Leaves each query room for several parts among those that ids can tell apart. */
+    private static final int MOST_QUERIES = 2 * Limits.WATCHES_PER_STREAM;
+
+    private static final long QUERY_BYTES = 200;
+
+    final QueryRoom room;
+
+    private final Plans plans;
+    private int queries;
+
+    Watches(Plans plans, QueryRoom room) {
+        this.plans = plans;
+        this.room = room;
+    }
+
+    int queries() {
+        return queries;
+    }
+
+    String lackOfMemory() {
+        return "The node's standing queries have reached their limit of " + room.limitMiB()
+                + " MiB. Use another node, or give this one more heap.";
+    }
+
+    /** Its read barrier has passed. The query that it replaces has been served until now. */
+    void watch(WatchStream stream, Operation op) {
+        StandingQuery query = stream.find(op.name());
+        Search search = op.search();
+        String error = search == null ? op.error() : refusal(stream, query, op.number(), search);
+        Receipt.Builder receipt =
+                Receipt.newBuilder().setName(op.name()).setVersion(op.number()).setError(error);
+        if (search != null && error.isEmpty()) {
+            if (query == null) {
+                query = stream.add(op.name(), search);
+                room.charge(bytesOf(query));
+                queries++;
+            }
+            query.search = search;
+            query.version = op.number();
+            plans.open(query, search, op.since(), room);
+            stream.forget(query);
+            receipt.setNumber(query.number);
+        }
+        stream.outlet.add(receipt.build());
+    }
+
+    void unwatch(WatchStream stream, String name) {
+        StandingQuery query = stream.find(name);
+        if (query != null) {
+            release(query);
+            stream.remove(query);
+        }
+    }
+
+    /** Gives a query that was left behind a plan again. */
+    void resume(StandingQuery query) {
+        plans.open(query, query.search, query.since, room);
+    }
+
+    void release(StandingQuery query) {
+        plans.close(query);
+        room.charge(-bytesOf(query));
+        queries--;
+    }
+
+    private String refusal(WatchStream stream, @Nullable StandingQuery present, long version, Search search) {
+        if (present != null && Long.compareUnsigned(version, present.version) < 0) {
+            return "version " + Long.toUnsignedString(version) + " is lower than the present version "
+                    + Long.toUnsignedString(present.version) + ". Send that or a higher one.";
+        }
+        if (present == null && stream.queries() >= Limits.WATCHES_PER_STREAM) {
+            return "The stream has reached its limit of " + Limits.WATCHES_PER_STREAM + " watches. Open another.";
+        }
+        if (present == null && queries >= MOST_QUERIES) {
+            return "The node has reached its limit of " + MOST_QUERIES + " watches. Use another node.";
+        }
+        return room.fits(plans.bytesFor(search) - (present == null ? 0 : plans.bytesFor(present.search)))
+                ? ""
+                : lackOfMemory();
+    }
+
+    private static long bytesOf(StandingQuery query) {
+        return QUERY_BYTES + query.name.length();
+    }
+}

@@ -1,0 +1,116 @@
+package io.starling.cluster.region;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.RegionMessage;
+import io.starling.index.results.PartialSink;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A host's sessions, one for each gateway at most. It gives each result to the session that its tag names. */
+final class GatewaySessions implements PartialSink {
+    private static final long MOST_SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MOST_UNHEARD_BYTES = 32L << 20;
+    private static final int HEAP_PARTS_FOR_QUERIES = 4;
+
+    /** The session that was opened last. An ended one must not be opened again, since its numbers would clash. */
+    private record Opened(long incarnation, long id) {}
+
+    private final Env env;
+    private final QueryRoom room;
+    private final Map<String, GatewaySession> byNode = new LinkedHashMap<>();
+    private final Map<String, Opened> opened = new HashMap<>();
+    private final List<@Nullable GatewaySession> byNumber = new ArrayList<>();
+    private List<Peer> members = List.of();
+
+    GatewaySessions(Env env, long heapBytes) {
+        this.env = env;
+        room = new QueryRoom(heapBytes / HEAP_PARTS_FOR_QUERIES);
+    }
+
+    Collection<GatewaySession> all() {
+        return byNode.values();
+    }
+
+    GatewaySession of(long tag) {
+        return Objects.requireNonNull(byNumber.get(GatewaySession.numberOf(tag)));
+    }
+
+    void onGateways(List<Peer> gateways) {
+        members = gateways;
+        closeIf(each -> !members.contains(each.gateway));
+    }
+
+    /** Ends the sessions whose gateway has stopped reading, or has forgotten them. */
+    void closeAbandoned() {
+        closeIf(each ->
+                each.session.unheardBytes() > MOST_UNHEARD_BYTES || env.nanos() - each.heardNanos > MOST_SILENT_NANOS);
+    }
+
+    void onMessage(Address from, RegionMessage message, long snapshot) {
+        if (!message.hasOrders() || message.getOrders().getHostIncarnation() != env.incarnation()) {
+            return;
+        }
+        GatewaySession known = byNode.get(from.node());
+        if (known == null || !known.session.owns(message)) {
+            known = open(from, message, snapshot);
+        }
+        if (known != null) {
+            known.onMessage(message, env.nanos());
+        }
+    }
+
+    @Override
+    public void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
+        of(tag).onResult(tag, count, lastMeters, complete, change, at, length);
+    }
+
+    @Override
+    public void pieceEnded(long tag) {
+        of(tag).note(tag, PartialEntries.Kind.AWAITING_PULL, 0);
+    }
+
+    private @Nullable GatewaySession open(Address from, RegionMessage message, long snapshot) {
+        Peer gateway = Peer.newBuilder()
+                .setNode(from.node())
+                .setIncarnation(message.getGatewayIncarnation())
+                .build();
+        if (!members.contains(gateway)) {
+            return null; // If the view is only late, the gateway will send again.
+        }
+        Opened last = opened.get(from.node());
+        if (last != null && last.incarnation == gateway.getIncarnation() && last.id >= message.getSession()) {
+            RegionMessage.Builder refusal = message.toBuilder().setRefusal("the host has ended the session");
+            env.send(from, Envelope.newBuilder().setRegion(refusal).build());
+            return null;
+        }
+        opened.put(from.node(), new Opened(gateway.getIncarnation(), message.getSession()));
+        closeIf(each -> each.gateway.getNode().equals(from.node()));
+        if (!byNumber.contains(null)) {
+            byNumber.add(null);
+        }
+        var session = new Session(env, from, gateway.getIncarnation(), message.getSession());
+        var fresh = new GatewaySession(gateway, session, byNumber.indexOf(null), room, snapshot);
+        byNumber.set(fresh.number, fresh);
+        byNode.put(from.node(), fresh);
+        return fresh;
+    }
+
+    private void closeIf(Predicate<GatewaySession> test) {
+        for (GatewaySession each : all().stream().filter(test).toList()) {
+            each.close();
+            byNode.remove(each.gateway.getNode());
+            byNumber.set(each.number, null);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.starling.cluster.queries;
+
+import static io.starling.cluster.queries.Callers.NAMES;
+import static io.starling.cluster.queries.Callers.OBJECTS;
+import static io.starling.cluster.queries.Callers.nearest;
+import static io.starling.cluster.queries.Callers.square;
+import static io.starling.cluster.queries.Callers.watchMany;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A gateway moves parts between twins by itself. The view never changes in these tests. */
+class TwinsTest {
+    private final Callers callers = new Callers();
+
+    static Stream<Arguments> faults() {
+        return Stream.of(false, true)
+                .flatMap(eager -> Stream.of(
+                        fault("a pause", eager, rig -> rig.world.node("h0").pause()),
+                        fault("lost frames", eager, rig -> rig.world.network().cut("h0", Rig.GATEWAY)),
+                        fault("lost orders", eager, rig -> rig.world.network().cut(Rig.GATEWAY, "h0")),
+                        fault("a held feed", eager, rig -> rig.world.network().hold(Rig.LEDGER, "h0"))));
+    }
+
+    private static Arguments fault(String name, boolean eager, Consumer<Rig> fault) {
+        return Arguments.of(name, eager, fault);
+    }
+
+    @ParameterizedTest(name = "{0}, eager {1}")
+    @MethodSource("faults")
+    void nothingIsStaleWhenAHostFailsAndItsPartsComeBackWhenItIsWell(String name, boolean eager, Consumer<Rig> fault) {
+        Rig rig = new Rig(1, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchMany(rig, eager);
+        fault.accept(rig);
+        callers.churn(rig, subscriber, 100);
+        rig.world.runFor(millis(400));
+        assertThat(rig.parts().get(4)).as("the parts at the twin of h0").isPositive();
+        assertThat(Stream.concat(rig.status.getUnreachableHostsList().stream(), rig.status.getSlowHostsList().stream()))
+                .containsExactly("host 0 of h0");
+        assertThat(callers.outcomes).hasSize(callers.asked).containsOnly("answered");
+
+        rig.world.node("h0").resume();
+        rig.world.network().heal();
+        rig.world.runFor(millis(2500));
+        assertThat(rig.parts().subList(4, 8)).as("the parts at the twins").containsOnly(0);
+        assertThat(rig.status.getUnreachableHostsCount() + rig.status.getSlowHostsCount())
+                .isZero();
+        assertThat(subscriber.allFresh()).isTrue();
+        assertThat(subscriber.progressesWithStaleness).isZero();
+        assertThat(subscriber.mostBehindMicros).isLessThan(260_000);
+    }
+
+    @Test
+    void aTakeoverSendsAreasOnlyWhatHasChanged() {
+        Rig rig = new Rig(2, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchAreas(rig);
+        rig.world.node("h0").crash();
+        rig.world.runFor(millis(500));
+        assertThat(subscriber.allFresh()).isTrue();
+        assertThat(subscriber.mostBehindMicros).isLessThan(160_000);
+        assertThat(subscriber.resets).isEqualTo(NAMES);
+    }
+
+    @Test
+    void aSubscriberResumesItsAreasOnAnotherStream() {
+        Rig rig = new Rig(3, OBJECTS);
+        CheckingSubscriber lost = watchAreas(rig);
+        lost.stream.close();
+        for (int millis : new int[] {300, 3000}) {
+            rig.world.runFor(millis(millis));
+            CheckingSubscriber next = new CheckingSubscriber(rig, true);
+            for (int i = 0; i < NAMES; i++) {
+                next.resume("q" + i, lost);
+            }
+            assertThat(rig.world.runUntil(next::allFresh, millis(60))).isTrue();
+            assertThat(next.resets).as("after %d ms", millis).isEqualTo(millis < 1000 ? 0 : NAMES);
+        }
+    }
+
+    @Test
+    void nothingMovesWhileAllAreLateOrForAShortStall() {
+        Rig rig = new Rig(4, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchAreas(rig);
+        int[] installs = {0};
+        rig.world.network().tap((from, to, message) -> {
+            installs[0] += message.getRegion().getOrders().getInstallsCount();
+            return message;
+        });
+        // All feeds are late; one turns to another ledger copy; the cuts pause, and then one feed turns.
+        Rig.HOSTS.forEach(host -> rig.world.network().hold(Rig.LEDGER, host));
+        healAfter(rig, 350);
+        rig.world.network().hold(Rig.LEDGER, "h0");
+        healAfter(rig, 130);
+        rig.world.node(Rig.LEDGER).pause();
+        rig.world.runFor(millis(150));
+        rig.world.network().hold(Rig.LEDGER, "h0");
+        rig.world.node(Rig.LEDGER).resume();
+        healAfter(rig, 130);
+        rig.world.node(Rig.GATEWAY).pause();
+        rig.world.runFor(millis(300));
+        rig.world.node(Rig.GATEWAY).resume();
+        rig.world.runFor(millis(300));
+        assertThat(installs[0]).isZero();
+        assertThat(subscriber.allFresh()).isTrue();
+    }
+
+    @Test
+    void aHostThatKeepsFailingGetsItsPartsBackEverMoreSlowly() {
+        Rig rig = new Rig(5, OBJECTS).withTwins();
+        watchAreas(rig);
+        for (int seconds : List.of(1, 2, 4)) {
+            rig.world.network().hold(Rig.LEDGER, "h0");
+            healAfter(rig, 400);
+            rig.world.runFor(millis(1000L * seconds - 400));
+            assertThat(rig.parts().get(0)).isZero();
+            rig.world.runFor(millis(800));
+            assertThat(rig.parts().get(4)).isZero();
+        }
+    }
+
+    @Test
+    void aOneShotQueryTurnsToTheTwinBeforeItsHostIsGivenUp() {
+        Rig rig = new Rig(6, OBJECTS).withTwins();
+        rig.world.node("h0").pause();
+        callers.ask(rig, nearest(0, 1));
+        rig.world.runFor(millis(90));
+        assertThat(callers.outcomes).containsExactly("answered");
+    }
+
+    private static void healAfter(Rig rig, int millis) {
+        rig.world.runFor(millis(millis));
+        rig.world.network().heal();
+        rig.world.runFor(millis(200));
+    }
+
+    private static CheckingSubscriber watchAreas(Rig rig) {
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < NAMES; i++) {
+            subscriber.watch("q" + i, square(rig.town.place(), rig.town.place(), 12), i % 2 == 0, 0);
+        }
+        rig.world.runFor(millis(300));
+        return subscriber;
+    }
+}
