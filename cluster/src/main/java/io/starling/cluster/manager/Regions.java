@@ -70,7 +70,7 @@ final class Regions {
     /** The more hosts have no other duty, the less is left to those that do: nothing, once the others are 1.5 times as many. */
     private List<Host> hosts(Relays relays) {
         List<NodeRecord> able = configuration.members().stream()
-                .filter(node -> node.getHosts() > 0 && node.getHealth() != NodeRecord.Health.SILENT)
+                .filter(node -> node.getHosts() > 0)
                 .toList();
         Predicate<NodeRecord> central = node -> Relays.isCentral(node, configuration);
         double centralHosts =
