@@ -54,7 +54,7 @@ class TwinsTest {
                 .isZero();
         assertThat(subscriber.allFresh()).isTrue();
         assertThat(subscriber.progressesWithStaleness).isZero();
-        assertThat(subscriber.mostBehindMicros).isLessThan(260_000);
+        assertThat(subscriber.mostBehindMicros).isLessThan(eager ? 260_000 : 350_000);
     }
 
     @Test

@@ -27,7 +27,7 @@ final class Failover {
     /** Orders may be lost while frames still come. */
     private static final long DEAF_NANOS = MILLISECONDS.toNanos(200);
 
-    /** A shorter silence may be overload, which is no reason to burden a twin that is saturated too. */
+    /** A shorter delay may be overload, which is no reason to burden a twin that is saturated too. */
     private static final long GONE_NANOS = MILLISECONDS.toNanos(400);
 
     /** The first look may have come before the host's frames were read, as after a pause of the gateway. */
@@ -41,16 +41,19 @@ final class Failover {
     private static final long LEAST_PROBATION_NANOS = MILLISECONDS.toNanos(1000);
     private static final long MOST_PROBATION_NANOS = MILLISECONDS.toNanos(32_000);
 
-    /** What one host has seemed to be since when, and its past. */
+    private static final long STUCK_NANOS = MILLISECONDS.toNanos(250);
+
+    /** One host's past. */
     static final class Conduct {
+        /** Since when it has seemed worse than its health says, if it does. */
+        private long worseNanos;
+
         private Health seeming = Health.WELL;
-        private long seemingNanos;
         private long probationNanos;
+
+        /** When its probation began or ended. */
         private long recoveredNanos;
     }
-
-    /** What a review asks of the plans. */
-    record Verdicts(boolean worse, boolean better) {}
 
     private final DoubleConsumer failovers;
 
@@ -58,36 +61,44 @@ final class Failover {
         failovers = env.meters().counter("host_failovers_total", "Times that a gateway moved off a region host.");
     }
 
-    Verdicts review(Collection<HostLink> links, RegionMap map, long nowNanos) {
-        boolean worse = false;
-        boolean better = false;
+    /** Returns whether any host's health has changed. */
+    boolean review(Collection<HostLink> links, RegionMap map, long nowNanos) {
+        boolean changed = false;
         for (HostLink link : links) {
-            Conduct conduct = link.conduct;
-            Health seeming = judge(link, map, nowNanos);
-            if (seeming != conduct.seeming) {
-                conduct.seeming = seeming;
-                conduct.seemingNanos = nowNanos;
-            }
-            int change = seeming.compareTo(link.health);
-            if (change > 0
-                    && nowNanos - conduct.seemingNanos
-                            >= (seeming == Health.SLOW ? BEHIND_FOR_NANOS : MUTE_FOR_NANOS)) {
-                avoid(link, seeming, nowNanos);
-                worse = true;
-            } else if (change < 0 && nowNanos - conduct.seemingNanos >= conduct.probationNanos) {
-                LOG.info("{} is now {}", link, seeming == Health.WELL ? "well" : "only slow");
-                link.health = seeming;
-                conduct.recoveredNanos = nowNanos;
-                better = true;
-            }
+            Health before = link.health;
+            review(link, judge(link, map, nowNanos), nowNanos);
+            changed |= link.health != before;
         }
-        return new Verdicts(worse, better);
+        return changed;
+    }
+
+    private void review(HostLink link, Health seeming, long nowNanos) {
+        Conduct conduct = link.conduct;
+        if (seeming.compareTo(conduct.seeming) > 0 && seeming != Health.STUCK) {
+            conduct.worseNanos = nowNanos;
+        }
+        conduct.seeming = seeming;
+        if (seeming.isFailing() && seeming.compareTo(link.health) > 0) {
+            if (nowNanos - conduct.worseNanos >= (seeming == Health.UNREACHABLE ? MUTE_FOR_NANOS : BEHIND_FOR_NANOS)) {
+                avoid(link, seeming, nowNanos);
+            }
+        } else if (link.health.isFailing()) {
+            link.health = seeming.isFailing() ? seeming : Health.ON_PROBATION;
+            conduct.recoveredNanos = nowNanos;
+        } else if (link.health == Health.ON_PROBATION && nowNanos - conduct.recoveredNanos >= conduct.probationNanos) {
+            LOG.info("Giving {} its queries back", link);
+            link.health = Health.WELL;
+            conduct.recoveredNanos = nowNanos;
+        }
     }
 
     private void avoid(HostLink link, Health health, long nowNanos) {
-        LOG.info("Moving queries off {}, which {}", link, health == Health.SLOW ? "is behind" : "does not answer");
         Conduct conduct = link.conduct;
         if (link.health == Health.WELL) {
+            LOG.info(
+                    "Moving queries off {}, which {}",
+                    link,
+                    health == Health.UNREACHABLE ? "does not answer" : "is behind");
             failovers.accept(1);
             boolean relapse = conduct.probationNanos != 0 && nowNanos - conduct.recoveredNanos < MOST_PROBATION_NANOS;
             conduct.probationNanos =
@@ -106,15 +117,17 @@ final class Failover {
         if (Math.max(Math.max(silentNanos, overdueNanos), unansweredNanos / 2) < DOUBT_NANOS) {
             return Health.WELL;
         }
-        long twinLagNanos = leastLagOfTwins(link, map, Math.max(silentNanos, unansweredNanos) > GONE_NANOS, nowNanos);
+        long twinLagNanos = leastLagOfTwins(
+                link, map, Math.max(overdueNanos, Math.max(silentNanos, unansweredNanos)) > GONE_NANOS, nowNanos);
         boolean mute = (silentNanos > SILENT_NANOS && unansweredNanos > ANSWER_NANOS) || unansweredNanos > DEAF_NANOS;
-        if (twinLagNanos == Long.MAX_VALUE) {
-            return mute || link.health == Health.SLOW ? link.health : Health.WELL;
-        }
-        if (mute || (link.health == Health.UNREACHABLE && !link.isAnswering(nowNanos))) {
+        if (link.health == Health.UNREACHABLE ? !link.isAnswering(nowNanos) : mute && twinLagNanos != Long.MAX_VALUE) {
             return Health.UNREACHABLE;
         }
-        return overdueNanos - twinLagNanos > BEHIND_NANOS ? Health.SLOW : Health.WELL;
+        if (twinLagNanos == Long.MAX_VALUE) {
+            return link.health.isFailing() ? Health.SLOW : Health.WELL;
+        }
+        long behindNanos = overdueNanos - twinLagNanos;
+        return behindNanos > STUCK_NANOS ? Health.STUCK : behindNanos > BEHIND_NANOS ? Health.SLOW : Health.WELL;
     }
 
     /** Asks them too. The greatest value stands for none that answers and could take more. */

@@ -41,8 +41,16 @@ public final class HostLink {
     /** In the order in which hosts are preferred. */
     enum Health {
         WELL,
+        /** It is well now, but gets only parts that have nowhere better to go. */
+        ON_PROBATION,
         SLOW,
-        UNREACHABLE
+        /** So far behind that its queries are about to be stale. */
+        STUCK,
+        UNREACHABLE;
+
+        boolean isFailing() {
+            return compareTo(SLOW) >= 0;
+        }
     }
 
     /** It outlasts a session, since what was said of earlier snapshots stays true. */

@@ -39,8 +39,8 @@ public final class Hosts {
         /** The parts in these regions have ended. They were exact at the snapshots that their hosts have reported. */
         void onPartsLost(Predicate<Route> lost);
 
-        /** Some host is now avoided, and its parts should leave at once where they can. */
-        void onHostAvoided();
+        /** Parts in the regions that {@link #avoids} now names should leave at once. */
+        void onHealthChanged();
 
         /** Some parts may now belong elsewhere, and a hole in the map may have closed. */
         void onMapChanged();
@@ -143,11 +143,8 @@ public final class Hosts {
 
     /** Judges the hosts, which is done once for each cut. */
     public void review(Listener listener) {
-        Failover.Verdicts verdicts = failover.review(links.values(), map(), env.nanos());
-        if (verdicts.worse()) {
-            listener.onHostAvoided();
-        }
-        if (verdicts.worse() || verdicts.better()) {
+        if (failover.review(links.values(), map(), env.nanos())) {
+            listener.onHealthChanged();
             listener.onMapChanged();
         }
     }
@@ -164,7 +161,7 @@ public final class Hosts {
 
     /** Whether the parts in a region should leave it at once. */
     public boolean avoids(Route route) {
-        if (route.link.health == HostLink.Health.WELL) {
+        if (!route.link.health.isFailing()) {
             return false;
         }
         Twins twins = map().twinsOf(route.box);
@@ -193,7 +190,7 @@ public final class Hosts {
                 if (status.getUnreachableHostsCount() < MOST_NAMED_HOSTS) {
                     status.addUnreachableHosts(link.toString());
                 }
-            } else if (link.health == HostLink.Health.SLOW && status.getSlowHostsCount() < MOST_NAMED_HOSTS) {
+            } else if (link.health.isFailing() && status.getSlowHostsCount() < MOST_NAMED_HOSTS) {
                 status.addSlowHosts(link.toString());
             }
         }

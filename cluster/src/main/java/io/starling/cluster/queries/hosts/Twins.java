@@ -27,8 +27,11 @@ public record Twins(Box box, List<Route> routes) {
         return best;
     }
 
-    /** Whether a part should leave this region at once, since another's host is healthier. */
+    /** Whether a part should leave this region at once, since its host is failing and another's is healthier. */
     public boolean hasBetterThan(Route route) {
+        if (!route.link.health.isFailing()) {
+            return false;
+        }
         for (Route other : routes) {
             if (other.link.health.compareTo(route.link.health) < 0) {
                 return true;
@@ -63,7 +66,7 @@ public record Twins(Box box, List<Route> routes) {
     /** The first on a healthy host that passes the test. */
     public @Nullable Route find(Predicate<Route> test) {
         for (Route route : routes) {
-            if (route.link.health == HostLink.Health.WELL && test.test(route)) {
+            if (!route.link.health.isFailing() && test.test(route)) {
                 return route;
             }
         }

@@ -156,7 +156,7 @@ public final class Plans implements Hosts.Listener {
     }
 
     @Override
-    public void onHostAvoided() {
+    public void onHealthChanged() {
         Predicate<Route> avoided = hosts::avoids;
         for (int slot = 0; slot < table.slots(); slot++) {
             Part part = table.at(slot, avoided);
