@@ -52,6 +52,7 @@ final class NearestQuery extends StandingQuery {
                 && latE7 == other.latE7
                 && k == other.k
                 && limitMeters == other.limitMeters
+                && maxMeters == other.maxMeters // It counts again when one of them moves.
                 && aheadSeconds == other.aheadSeconds
                 && filter == other.filter
                 && exclusions == null
