@@ -31,3 +31,9 @@ one-shots may never be met, so the time until results are fresh is given beside 
 The script starts a cluster with `starling up` once, and copies its command lines. So it needs no flags of its own, and serves any release.
 
 A slow node is stopped and continued every 20 ms. A CPU quota would be smoother, but needs a control group that the user may write to.
+
+`benchmarks/faults freeze:leader -- --scale 1` on 0.3.0, once, on 23 cores of a shared machine: the longest spell was 1,819 ms, 1.55 city-seconds, and the longest write 960 ms.
+The waits were back after 2.3 s, and the status was clean after 12.1 s.
+
+At first a superseded report counted as never applied. But the library sends an object's waiting reports in one batch, so after a lost reply
+the retry finds all but the last superseded. That made the longest write "never" in a run that lost nothing.

@@ -91,6 +91,7 @@ final class FreshnessProbes {
             waits.forEach(wait -> stage.timeline().begin(wait, due, 1));
         }
 
+        /** Takes the snapshot that applied or superseded the write, or one of the {@link Fates} that are none. */
         void settle(long writeFate) {
             fate = writeFate;
         }

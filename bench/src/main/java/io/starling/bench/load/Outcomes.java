@@ -51,7 +51,7 @@ final class Outcomes {
     /**
      * What a batch is for.
      *
-     * @param expected the outcomes that end a write's wait
+     * @param expected the usual outcomes
      * @param counted where writes with those outcomes are counted
      */
     record Purpose(Set<Outcome> expected, Count counted) {}
@@ -94,21 +94,24 @@ final class Outcomes {
     private void book(Purpose purpose, double due, long waitedNanos, WriteResults results) {
         Span second = stage.timeline().at(due);
         int done = 0;
+        int superseded = 0;
         for (int index = 0; index < results.size(); index++) {
             if (purpose.expected.contains(results.outcome(index))) {
                 done++;
             } else {
-                bookFailure(results, index, second);
+                // A retry finds a report superseded when its first attempt was applied together with the next report.
+                superseded += results.outcome(index) == Outcome.SUPERSEDED ? 1 : 0;
+                bookOther(results, index, second);
             }
         }
-        if (done > 0) {
+        if (done + superseded > 0) {
             second.count(purpose.counted, done);
-            stage.timeline().end(Wait.ACK, due, waitedNanos, done);
+            stage.timeline().end(Wait.ACK, due, waitedNanos, done + superseded);
             endAckGap();
         }
     }
 
-    private void bookFailure(WriteResults results, int index, Span second) {
+    private void bookOther(WriteResults results, int index, Span second) {
         long epoch = stage.city().plan().epoch();
         switch (results.outcome(index)) {
             case REFUSED -> second.count(Count.REFUSED, 1);

@@ -125,7 +125,7 @@ final class Reporters {
         stage.evidence().sending(unknown);
         Marks removals = removalsIn(reports, unknown);
         outcomes.send(client, REPORTS, turn.due, size, reports::encode, results -> {
-            probed.forEach(probe -> probe.settle(Outcomes.fateOf(results, probe.write)));
+            probed.forEach(probe -> probe.settle(results.snapshot(probe.write)));
             onSettled(turn, unknown, results, crossings);
             settle(removals, turn.slice, results);
         });
