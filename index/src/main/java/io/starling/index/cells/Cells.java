@@ -65,6 +65,13 @@ public final class Cells {
         return Objects.requireNonNull(grids[root / 4]);
     }
 
+    /** Brings the tables of all cells into the cache. */
+    public void fetch() {
+        Prefetch.all(links, 4 * quads.limit());
+        Prefetch.all(slots, 4 * quads.limit());
+        Prefetch.all(covers, 4 * quads.limit());
+    }
+
     /** The array is valid until cells divide or a grid is added. */
     public int[] links() {
         return links;

@@ -2,6 +2,7 @@ package io.starling.index.matching;
 
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
+import io.starling.index.store.Prefetch;
 import java.util.Arrays;
 
 /**
@@ -111,6 +112,7 @@ public final class Hits {
             taken = new int[takers.length];
         }
         Arrays.fill(takers, 0, changes, IDLE);
+        Prefetch.all(newest, newest.length);
         int count = awakeCount;
         for (int hit = 0; hit < size; hit++) {
             int query = Packed.low(hits[hit]);

@@ -91,6 +91,10 @@ final class Visits {
         for (int i = 0; i < all; i++) {
             sum += cells.slots(reached[going[i]]).length;
         }
+        for (int i = 0; i < all; i++) {
+            int[] slots = cells.slots(reached[going[i]]);
+            sum += slots.length == 0 ? 0 : slots[Math.min(slots.length - 1, cells.count(reached[going[i]]))];
+        }
         Prefetch.keep(sum);
         for (int i = 0; i < leaving; i++) {
             cells.remove(reached[going[i]], log.slot(subjects[going[i]] >>> FLAG_BITS));

@@ -27,6 +27,10 @@ public final class ChangeLog {
         return size;
     }
 
+    public void fetch() {
+        slots.fetch();
+    }
+
     public boolean has(int slot) {
         return slots.has(slot);
     }

@@ -112,7 +112,7 @@ public final class Fleet {
         for (int i = 0; i < count; i++) {
             int slot = likelySlots[i];
             boolean plain = pending.labels(i) == PendingReports.SAME_LABELS && pending.idLength(i) == 0;
-            if (plain && isHeld(slot)) {
+            if (plain && table.key(slot) == pending.key(i) && table.isPresent(slot)) {
                 apply(slot, i);
             } else {
                 applyUnusual(i);
@@ -125,19 +125,17 @@ public final class Fleet {
         }
     }
 
-    /** These are the slots that the keys had before the batch. */
+    /** These are the slots that the keys had before the batch, or 0. */
     private void findSlots(int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
             sum += slotsByKey.touch(pending.key(i));
         }
-        for (int i = 0; i < count; i++) {
-            likelySlots[i] = slotsByKey.get(pending.key(i));
-        }
-        for (int i = 0; i < count; i++) {
-            sum += table.touch(Math.max(0, likelySlots[i]));
-        }
         Prefetch.keep(sum);
+        for (int i = 0; i < count; i++) {
+            likelySlots[i] = Math.max(0, slotsByKey.get(pending.key(i)));
+        }
+        table.fetch(likelySlots, count);
     }
 
     private void apply(int slot, int report) {

@@ -1,6 +1,7 @@
 package io.starling.index.objects;
 
 import io.starling.index.store.Hashes;
+import io.starling.index.store.Prefetch;
 import java.util.Arrays;
 
 /** The objects' ids by slot. Each page spaces its ids by the longest of them, so reading one is a single fetch. */
@@ -33,10 +34,16 @@ public final class Ids {
         return pages[slot >>> PAGE_BITS][start(slot)];
     }
 
-    /** Reads both ends of the id's space, to bring it into the cache. */
-    public int touch(int slot) {
-        byte[] page = pages[slot >>> PAGE_BITS];
-        return page[start(slot)] + page[start(slot) + strides[slot >>> PAGE_BITS] - 1];
+    /** Brings ids into the cache. */
+    public void fetch(int[] slots, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            byte[] page = pages[slots[i] >>> PAGE_BITS];
+            int stride = strides[slots[i] >>> PAGE_BITS];
+            int start = (slots[i] & (PAGE_SLOTS - 1)) * stride;
+            sum += page[start] + page[start + stride - 1];
+        }
+        Prefetch.keep(sum);
     }
 
     /** Writes the length byte and the id, and returns where they end. It may write on as far as the longest id would. */

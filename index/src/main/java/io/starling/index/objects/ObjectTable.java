@@ -3,6 +3,7 @@ package io.starling.index.objects;
 import io.starling.index.labels.LabelSets;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Packed;
+import io.starling.index.store.Prefetch;
 import io.starling.model.Invariant;
 import java.util.Arrays;
 
@@ -23,17 +24,38 @@ public final class ObjectTable {
     private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
     private final Numbers slots = new Numbers();
-    private long[][] pages = {new long[WORDS]};
+    private long[][] pages = {{0, Packed.of(0, LabelSets.ABSENT), 0, 0, 0, 0, 0}};
 
     /** Every slot in use is below this. */
     public int slots() {
         return slots.limit();
     }
 
-    /** Reads both ends of the record, to bring it into the cache. */
-    public long touch(int slot) {
-        long[] page = page(slot);
-        return page[start(slot) + PLACE] + page[start(slot) + REPORTED];
+    /** Brings whole records into the cache. */
+    public void fetch(int[] slots, int count) {
+        long[][] all = pages;
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            long[] page = all[slots[i] >>> PAGE_BITS];
+            sum += page[start(slots[i]) + PLACE] + page[start(slots[i]) + REPORTED];
+        }
+        Prefetch.keep(sum);
+    }
+
+    public void fetchMotions(int[] slots, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += motion(slots[i]);
+        }
+        Prefetch.keep(sum);
+    }
+
+    /** Copies the places of some objects. That brings their labels and motions into the cache too, as a rule. */
+    public void places(int[] slots, int from, int count, long[] into) {
+        long[][] all = pages;
+        for (int i = 0; i < count; i++) {
+            into[i] = all[slots[from + i] >>> PAGE_BITS][start(slots[from + i]) + PLACE];
+        }
     }
 
     /** An object that was dropped keeps its slot, key and id for as long as {@link History} remembers it. */

@@ -78,6 +78,11 @@ final class AreaQuery extends StandingQuery {
     }
 
     @Override
+    long touch() {
+        return number + lonE7 + (unjudged == null ? 1L : 0);
+    }
+
+    @Override
     public double reachMeters() {
         return outerMeters;
     }

@@ -65,6 +65,7 @@ final class AreaUpkeep {
         }
         if (query.namesMembers()) {
             writer.entered(slot, query.memberMeters(place, motion, settling.projection));
+            writer.fetchLater(slot);
         }
     }
 

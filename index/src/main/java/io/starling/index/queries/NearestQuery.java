@@ -67,6 +67,11 @@ final class NearestQuery extends StandingQuery {
     }
 
     @Override
+    long touch() {
+        return number + lonE7 + (long) guardMeters + members;
+    }
+
+    @Override
     public double reachMeters() {
         return Math.min(guardMeters, limitMeters);
     }

@@ -68,7 +68,7 @@ final class NearestSearch {
     private boolean search(NearestQuery query, double meters) {
         shortlist.start(query, meters);
         leaves.start(query.plan, query.aheadSeconds, shortlist.bound());
-        int batch = 2 * query.wanted;
+        int batch = 2 * query.wanted + 48;
         while (leaves.next(shortlist.bound())) {
             Pile pile = cells.pile(leaves.leaf());
             if (pile != null && !leaves.drifts()) {

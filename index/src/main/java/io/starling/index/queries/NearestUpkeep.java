@@ -56,6 +56,7 @@ final class NearestUpkeep {
         writer.reset();
         for (int rank = 0; rank < live.members; rank++) {
             writer.entered(Ranking.slot(live.words, rank), Ranking.meters(live.words, rank));
+            writer.fetchLater(Ranking.slot(live.words, rank));
         }
         send(query, live);
     }
@@ -184,6 +185,7 @@ final class NearestUpkeep {
         for (int rank = members; rank < Ranking.size(candidates); rank++) {
             if ((Ranking.flags(candidates, rank) & SENT) != 0) {
                 writer.left(Ranking.slot(candidates, rank));
+                writer.fetchLater(Ranking.slot(candidates, rank));
                 Ranking.setFlags(candidates, rank, 0);
             }
         }
@@ -199,6 +201,7 @@ final class NearestUpkeep {
     private void writeMember(int slot, double meters, int flags) {
         if ((flags & SENT) == 0 && dropped.remove(slot) == 0) {
             writer.entered(slot, meters);
+            writer.fetchLater(slot);
         } else if (log.has(slot)) {
             writer.moved(slot, meters);
         }

@@ -68,6 +68,10 @@ final class Plans {
 
     /** Brings the cells to the snapshot, and finds the hits. */
     void matchChanges() {
+        cells.fetch();
+        table.fetch();
+        settling.held.fetch();
+        settling.log.fetch();
         listings.sweep();
         for (int i = 0; i < unlisted.size(); i++) {
             StandingQuery query = table.find(unlisted.getInt(i));

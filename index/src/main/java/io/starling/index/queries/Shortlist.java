@@ -24,6 +24,7 @@ final class Shortlist {
     private long[] entries = {};
 
     private int size;
+    private long[] places = {};
 
     /** No object at a longer chord is wanted. */
     private double bound;
@@ -59,12 +60,9 @@ final class Shortlist {
     int offer(int[] slots, int count) {
         if (size + count >= entries.length) {
             entries = Arrays.copyOf(entries, 2 * (size + count) + 1);
+            places = new long[entries.length];
         }
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += table.place(slots[i]) + table.motion(slots[i]);
-        }
-        Prefetch.keep(sum);
+        table.places(slots, 0, count, places);
         int from = size;
         if (query.aheadSeconds == 0) {
             addNear(slots, count);
@@ -100,7 +98,7 @@ final class Shortlist {
         long beyond = beyondBound();
         int end = size;
         for (int i = 0; i < count; i++) {
-            long place = table.place(slots[i]);
+            long place = places[i];
             long entry = entry(centre.squaredChord(Place.lon(place), Place.lat(place)), slots[i]);
             entries[end] = entry;
             end += (int) ((entry - beyond) >>> 63);
@@ -109,9 +107,10 @@ final class Shortlist {
     }
 
     private void addArriving(int[] slots, int count) {
+        table.fetchMotions(slots, count);
         long beyond = beyondBound();
         for (int i = 0; i < count; i++) {
-            track.lay(table.place(slots[i]), table.motion(slots[i]));
+            track.lay(places[i], table.motion(slots[i]));
             double stray = track.follow(query.aheadSeconds);
             double chord = Math.max(0, Math.sqrt(centre.squaredChord(track.lonE7(), track.latE7())) - stray);
             long entry = entry(chord * chord, slots[i]);
@@ -142,11 +141,9 @@ final class Shortlist {
     }
 
     private void dropExcluded(int from) {
-        long sum = 0;
-        for (int i = from; i < size; i++) {
-            sum += fleet.ids.touch(Packed.low(entries[i]));
-        }
-        Prefetch.keep(sum);
+        int[] slots = new int[size - from];
+        Arrays.setAll(slots, i -> Packed.low(entries[from + i]));
+        fleet.ids.fetch(slots, slots.length);
         int before = size;
         size = from;
         for (int i = from; i < before; i++) {

@@ -171,8 +171,7 @@ public final class StandingQueries {
     private void fetch(Hits hits, int from, int to) {
         long sum = 0;
         for (int i = from; i < to; i++) {
-            StandingQuery query = table.get(hits.awake(i));
-            sum += query.number + query.tag + (query.words == null ? 1 : 0);
+            sum += table.get(hits.awake(i)).touch();
         }
         for (int i = from; i < to; i++) {
             long[] words = table.get(hits.awake(i)).words;

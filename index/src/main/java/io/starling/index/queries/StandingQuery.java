@@ -108,6 +108,9 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         cosLat = Trig.cos(toLatE7);
     }
 
+    /** Reads fields from its start, middle and end, to bring it into the cache. */
+    abstract long touch();
+
     /** Describes where objects matter to it, out to this radius. */
     void describe(double meters, Zone into) {
         into.query = number;

@@ -3,7 +3,7 @@ package io.starling.index.results;
 import io.starling.api.v1.Change;
 import io.starling.index.objects.Fleet;
 import io.starling.index.store.Packed;
-import io.starling.index.store.Prefetch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -45,6 +45,8 @@ public final class ChangeWriter {
     private long[] changes = {};
     private int changeWords;
     private int flags;
+    private final IntArrayList coldSlots = new IntArrayList();
+    private final IntArrayList enteredSlots = new IntArrayList();
 
     public ChangeWriter(Fleet fleet) {
         this.fleet = fleet;
@@ -63,6 +65,7 @@ public final class ChangeWriter {
 
     public void entered(int slot, double meters) {
         add(ENTERED, slot, meters);
+        enteredSlots.add(slot);
     }
 
     public void moved(int slot, double meters) {
@@ -71,6 +74,11 @@ public final class ChangeWriter {
 
     public void left(int slot) {
         add(LEFT, slot, 0);
+    }
+
+    /** Says that an object in the present change may not have been read lately. */
+    public void fetchLater(int slot) {
+        coldSlots.add(slot);
     }
 
     /** Counts the members that the present change names. */
@@ -169,12 +177,9 @@ public final class ChangeWriter {
 
     /** An object can enter or leave a nearest result with no report of its own, so its record may be cold. */
     private void fetch() {
-        long sum = 0;
-        for (int at = 0; at < eventWords; at += 2) {
-            int slot = Packed.low(events[at]);
-            int ifEntered = ((Packed.high(events[at]) ^ ENTERED) - 1) >> 31;
-            sum += fleet.table.touch(slot) + fleet.ids.touch(slot & ifEntered);
-        }
-        Prefetch.keep(sum);
+        fleet.table.fetch(coldSlots.elements(), coldSlots.size());
+        fleet.ids.fetch(enteredSlots.elements(), enteredSlots.size());
+        coldSlots.clear();
+        enteredSlots.clear();
     }
 }

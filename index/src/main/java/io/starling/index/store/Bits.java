@@ -43,6 +43,10 @@ public final class Bits {
         return NONE;
     }
 
+    public void fetch() {
+        Prefetch.all(words);
+    }
+
     public int bytes() {
         return Long.BYTES * words.length;
     }
