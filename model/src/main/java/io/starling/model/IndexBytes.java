@@ -7,9 +7,9 @@ public final class IndexBytes {
 
     private IndexBytes() {}
 
-    /** Distinct sets of tags and marks, with this many in them together. */
-    public static long ofSets(int sets, long labels) {
-        return 90L * sets + 10 * labels;
+    /** Distinct sets of tags and marks, with this length and this many labels together. */
+    public static long ofSets(int sets, long encodedBytes, long labels) {
+        return 110L * sets + encodedBytes + 10 * labels;
     }
 
     /** Distinct tags and marks, of this length together. */

@@ -15,17 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cells {
     /** A leaf with more objects divides, once all objects have moved. */
-    public static final int MOST_OBJECTS = 32;
+    public static final int MOST_OBJECTS = 48;
 
     /** Four leaves join when they have no more than this together. */
     static final int JOINED_OBJECTS = MOST_OBJECTS * 3 / 8;
 
     static final int NO_PARENT = -1;
 
-    private static final int[] NO_SLOTS = {};
-
     /** In place of a leaf's slots: they are in a {@link Pile}. */
-    private static final int[] PILED = {};
+    private static final int[] PILED = {0};
 
     private final Ids ids;
     private final Numbers quads = new Numbers();
@@ -40,6 +38,7 @@ public final class Cells {
     // By cell / 4. A root has a group of four to itself.
     private int[] parents = {};
     private @Nullable Grid[] grids = {};
+    private Tiles[] tiles = {};
 
     // The leaves that may have to divide or join.
     final IntArrayList overfull = new IntArrayList();
@@ -53,23 +52,35 @@ public final class Cells {
     public Grid addGrid(Frame frame, double seconds, int selection) {
         Grid grid = new Grid(allocate(NO_PARENT), frame, seconds, selection);
         grids[grid.root / 4] = grid;
+        tiles[grid.root / 4] = Tiles.NONE;
         return grid;
     }
 
     public void removeGrid(Grid grid) {
         grids[grid.root / 4] = null;
+        tiles[grid.root / 4] = Tiles.NONE;
         free(grid.root);
     }
 
     public Grid gridAt(int root) {
-        return Objects.requireNonNull(grids[root / 4]);
+        return Objects.requireNonNull(grids[root >>> 2]);
     }
 
-    /** Brings the tables of all cells into the cache. */
-    public void fetch() {
-        Prefetch.all(links, 4 * quads.limit());
-        Prefetch.all(slots, 4 * quads.limit());
-        Prefetch.all(covers, 4 * quads.limit());
+    /** Returns where a path starts out in a grid, as an entry of its {@link Tiles}. It has no branch. */
+    public int entry(int root, int group, long path) {
+        int link = links[root];
+        int top = root ^ ((root ^ (link + group)) & -link >> 31);
+        return tiles[root >>> 2].entry(group, path, top << Tiles.DEPTH_BITS);
+    }
+
+    /** Brings the tables of all cells into the cache, if this many changes would meet most of their lines anyway. */
+    public void fetchFor(int changes) {
+        int length = limit();
+        if (length <= Prefetch.INTS_PER_LINE * changes) {
+            Prefetch.all(links, length);
+            Prefetch.all(slots, length);
+            Prefetch.all(covers, length);
+        }
     }
 
     /** The array is valid until cells divide or a grid is added. */
@@ -86,9 +97,10 @@ public final class Cells {
         return -links[leaf];
     }
 
-    /** Holds the {@link #count} objects of a leaf that is no pile. */
-    public int[] slots(int leaf) {
-        return slots[leaf];
+    /** Reads both ends of a leaf's objects, to bring them into the cache. */
+    public int touchSlots(int leaf) {
+        int[] list = slots[leaf];
+        return list[Math.min(list.length - 1, count(leaf))];
     }
 
     public @Nullable Pile pile(int leaf) {
@@ -106,7 +118,7 @@ public final class Cells {
         if (pile != null) {
             pile.collect(into);
         } else if (links[cell] <= 0) {
-            into.addElements(into.size(), slots[cell], 0, count(cell));
+            into.addElements(into.size(), slots[cell], SlotList.START, count(cell));
         } else {
             for (int child = links[cell]; child < links[cell] + 4; child++) {
                 collect(child, into);
@@ -118,7 +130,7 @@ public final class Cells {
     public void collectAll(IntArrayList leaves, IntArrayList into) {
         long sum = 0;
         for (int i = 0; i < leaves.size(); i++) {
-            sum += slots[leaves.getInt(i)].length;
+            sum += touchSlots(leaves.getInt(i));
         }
         Prefetch.keep(sum);
         for (int i = 0; i < leaves.size(); i++) {
@@ -126,42 +138,53 @@ public final class Cells {
         }
     }
 
-    public void add(int leaf, int slot) {
-        int count = -links[leaf]--;
+    /** Adds an object that is moving if that is 1, and still if it is 0. */
+    public void add(int leaf, int slot, int moving) {
+        int count = count(leaf);
+        links[leaf]--;
         int[] list = slots[leaf];
-        if (count >= list.length) {
+        if (SlotList.isFull(list, count)) {
             if (list == PILED) {
-                pileAt(leaf).add(slot);
+                pileAt(leaf).add(slot, moving);
                 return;
             }
-            list = Arrays.copyOf(list, count + count / 2 + 4);
+            list = SlotList.longer(list, count);
             slots[leaf] = list;
         }
-        list[count] = slot;
+        SlotList.add(list, count, SlotList.marked(slot, moving));
         if (count == MOST_OBJECTS) {
             overfull.add(leaf);
         }
     }
 
-    public void remove(int leaf, int slot) {
-        int last = - ++links[leaf];
-        int[] list = slots[leaf];
-        if (list == PILED) {
-            pileAt(leaf).remove(slot);
-            if (last <= JOINED_OBJECTS) {
-                slots[leaf] = piles.remove(leaf).toArray();
-            }
+    public void remove(int leaf, int slot, int moving) {
+        int count = count(leaf);
+        links[leaf]++;
+        if (slots[leaf] != PILED) {
+            SlotList.remove(slots[leaf], count, SlotList.marked(slot, moving));
         } else {
-            int at = 0;
-            while (list[at] != slot) {
-                at++;
+            pileAt(leaf).remove(slot, moving);
+            if (count - 1 <= JOINED_OBJECTS) {
+                setSlots(leaf, piles.remove(leaf).marked(), 0, count - 1);
             }
-            list[at] = list[last];
         }
         // Of four that could join, one has at most a quarter. So not every leaf need look.
-        if (last <= JOINED_OBJECTS / 4) {
+        if (count - 1 <= JOINED_OBJECTS / 4) {
             sparse.add(leaf);
         }
+    }
+
+    /** Every cell is below this. */
+    int limit() {
+        return 4 * quads.limit();
+    }
+
+    Tiles tiles(Grid grid) {
+        return tiles[grid.root / 4];
+    }
+
+    void setTiles(Grid grid, Tiles next) {
+        tiles[grid.root / 4] = next;
     }
 
     int parent(int cell) {
@@ -179,7 +202,15 @@ public final class Cells {
         }
     }
 
-    /** Gives a leaf these objects in place of its own. */
+    /** Copies the objects of a leaf that is no pile, each {@link SlotList#marked}, and returns where they end. */
+    int copyMarked(int leaf, int[] into, int start) {
+        for (int i = 0; i < count(leaf); i++) {
+            into[start + i] = SlotList.get(slots[leaf], i);
+        }
+        return start + count(leaf);
+    }
+
+    /** Gives a leaf these objects, each {@link SlotList#marked}, in place of its own. */
     void setSlots(int leaf, int[] from, int start, int end) {
         int count = end - start;
         links[leaf] = -count;
@@ -187,8 +218,7 @@ public final class Cells {
             slots[leaf] = PILED;
             piles.put(leaf, new Pile(ids, from, start, end));
         } else {
-            slots[leaf] = count == 0 ? NO_SLOTS : new int[Math.min(count + 6, MOST_OBJECTS + 2)];
-            System.arraycopy(from, start, slots[leaf], 0, count);
+            slots[leaf] = SlotList.of(from, start, end, Math.min(count + 6, MOST_OBJECTS + 2));
         }
     }
 
@@ -196,7 +226,7 @@ public final class Cells {
     int divide(int leaf) {
         int first = allocate(leaf);
         links[leaf] = first;
-        slots[leaf] = NO_SLOTS;
+        slots[leaf] = SlotList.EMPTY;
         covers[leaf] = CoverList.EMPTY;
         return first;
     }
@@ -216,10 +246,11 @@ public final class Cells {
         if (quad == parents.length) {
             parents = Arrays.copyOf(parents, quad + quad / 2 + 2);
             grids = Arrays.copyOf(grids, parents.length);
+            tiles = Arrays.copyOf(tiles, parents.length);
             links = Arrays.copyOf(links, 4 * parents.length);
             slots = Arrays.copyOf(slots, links.length);
             covers = Arrays.copyOf(covers, links.length);
-            Arrays.fill(slots, 4 * quad, slots.length, NO_SLOTS);
+            Arrays.fill(slots, 4 * quad, slots.length, SlotList.EMPTY);
             Arrays.fill(covers, 4 * quad, covers.length, CoverList.EMPTY);
         }
         parents[quad] = parent;
@@ -234,7 +265,7 @@ public final class Cells {
                 piles.remove(cell);
             }
             links[cell] = 0;
-            slots[cell] = NO_SLOTS;
+            slots[cell] = SlotList.EMPTY;
             covers[cell] = CoverList.EMPTY;
         }
         parents[first / 4] = NO_PARENT;

@@ -19,17 +19,17 @@ public final class Cover {
     private static final int LAT_SCALE = 3;
 
     private static final int CORE_OR_SECONDS = 4;
-    private static final int QUERY = 5;
+    private static final int TICKET = 5;
 
     private Cover() {}
 
-    static void write(int[] into, int lonE7, int latE7, double lonScale, double latScale, double extra, int query) {
+    static void write(int[] into, int lonE7, int latE7, double lonScale, double latScale, double extra, int ticket) {
         into[LON] = lonE7;
         into[LAT] = latE7;
         into[LON_SCALE] = Float.floatToRawIntBits((float) lonScale);
         into[LAT_SCALE] = Float.floatToRawIntBits((float) latScale);
         into[CORE_OR_SECONDS] = Float.floatToRawIntBits((float) extra);
-        into[QUERY] = query;
+        into[TICKET] = ticket;
     }
 
     static void copy(int[] list, int at, int[] target, int targetAt) {
@@ -38,11 +38,11 @@ public final class Cover {
         target[targetAt + LON_SCALE] = list[at + LON_SCALE];
         target[targetAt + LAT_SCALE] = list[at + LAT_SCALE];
         target[targetAt + CORE_OR_SECONDS] = list[at + CORE_OR_SECONDS];
-        target[targetAt + QUERY] = list[at + QUERY];
+        target[targetAt + TICKET] = list[at + TICKET];
     }
 
-    public static int query(int[] list, int at) {
-        return list[at + QUERY];
+    public static int ticket(int[] list, int at) {
+        return list[at + TICKET];
     }
 
     /** For a query about the present: the reach below which every place is inside its area. */

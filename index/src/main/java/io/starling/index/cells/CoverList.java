@@ -33,10 +33,14 @@ public final class CoverList {
                 + list[Math.min(last, 5 * INTS_PER_CACHE_LINE)];
     }
 
-    /** Returns the list, or a longer copy. */
-    static int[] add(int[] list, int[] cover, int at, boolean area) {
-        int end = list[END];
-        int[] longer = end < list.length ? list : withRoom(list);
+    /** Returns the list or a copy. A full one first loses the covers whose tickets are cancelled. */
+    static int[] add(int[] list, int[] cover, int at, boolean area, Bits cancelled) {
+        int[] longer = list;
+        if (list[END] == list.length) {
+            longer = without(list, cancelled);
+            longer = 5 * longer[END] >= 4 * longer.length ? withRoom(longer) : longer;
+        }
+        int end = longer[END];
         longer[END] = end + Cover.INTS;
         if (area) {
             int areasEnd = longer[AREAS_END];
@@ -49,15 +53,15 @@ public final class CoverList {
         return longer;
     }
 
-    /** Removes the covers of these queries. Returns the list, or a shorter copy. */
-    static int[] without(int[] list, Bits queries) {
+    /** Removes the covers with these tickets. Returns the list, or a shorter copy. */
+    static int[] without(int[] list, Bits tickets) {
         int end = list[END];
         int areasEnd = list[AREAS_END];
         if (end == START) {
             return list;
         }
         for (int at = end - Cover.INTS; at >= START; at -= Cover.INTS) {
-            if (queries.has(Cover.query(list, at))) {
+            if (tickets.has(Cover.ticket(list, at))) {
                 int hole = at;
                 if (at < areasEnd) {
                     areasEnd -= Cover.INTS;

@@ -46,13 +46,13 @@ public final class Grid {
         return seconds > 0;
     }
 
-    /** The present needs only the still and the moving apart. */
+    /** In the present no class drifts, so they share their cells, and each {@link SlotList} keeps them apart. */
     public int groups() {
-        return looksAhead() ? TOP_SPEEDS.length : 2;
+        return looksAhead() ? TOP_SPEEDS.length : 1;
     }
 
     public int group(long motion) {
-        return looksAhead() ? Motion.projectedClass(motion) : Motion.isMoving(motion);
+        return looksAhead() ? Motion.projectedClass(motion) : 0;
     }
 
     /** Returns how fast look-ahead moves the group's objects at most, in metres a second. */

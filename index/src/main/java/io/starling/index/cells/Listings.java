@@ -1,26 +1,40 @@
 package io.starling.index.cells;
 
 import io.starling.index.store.Bits;
+import io.starling.index.store.Numbers;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 
 /**
- * Puts queries' covers in the leaves that matter to them, and takes them out. Both wait for the next matching. So a
- * one-shot query is never listed, and a long list is read once for all who leave it.
+ * Puts queries' covers in the leaves that matter to them. All the covers of one listing bear its <i>ticket</i>. To take a
+ * query out, its ticket is only cancelled. The covers go when their list is full, or when a sweep through all cells comes
+ * by, and after that the ticket is used again.
  */
 public final class Listings {
     private static final int BATCH = 256;
 
+    /** The sweep goes round once while this part of the tickets is cancelled, and at least once in that time. */
+    private static final double CANCELLED_PER_ROUND = 0.2;
+
+    private static final double SLOWEST_ROUND_MICROS = 4_000_000;
+
+    /** With fewer tickets, a round would come too often for what it finds. */
+    private static final int LEAST_TICKETS = 64;
+
     private final Cells cells;
     private final Zone.Source zones;
     private final ZoneWalk walk;
+    private final Numbers tickets = new Numbers();
+    private final Bits cancelled = new Bits();
 
-    // The queries whose covers are to go, and the leaves that have those.
-    private final Bits leaving = new Bits();
-    private final IntArrayList leavingQueries = new IntArrayList();
-    private final Bits stale = new Bits();
-    private final IntArrayList staleLeaves = new IntArrayList();
+    // The tickets that were cancelled before the present round began, and since.
+    private IntArrayList sweeping = new IntArrayList();
+    private IntArrayList waiting = new IntArrayList();
+
+    private int nextCell;
+    private double roundsDue;
+    private long sweptAt;
 
     private final IntLinkedOpenHashSet affected = new IntLinkedOpenHashSet(0);
 
@@ -30,51 +44,13 @@ public final class Listings {
         walk = new ZoneWalk(cells);
     }
 
-    /** The query's zone must still be the one that it was listed with. */
-    public void unlist(int query, Grid[] grids) {
-        leaving.add(query);
-        leavingQueries.add(query);
-        zones.describe(query, walk.zone);
-        // No rounding may hide a leaf that has its cover.
-        walk.zone.meters = Centre.loosened(walk.zone.meters);
-        for (Grid grid : grids) {
-            walk.walk(grid);
-        }
-        for (int row = 0; row < walk.size(); row++) {
-            if (stale.add(walk.leaf(row))) {
-                staleLeaves.add(walk.leaf(row));
-            }
-        }
-        walk.clear();
-    }
-
-    /** Removes the covers of those that were unlisted. This comes before any are listed, and before cells change. */
-    public void sweep() {
-        int[] leaves = staleLeaves.elements();
-        for (int from = 0; from < staleLeaves.size(); from += BATCH) {
-            int to = Math.min(staleLeaves.size(), from + BATCH);
-            long sum = 0;
-            for (int i = from; i < to; i++) {
-                sum += CoverList.end(cells.covers(leaves[i]));
-            }
-            for (int i = from; i < to; i++) {
-                sum += CoverList.touchRest(cells.covers(leaves[i]));
-            }
-            Prefetch.keep(sum);
-            for (int i = from; i < to; i++) {
-                stale.remove(leaves[i]);
-                cells.setCovers(leaves[i], CoverList.without(cells.covers(leaves[i]), leaving));
-            }
-        }
-        staleLeaves.clear();
-        while (!leavingQueries.isEmpty()) {
-            leaving.remove(leavingQueries.popInt());
-        }
+    public int newTicket() {
+        return tickets.take();
     }
 
     /** It takes effect by the next {@link #flush}. */
-    public void list(int query, Grid[] grids) {
-        zones.describe(query, walk.zone);
+    public void list(int ticket, Grid[] grids) {
+        zones.describe(ticket, walk.zone);
         for (Grid grid : grids) {
             walk.walk(grid);
         }
@@ -90,23 +66,69 @@ public final class Listings {
             sum += list[CoverList.end(list) - 1];
         }
         Prefetch.keep(sum);
-        walk.listAll();
+        walk.listAll(cancelled);
     }
 
-    /** Notes the queries of a leaf that is about to divide or to be joined. */
-    void noteQueriesOf(int leaf) {
-        int[] list = cells.covers(leaf);
-        for (int at = CoverList.START; at < CoverList.end(list); at += Cover.INTS) {
-            affected.add(Cover.query(list, at));
+    public void cancel(int ticket) {
+        cancelled.add(ticket);
+        waiting.add(ticket);
+        roundsDue += 1 / (CANCELLED_PER_ROUND * Math.max(LEAST_TICKETS, tickets.inUse()));
+    }
+
+    /** Takes the sweep as far as is due, and at most to the end of its round. */
+    public void sweep(long snapshot) {
+        roundsDue = Math.min(1, roundsDue + (double) (snapshot - sweptAt) / SLOWEST_ROUND_MICROS);
+        sweptAt = snapshot;
+        if (sweeping.isEmpty()) {
+            IntArrayList empty = sweeping;
+            sweeping = waiting;
+            waiting = empty;
+        }
+        int end = (int) Math.min(cells.limit(), nextCell + roundsDue * cells.limit());
+        roundsDue = sweeping.isEmpty() ? 0 : roundsDue - (double) (end - nextCell) / cells.limit();
+        for (; nextCell < end && !sweeping.isEmpty(); nextCell = Math.min(end, nextCell + BATCH)) {
+            sweep(nextCell, Math.min(end, nextCell + BATCH));
+        }
+        if (nextCell == cells.limit()) {
+            nextCell = 0;
+            while (!sweeping.isEmpty()) {
+                int ticket = sweeping.popInt();
+                cancelled.remove(ticket);
+                tickets.giveBack(ticket);
+            }
         }
     }
 
-    /** Lists the noted queries in the leaves that have taken the place of the old ones. */
+    /** Notes the listings in a leaf that is about to divide or to be joined. */
+    void noteListingsOf(int leaf) {
+        int[] list = cells.covers(leaf);
+        for (int at = CoverList.START; at < CoverList.end(list); at += Cover.INTS) {
+            if (!cancelled.has(Cover.ticket(list, at))) {
+                affected.add(Cover.ticket(list, at));
+            }
+        }
+    }
+
+    /** Puts the noted listings in the leaves that have taken the place of the old ones. */
     void relistAt(CellPosition position) {
         while (!affected.isEmpty()) {
             zones.describe(affected.removeFirstInt(), walk.zone);
             walk.walk(position);
-            walk.listAll();
+            walk.listAll(cancelled);
+        }
+    }
+
+    private void sweep(int from, int to) {
+        long sum = 0;
+        for (int cell = from; cell < to; cell++) {
+            sum += CoverList.end(cells.covers(cell));
+        }
+        for (int cell = from; cell < to; cell++) {
+            sum += CoverList.touchRest(cells.covers(cell));
+        }
+        Prefetch.keep(sum);
+        for (int cell = from; cell < to; cell++) {
+            cells.setCovers(cell, CoverList.without(cells.covers(cell), cancelled));
         }
     }
 }

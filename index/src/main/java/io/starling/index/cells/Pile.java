@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
 
 /**
  * The objects of a cell that is one coordinate, and too full. They rank by id, but only as many as searches have asked for
@@ -14,18 +15,20 @@ public final class Pile {
     private static final int SAMPLES = 64;
 
     private final IntComparator byId;
+
+    /** Each is {@link SlotList#marked}. */
     private final IntOpenHashSet all;
 
     /** The first in id order. */
     private final IntArrayList head = new IntArrayList(0);
 
-    Pile(Ids ids, int[] slots, int start, int end) {
+    Pile(Ids ids, int[] marked, int start, int end) {
         // An id can be here under its new key before its old key is dropped.
         byId = (slot, other) -> {
             int order = ids.compare(slot, other);
             return order != 0 ? order : Integer.compare(slot, other);
         };
-        all = new IntOpenHashSet(slots, start, end - start);
+        all = new IntOpenHashSet(marked, start, end - start);
     }
 
     public int size() {
@@ -40,26 +43,26 @@ public final class Pile {
         return head.getInt(rank);
     }
 
-    void add(int slot) {
-        all.add(slot);
+    void add(int slot, int moving) {
+        all.add(SlotList.marked(slot, moving));
         if (isUnderHead(slot)) {
             head.add(~IntArrays.binarySearch(head.elements(), 0, head.size(), slot, byId), slot);
             head.size(Math.min(head.size(), 4_096 + all.size() / 8));
         }
     }
 
-    void remove(int slot) {
-        all.remove(slot);
+    void remove(int slot, int moving) {
+        all.remove(SlotList.marked(slot, moving));
         if (isUnderHead(slot)) {
             head.removeInt(IntArrays.binarySearch(head.elements(), 0, head.size(), slot, byId));
         }
     }
 
     void collect(IntArrayList into) {
-        into.addAll(all);
+        all.forEach((int marked) -> into.add(SlotList.slot(marked)));
     }
 
-    int[] toArray() {
+    int[] marked() {
         return all.toIntArray();
     }
 
@@ -69,7 +72,8 @@ public final class Pile {
 
     /** Takes about four times as many, and at least a few hundredths of all, since each time reads every id. */
     private void lengthenHead() {
-        int[] slots = all.toIntArray();
+        int[] slots = marked();
+        Arrays.setAll(slots, i -> SlotList.slot(slots[i]));
         int[] sample = new int[Math.min(SAMPLES, slots.length)];
         for (int i = 0; i < sample.length; i++) {
             sample[i] = slots[i * (slots.length / sample.length)];

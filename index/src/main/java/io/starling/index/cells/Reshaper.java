@@ -1,5 +1,6 @@
 package io.starling.index.cells;
 
+import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -13,7 +14,7 @@ public final class Reshaper {
     private final Listings listings;
     private final Track track = new Track();
 
-    // The objects of the leaf that is dividing, and the way down to each.
+    // The objects of the leaf that is dividing, each marked, and the way down to each.
     private int[] slots = {};
     private long[] paths = {};
 
@@ -35,10 +36,16 @@ public final class Reshaper {
                     cell = cells.link(cell) + Frame.quarter(path, depth);
                 }
             }
-            cells.add(cell, slot);
+            cells.add(cell, slot, Motion.isMoving(table.motion(slot)));
         }
         grid.objects += objects.size();
         reshape();
+        retile(grid);
+    }
+
+    /** Fits a grid's tiles to its cells as they are now. */
+    public void retile(Grid grid) {
+        cells.setTiles(grid, Tiles.of(cells, grid));
     }
 
     public void reshape() {
@@ -58,14 +65,21 @@ public final class Reshaper {
         for (int cell = leaf; cells.isChild(cell) && areFewInLeaves(cell & -4); ) {
             int first = cell & -4;
             cell = cells.parent(cell);
-            IntArrayList objects = new IntArrayList(Cells.JOINED_OBJECTS);
-            cells.collect(cell, objects);
+            int[] objects = new int[Cells.JOINED_OBJECTS];
+            int count = 0;
             for (int child = first; child < first + 4; child++) {
-                listings.noteQueriesOf(child);
+                count = cells.copyMarked(child, objects, count);
+                listings.noteListingsOf(child);
             }
             cells.join(cell);
-            cells.setSlots(cell, objects.elements(), 0, objects.size());
-            listings.relistAt(CellPosition.of(cells, cell));
+            cells.setSlots(cell, objects, 0, count);
+            CellPosition position = CellPosition.of(cells, cell);
+            if (position.isRoot()) {
+                retile(position.grid());
+            } else {
+                cells.tiles(position.grid()).onJoined(cells, position);
+            }
+            listings.relistAt(position);
         }
     }
 
@@ -84,13 +98,14 @@ public final class Reshaper {
         CellPosition position = CellPosition.of(cells, leaf);
         Grid grid = position.grid();
         int count = cells.count(leaf);
-        slots = cells.slots(leaf);
+        slots = new int[count];
+        cells.copyMarked(leaf, slots, 0);
         if (position.bits() == 0) {
             cells.setSlots(leaf, slots, 0, count);
             return;
         }
         paths = new long[count];
-        listings.noteQueriesOf(leaf);
+        listings.noteListingsOf(leaf);
         if (position.isRoot()) {
             divideBySpeed(grid, count);
         } else {
@@ -104,7 +119,7 @@ public final class Reshaper {
 
     private void divideBySpeed(Grid grid, int count) {
         for (int i = 0; i < count; i++) {
-            paths[i] = grid.group(table.motion(slots[i]));
+            paths[i] = grid.group(table.motion(SlotList.slot(slots[i])));
         }
         int first = cells.divide(grid.root);
         int middle = partition(0, count, 2);
@@ -117,7 +132,8 @@ public final class Reshaper {
 
     private void findPaths(Grid grid, int from, int to) {
         for (int i = from; i < to; i++) {
-            paths[i] = grid.path(table.place(slots[i]), table.motion(slots[i]), track);
+            int slot = SlotList.slot(slots[i]);
+            paths[i] = grid.path(table.place(slot), table.motion(slot), track);
         }
     }
 

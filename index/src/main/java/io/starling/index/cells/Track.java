@@ -70,17 +70,20 @@ public final class Track {
         return latPerSecond;
     }
 
-    /** Follows it for that long, and returns how many metres from the true place it may then be. */
-    public double follow(double seconds) {
+    public void follow(double seconds) {
         if (straight) {
             lonE7 = Place.lon(place) + lonPerSecond * seconds;
             latE7 = Place.lat(place) + latPerSecond * seconds;
-            return strayMeters(cosLat, speed * seconds);
+        } else {
+            Motion.project(place, motion, seconds, projection);
+            lonE7 = projection.lonE7();
+            latE7 = projection.latE7();
         }
-        Motion.project(place, motion, seconds, projection);
-        lonE7 = projection.lonE7();
-        latE7 = projection.latE7();
-        return ROUNDING_METERS;
+    }
+
+    /** Returns how far from the true place it may be after that long. */
+    public double strayMeters(double seconds) {
+        return straight ? strayMeters(cosLat, speed * seconds) : ROUNDING_METERS;
     }
 
     public double lonE7() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Zone {
     /** Gives the zones under which queries are listed. */
     public interface Source {
-        void describe(int query, Zone into);
+        void describe(int ticket, Zone into);
     }
 
     /** A larger core could hold a difference of longitudes that has overflowed. */
@@ -21,7 +21,7 @@ public final class Zone {
     private static final double ROUNDING_METERS = 0.01;
 
     public final Centre centre = new Centre();
-    public int query;
+    public int ticket;
     public double meters;
     public double aheadSeconds;
 
@@ -58,13 +58,13 @@ public final class Zone {
                 lonLength / halfHeightE7,
                 1 / halfHeightE7,
                 aheadSeconds > 0 ? aheadSeconds : core * core,
-                query);
+                ticket);
     }
 
     /** Writes a cover for a cell that is inside, with as much again on every side. */
     void writeInnerCover(long west, long south, long side, int[] into) {
         double scale = 1 / Math.max(1.0, 1.5 * (double) side - 1);
         boolean hasCore = ignoresMoves && 1.5 * (double) side < MOST_CORE_E7;
-        Cover.write(into, (int) (west + side / 2), (int) (south + side / 2), scale, scale, hasCore ? 0.999 : 0, query);
+        Cover.write(into, (int) (west + side / 2), (int) (south + side / 2), scale, scale, hasCore ? 0.999 : 0, ticket);
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.index.cells;
 
+import io.starling.index.store.Bits;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Polygons.Overlap;
@@ -67,9 +68,7 @@ public final class ZoneWalk {
             return;
         }
         for (int group = 0; group < grid.groups(); group++) {
-            if (group == 0 || grid.looksAhead()) {
-                aim(grid, group);
-            }
+            aim(grid, group);
             visit(link + group, frame.west(), frame.south(), frame.bits());
         }
     }
@@ -85,10 +84,12 @@ public final class ZoneWalk {
     }
 
     /** Puts each row's cover in its leaf's list. */
-    void listAll() {
+    void listAll(Bits cancelled) {
         for (int at = 0; at < end; at += INTS) {
             int leaf = rows[at + LEAF];
-            cells.setCovers(leaf, CoverList.add(cells.covers(leaf), rows, at + COVER, (rows[at + FLAGS] & AREA) != 0));
+            cells.setCovers(
+                    leaf,
+                    CoverList.add(cells.covers(leaf), rows, at + COVER, (rows[at + FLAGS] & AREA) != 0, cancelled));
         }
         clear();
     }

@@ -8,6 +8,8 @@ import java.util.Map;
 
 /** Keeps each filter once, for as long as queries have it. */
 public final class Filters {
+    private static final int[] NONE = {};
+
     private final LabelSets sets;
     private final Map<List<List<String>>, LabelFilter> bySource = new HashMap<>();
 
@@ -25,6 +27,11 @@ public final class Filters {
             bySource.put(key, filter);
         }
         return retain(filter);
+    }
+
+    /** Whether they are too many to stay in the cache. */
+    public boolean areMany() {
+        return bySource.size() > 32;
     }
 
     public LabelFilter retain(LabelFilter filter) {
@@ -56,7 +63,7 @@ public final class Filters {
         for (int i = 0; i < source.getAnyCount(); i++) {
             addOnce(alternatives, Condition.having(sets.acquireTag(source.getAnyBytes(i))));
         }
-        return new LabelFilter(key, required.toIntArray(), alternatives.toIntArray());
+        return new LabelFilter(key, required.toIntArray(), alternatives.isEmpty() ? NONE : alternatives.toIntArray());
     }
 
     private void addOnce(IntArrayList conditions, int condition) {

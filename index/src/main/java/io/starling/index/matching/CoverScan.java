@@ -8,7 +8,6 @@ import static io.starling.index.matching.Visits.TO;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.CoverList;
-import io.starling.index.cells.Track;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.store.Packed;
 import io.starling.model.geo.Place;
@@ -27,21 +26,31 @@ final class CoverScan {
 
     private final Cells cells;
     private final ChangeLog log;
-    private final Hits hits;
+    private final Hits nearestHits;
+    private final Hits areaHits;
     private final Int2IntOpenHashMap visitsByLeaf = new Int2IntOpenHashMap(0);
-    private final Track track = new Track();
+    private final Tracks tracks;
 
-    CoverScan(Cells cells, ChangeLog log, Hits hits) {
+    CoverScan(Cells cells, ChangeLog log, Tracks tracks, Hits nearestHits, Hits areaHits) {
         this.cells = cells;
         this.log = log;
-        this.hits = hits;
+        this.tracks = tracks;
+        this.nearestHits = nearestHits;
+        this.areaHits = areaHits;
     }
 
     void scanPlaces(Visits visits) {
         for (int visit = 0; visit < visits.size(); visit++) {
             int subject = visits.subject(visit);
             int[] covers = cells.covers(visits.leaf(visit));
-            scanPlaces(covers, end(visits.leaf(visit), covers, subject), subject);
+            int areasEnd = CoverList.areasEnd(covers);
+            int end = end(visits.leaf(visit), covers, subject);
+            if (areasEnd > CoverList.START) {
+                scanAreas(covers, areasEnd, subject);
+            }
+            if (end > areasEnd) {
+                scanNearest(covers, areasEnd, end, subject);
+            }
         }
     }
 
@@ -52,11 +61,10 @@ final class CoverScan {
             int leaf = visits.leaf(visit);
             int[] covers = cells.covers(leaf);
             if ((subject & FROM) != 0) {
-                scanTrack(
-                        covers, end(leaf, covers, subject & ~TO), change, log.oldPlace(change), log.oldMotion(change));
+                scanTrack(covers, end(leaf, covers, subject & ~TO), change, true);
             }
             if ((subject & TO) != 0) {
-                scanTrack(covers, end(leaf, covers, subject), change, log.place(change), log.motion(change));
+                scanTrack(covers, end(leaf, covers, subject), change, false);
             }
         }
     }
@@ -79,13 +87,13 @@ final class CoverScan {
         int before = visitsByLeaf.addTo(leaf, 1);
         if (before == FLOOD_VISITS) {
             for (int at = CoverList.areasEnd(covers); at < CoverList.end(covers); at += Cover.INTS) {
-                hits.flood(Cover.query(covers, at));
+                nearestHits.flood(Cover.ticket(covers, at));
             }
         }
         return before >= FLOOD_VISITS;
     }
 
-    private void scanPlaces(int[] covers, int end, int subject) {
+    private void scanAreas(int[] covers, int end, int subject) {
         int change = subject >>> FLAG_BITS;
         long from = log.oldPlace(change);
         long to = log.place(change);
@@ -93,34 +101,57 @@ final class CoverScan {
         int hasFrom = -(subject & FROM);
         int hasTo = -(subject & TO);
         int sameLabels = Integer.numberOfLeadingZeros(log.oldLabels(change) ^ log.labels(change)) << 26 & 1 << 31;
-        long[] found = hits.reserve(end);
-        int size = hits.size();
+        long[] found = areaHits.reserve(end);
+        int size = areaHits.size();
         long hit = Packed.of(change, 0);
         for (int at = CoverList.START; at < end; at += Cover.INTS) {
             int before = Cover.reach(covers, at, Place.lon(from), Place.lat(from));
             int after = Cover.reach(covers, at, Place.lon(to), Place.lat(to));
             int core = Cover.core(covers, at);
             int covered = ((before - Cover.RIM) & hasFrom) | ((after - Cover.RIM) & hasTo);
-            found[size] = hit | Cover.query(covers, at);
+            found[size] = hit | Cover.ticket(covers, at);
             size += (covered & ~((before - core) & (after - core) & sameLabels)) >>> 31;
         }
-        hits.setSize(size);
+        areaHits.setSize(size);
     }
 
-    private void scanTrack(int[] covers, int end, int change, long place, long motion) {
-        if (end == CoverList.START) {
-            return;
+    private void scanNearest(int[] covers, int start, int end, int subject) {
+        int change = subject >>> FLAG_BITS;
+        long from = log.oldPlace(change);
+        long to = log.place(change);
+        int hasFrom = -(subject & FROM);
+        int hasTo = -(subject & TO);
+        long[] found = nearestHits.reserve(end);
+        int size = nearestHits.size();
+        long hit = Packed.of(change, 0);
+        for (int at = start; at < end; at += Cover.INTS) {
+            int before = Cover.reach(covers, at, Place.lon(from), Place.lat(from));
+            int after = Cover.reach(covers, at, Place.lon(to), Place.lat(to));
+            found[size] = hit | Cover.ticket(covers, at);
+            size += (((before - Cover.RIM) & hasFrom) | ((after - Cover.RIM) & hasTo)) >>> 31;
         }
-        track.lay(place, motion);
-        float lonPerSecond = (float) track.lonPerSecond();
-        float latPerSecond = (float) track.latPerSecond();
-        int always = track.isStraight() ? 0 : 1;
+        nearestHits.setSize(size);
+    }
+
+    private void scanTrack(int[] covers, int end, int change, boolean old) {
+        int areasEnd = CoverList.areasEnd(covers);
+        if (areasEnd > CoverList.START) {
+            scanTrack(covers, CoverList.START, areasEnd, change, old, areaHits);
+        }
+        scanTrack(covers, areasEnd, end, change, old, nearestHits);
+    }
+
+    private void scanTrack(int[] covers, int start, int end, int change, boolean old, Hits hits) {
+        long place = old ? log.oldPlace(change) : log.place(change);
+        float lonPerSecond = tracks.lonPerSecond(change, old);
+        float latPerSecond = tracks.latPerSecond(change, old);
+        int always = Float.isNaN(lonPerSecond) ? 1 : 0;
         long[] found = hits.reserve(end);
         int size = hits.size();
         long hit = Packed.of(change, 0);
-        for (int at = CoverList.START; at < end; at += Cover.INTS) {
+        for (int at = start; at < end; at += Cover.INTS) {
             int reach = Cover.reach(covers, at, Place.lon(place), Place.lat(place), lonPerSecond, latPerSecond);
-            found[size] = hit | Cover.query(covers, at);
+            found[size] = hit | Cover.ticket(covers, at);
             size += (reach - Cover.RIM) >>> 31 | always;
         }
         hits.setSize(size);

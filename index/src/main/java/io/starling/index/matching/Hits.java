@@ -7,11 +7,13 @@ import java.util.Arrays;
 
 /**
  * For one settle: the queries that have work to do, and for each the changes that may affect it. Hits, each a change and
- * a query, are appended in any order and with repeats. {@link #chain} then links those of each query.
+ * a query's ticket, are appended in any order and with repeats. {@link #chain} then links those of each query.
  */
 public final class Hits {
+    public static final int END = Integer.MAX_VALUE;
+    public static final int REPEATED = -1;
+
     private static final int IDLE = -1;
-    private static final int END = Integer.MAX_VALUE;
     private static final int KEPT_HITS = 1 << 15;
 
     /** The queries with work, in the order found. */
@@ -19,27 +21,34 @@ public final class Hits {
 
     private int awakeCount;
 
-    /** By query, its newest hit. */
+    /** By ticket, its newest hit. */
     private int[] newest = {};
 
-    /** Once chained, a hit holds the query's hit before it in place of the query. */
+    /** Once chained, a hit holds the query's hit before it in place of the ticket. */
     private long[] hits = {};
 
     private int size;
 
-    /** By change, the last query that took it. */
+    /** By change, the last ticket that took it. */
     private int[] takers = {};
 
-    private int[] taken = {};
     private final Bits flooded = new Bits();
+    private boolean anyFlooded;
 
-    public void allowQuery(int query) {
+    /** Takes the hits for a ticket, from now until it is {@link #ignore}d. */
+    public void accept(int ticket) {
         int known = newest.length;
-        if (query >= known) {
-            newest = Arrays.copyOf(newest, query + query / 2 + 2);
+        if (ticket >= known) {
+            newest = Arrays.copyOf(newest, ticket + ticket / 2 + 2);
             Arrays.fill(newest, known, newest.length, IDLE);
             awake = Arrays.copyOf(awake, newest.length + 1);
         }
+        newest[ticket] = IDLE;
+    }
+
+    /** A ticket that is not idle is never woken. */
+    public void ignore(int ticket) {
+        newest[ticket] = END;
     }
 
     public int awakeCount() {
@@ -50,42 +59,47 @@ public final class Hits {
         return awake[index];
     }
 
-    /** Puts the query's changes in {@link #taken}, each once, and returns how many they are. It marks the query idle. */
-    public int take(int query) {
-        int count = 0;
-        for (int hit = newest[query]; hit != END; hit = Packed.low(hits[hit])) {
-            int change = Packed.high(hits[hit]);
-            int other = takers[change] ^ query;
-            takers[change] = query;
-            taken[count] = change;
-            count += (other | -other) >>> 31;
-        }
-        newest[query] = IDLE;
-        return count;
+    /** Returns the first of the query's hits, or {@link #END}. It marks the query idle. */
+    public int first(int ticket) {
+        int hit = newest[ticket];
+        newest[ticket] = IDLE;
+        return hit;
     }
 
-    public int[] taken() {
-        return taken;
+    public int next(int hit) {
+        return Packed.low(hits[hit]);
+    }
+
+    /** Returns a hit's change, or {@link #REPEATED} if the query has taken that already. */
+    public int take(int hit, int ticket) {
+        int change = Packed.high(hits[hit]);
+        if (takers[change] == ticket) {
+            return REPEATED;
+        }
+        takers[change] = ticket;
+        return change;
     }
 
     /** Whether a nearest query was spared some of its changes, and so must search again. It is true only once. */
-    public boolean takeFlooded(int query) {
-        return flooded.remove(query) != 0;
+    public boolean takeFlooded(int ticket) {
+        return anyFlooded && flooded.remove(ticket) != 0;
     }
 
     public void clear() {
         if (hits.length > KEPT_HITS && 4 * size < hits.length) {
             hits = new long[KEPT_HITS];
         }
+        anyFlooded = false;
         awakeCount = 0;
         size = 0;
     }
 
-    void flood(int query) {
-        flooded.add(query);
-        if (newest[query] == IDLE) {
-            awake[awakeCount++] = query;
-            newest[query] = END;
+    void flood(int ticket) {
+        anyFlooded = true;
+        flooded.add(ticket);
+        if (newest[ticket] == IDLE) {
+            awake[awakeCount++] = ticket;
+            newest[ticket] = END;
         }
     }
 
@@ -109,18 +123,21 @@ public final class Hits {
     void chain(int changes) {
         if (takers.length <= changes || takers.length > 4 * changes + KEPT_HITS) {
             takers = new int[2 * changes + 1];
-            taken = new int[takers.length];
         }
         Arrays.fill(takers, 0, changes, IDLE);
-        Prefetch.all(newest, newest.length);
+        long sum = 0;
+        for (int hit = 0; hit < size; hit++) {
+            sum += newest[Packed.low(hits[hit])];
+        }
+        Prefetch.keep(sum);
         int count = awakeCount;
         for (int hit = 0; hit < size; hit++) {
-            int query = Packed.low(hits[hit]);
-            int before = newest[query];
-            awake[count] = query;
+            int ticket = Packed.low(hits[hit]);
+            int before = newest[ticket];
+            awake[count] = ticket;
             count += before >>> 31;
             hits[hit] = Packed.of(Packed.high(hits[hit]), before & END);
-            newest[query] = hit;
+            newest[ticket] = hit;
         }
         awakeCount = count;
     }

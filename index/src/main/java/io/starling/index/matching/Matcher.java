@@ -3,55 +3,51 @@ package io.starling.index.matching;
 import static io.starling.index.matching.Visits.FLAG_BITS;
 import static io.starling.index.matching.Visits.FROM;
 import static io.starling.index.matching.Visits.HELD;
+import static io.starling.index.matching.Visits.RECLASSED;
 import static io.starling.index.matching.Visits.TO;
 
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Frame;
 import io.starling.index.cells.Grid;
-import io.starling.index.cells.Track;
 import io.starling.index.labels.LabelSets;
 import io.starling.index.objects.ChangeLog;
+import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Motion;
+import io.starling.index.objects.ObjectTable;
 import io.starling.index.selections.Routes;
-import io.starling.index.store.Bits;
 
 /** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
 public final class Matcher {
     private static final int BATCH = 256;
 
+    private final ObjectTable table;
     private final Cells cells;
     private final Frame frame;
     private final Routes routes;
     private final ChangeLog log;
-    private final Bits held;
-    private final Hits hits;
+    private final Hits nearestHits;
+    private final Hits areaHits;
     private final CoverScan scan;
     private final Visits present;
     private final Visits ahead;
-    private final Track oldTrack = new Track();
-    private final Track track = new Track();
+    private final Tracks tracks;
 
-    /** The change whose tracks have been laid. */
-    private int laid;
-
-    /**
-     * @param held the objects that some query must hear of even if they leave or stay where they are. It takes out each
-     *     changed object, and a query that still cares puts it back.
-     */
-    public Matcher(Cells cells, Frame frame, Routes routes, ChangeLog log, Bits held, Hits hits) {
+    public Matcher(Fleet fleet, Cells cells, Routes routes, ChangeLog log, Hits nearestHits, Hits areaHits) {
         this.cells = cells;
-        this.frame = frame;
         this.routes = routes;
         this.log = log;
-        this.held = held;
-        this.hits = hits;
-        scan = new CoverScan(cells, log, hits);
+        this.nearestHits = nearestHits;
+        this.areaHits = areaHits;
+        table = fleet.table;
+        frame = Frame.of(fleet.box);
+        tracks = new Tracks(log);
+        scan = new CoverScan(cells, log, tracks, nearestHits, areaHits);
         present = new Visits(cells);
         ahead = new Visits(cells);
     }
 
     public void matchChanges() {
-        laid = -1;
+        tracks.forget();
         for (int from = 0; from < log.size(); from += BATCH) {
             int to = Math.min(log.size(), from + BATCH);
             routes.fetch(log, from, to);
@@ -64,7 +60,8 @@ public final class Matcher {
         }
         finishVisits();
         scan.onSettled();
-        hits.chain(log.size());
+        nearestHits.chain(log.size());
+        areaHits.chain(log.size());
     }
 
     private void finishVisits() {
@@ -77,7 +74,7 @@ public final class Matcher {
     }
 
     private void route(int change) {
-        int subject = change << FLAG_BITS | held.remove(log.slot(change)) * HELD;
+        int subject = change << FLAG_BITS | table.release(log.slot(change)) * HELD;
         int labels = log.labels(change);
         if (labels != log.oldLabels(change)) {
             routeRelabeled(change, subject);
@@ -88,28 +85,28 @@ public final class Matcher {
         }
         long oldPath = frame.path(log.oldPlace(change));
         long path = frame.path(log.place(change));
-        int oldGroup = Motion.isMoving(log.oldMotion(change));
-        int group = Motion.isMoving(log.motion(change));
-        boolean stays = path == oldPath && (subject & HELD) == 0;
+        int reclassed = Motion.isMoving(log.oldMotion(change)) ^ Motion.isMoving(log.motion(change));
+        subject |= FROM | TO | reclassed * RECLASSED;
+        boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0;
         for (int route : routes.of(labels, log.slot(change))) {
             if (Routes.looksAhead(route)) {
                 if (!stays || !Motion.areAlike(log.oldMotion(change), log.motion(change))) {
-                    visitAhead(cells.gridAt(Routes.root(route)), subject | FROM | TO);
+                    visitAhead(cells.gridAt(Routes.root(route)), subject);
                 }
-            } else if (!stays || group != oldGroup) {
-                present.add(subject | FROM | TO, route, oldGroup, oldPath, group, path);
+            } else if (!stays) {
+                present.add(subject, route, 0, oldPath, 0, path);
             }
         }
     }
 
     /** It leaves all the grids of its old labels, and arrives in those of the new. */
     private void routeRelabeled(int change, int subject) {
-        visitAll(log.oldLabels(change), subject | FROM, log.oldPlace(change), log.oldMotion(change), -1);
+        visitAll(log.oldLabels(change), subject | FROM, log.oldPlace(change), -1);
         routes.forget(log.labels(change));
-        visitAll(log.labels(change), subject | TO, log.place(change), log.motion(change), 1);
+        visitAll(log.labels(change), subject | TO, log.place(change), 1);
     }
 
-    private void visitAll(int labels, int subject, long place, long motion, int gain) {
+    private void visitAll(int labels, int subject, long place, int gain) {
         if (labels == LabelSets.ABSENT) {
             return;
         }
@@ -119,27 +116,22 @@ public final class Matcher {
             if (grid.looksAhead()) {
                 visitAhead(grid, subject);
             } else {
-                present.add(
-                        subject, route, grid.group(motion), frame.path(place), grid.group(motion), frame.path(place));
+                present.add(subject, route, 0, frame.path(place), 0, frame.path(place));
             }
         }
     }
 
     private void visitAhead(Grid grid, int subject) {
         int change = subject >>> FLAG_BITS;
-        if (laid != change) {
-            laid = change;
-            oldTrack.lay(log.oldPlace(change), log.oldMotion(change));
-            track.lay(log.place(change), log.motion(change));
-        }
+        tracks.lay(change);
         boolean from = (subject & FROM) != 0;
         boolean to = (subject & TO) != 0;
         ahead.add(
                 subject,
                 grid.root,
                 grid.group(from ? log.oldMotion(change) : log.motion(change)),
-                grid.frame.path((from ? oldTrack : track).placeIn(grid)),
+                grid.frame.path((from ? tracks.oldTrack : tracks.track).placeIn(grid)),
                 grid.group(to ? log.motion(change) : log.oldMotion(change)),
-                grid.frame.path((to ? track : oldTrack).placeIn(grid)));
+                grid.frame.path((to ? tracks.track : tracks.oldTrack).placeIn(grid)));
     }
 }

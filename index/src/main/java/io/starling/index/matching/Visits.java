@@ -3,7 +3,9 @@ package io.starling.index.matching;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.CoverList;
 import io.starling.index.cells.Frame;
+import io.starling.index.cells.Tiles;
 import io.starling.index.objects.ChangeLog;
+import io.starling.index.objects.Motion;
 import io.starling.index.store.Prefetch;
 import java.util.Arrays;
 
@@ -16,22 +18,29 @@ final class Visits {
     static final int FROM = 1;
     static final int TO = 2;
     static final int HELD = 4;
-    static final int FLAG_BITS = 3;
+
+    /** It has changed between still and moving, so it leaves and arrives even in one leaf. */
+    static final int RECLASSED = 8;
+
+    static final int FLAG_BITS = 4;
+
+    private static final int GROUP_BITS = 2;
+    private static final int DEPTH_MASK = (1 << Tiles.DEPTH_BITS) - 1;
 
     private final Cells cells;
     private int size;
 
-    // By visit. The cell is where it has got to.
+    // By visit: the cell that it has got to, and how deep that is on its path.
     private int[] subjects = {};
     private int[] reached = {};
-    private long[] paths = {};
     private int[] depths = {};
+    private int[] groups = {};
+    private long[] paths = {};
 
-    // The cells below the root in which its old and its new place start out, and the way to the old.
-    private int[] oldStarts = {};
+    /** Where its old place starts out, as a tile's entry. It is negative if its new place starts out there too. */
+    private int[] oldEntries = {};
+
     private long[] oldPaths = {};
-    private int[] starts = {};
-
     private int[] going = {};
 
     Visits(Cells cells) {
@@ -55,29 +64,35 @@ final class Visits {
         if (2 * size + 2 > subjects.length) {
             grow();
         }
-        int link = cells.link(root);
-        int divided = -link >> 31;
-        int first = root ^ ((root ^ link) & divided);
         subjects[size] = subject;
-        starts[size] = first + (group & divided);
-        reached[size] = starts[size];
+        reached[size] = root;
+        groups[size] = oldGroup << GROUP_BITS | group;
         paths[size] = path;
-        oldStarts[size] = first + (oldGroup & divided);
         oldPaths[size++] = oldPath;
     }
 
     /** Finds the leaves. An object that changes leaf gets a second visit, for the old one. */
     void descend() {
         int count = size;
+        for (int visit = 0; visit < count; visit++) {
+            int entry = cells.entry(reached[visit], groups[visit] & ((1 << GROUP_BITS) - 1), paths[visit]);
+            int oldEntry = cells.entry(reached[visit], groups[visit] >>> GROUP_BITS, oldPaths[visit]);
+            reached[visit] = entry >>> Tiles.DEPTH_BITS;
+            depths[visit] = entry & DEPTH_MASK;
+            oldEntries[visit] = oldEntry | (((entry ^ oldEntry) - 1) & Integer.MIN_VALUE);
+        }
         descend(0);
         for (int visit = 0; visit < count; visit++) {
-            int otherStart = starts[visit] ^ oldStarts[visit];
-            int apart = (-otherStart | (Frame.sharedDepth(paths[visit], oldPaths[visit]) - depths[visit])) >>> 31;
-            subjects[size] = subjects[visit] & ~TO;
-            reached[size] = oldStarts[visit];
+            int subject = subjects[visit];
+            int oldEntry = oldEntries[visit];
+            int parted = Frame.sharedDepth(paths[visit], oldPaths[visit]) - depths[visit];
+            int apart = (~oldEntry | parted | -(subject & RECLASSED)) >>> 31;
+            subjects[size] = subject & ~TO;
+            reached[size] = (oldEntry & Integer.MAX_VALUE) >>> Tiles.DEPTH_BITS;
+            depths[size] = oldEntry & DEPTH_MASK;
             paths[size] = oldPaths[visit];
             size += apart;
-            subjects[visit] &= ~(apart * FROM);
+            subjects[visit] = subject & ~(apart * FROM);
         }
         descend(count);
         fetchCovers();
@@ -89,18 +104,16 @@ final class Visits {
         int all = select(TO, leaving);
         long sum = 0;
         for (int i = 0; i < all; i++) {
-            sum += cells.slots(reached[going[i]]).length;
-        }
-        for (int i = 0; i < all; i++) {
-            int[] slots = cells.slots(reached[going[i]]);
-            sum += slots.length == 0 ? 0 : slots[Math.min(slots.length - 1, cells.count(reached[going[i]]))];
+            sum += cells.touchSlots(reached[going[i]]);
         }
         Prefetch.keep(sum);
         for (int i = 0; i < leaving; i++) {
-            cells.remove(reached[going[i]], log.slot(subjects[going[i]] >>> FLAG_BITS));
+            int change = subjects[going[i]] >>> FLAG_BITS;
+            cells.remove(reached[going[i]], log.slot(change), Motion.isMoving(log.oldMotion(change)));
         }
         for (int i = leaving; i < all; i++) {
-            cells.add(reached[going[i]], log.slot(subjects[going[i]] >>> FLAG_BITS));
+            int change = subjects[going[i]] >>> FLAG_BITS;
+            cells.add(reached[going[i]], log.slot(change), Motion.isMoving(log.motion(change)));
         }
         size = 0;
     }
@@ -121,15 +134,16 @@ final class Visits {
         for (int i = 0; i < count; i++) {
             going[i] = from + i;
         }
-        for (int depth = 0; count > 0; depth++) {
+        while (count > 0) {
             int left = 0;
             for (int i = 0; i < count; i++) {
                 int visit = going[i];
                 int cell = reached[visit];
+                int depth = depths[visit];
                 int link = links[cell];
                 int divided = -link >> 31;
                 reached[visit] = cell ^ ((cell ^ (link + Frame.quarter(paths[visit], depth))) & divided);
-                depths[visit] = depth;
+                depths[visit] = depth - divided;
                 going[left] = visit;
                 left -= divided;
             }
@@ -152,11 +166,11 @@ final class Visits {
         int room = 4 * size + 4;
         subjects = Arrays.copyOf(subjects, room);
         reached = Arrays.copyOf(reached, room);
-        paths = Arrays.copyOf(paths, room);
-        starts = Arrays.copyOf(starts, room);
-        oldStarts = Arrays.copyOf(oldStarts, room);
-        oldPaths = Arrays.copyOf(oldPaths, room);
+        groups = Arrays.copyOf(groups, room);
         depths = new int[room];
+        paths = Arrays.copyOf(paths, room);
+        oldEntries = new int[room];
+        oldPaths = Arrays.copyOf(oldPaths, room);
         going = new int[room + 1];
     }
 }

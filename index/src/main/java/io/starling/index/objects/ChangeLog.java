@@ -1,7 +1,6 @@
 package io.starling.index.objects;
 
 import io.starling.index.labels.LabelSets;
-import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
 import java.util.Arrays;
 
@@ -19,20 +18,16 @@ public final class ChangeLog {
     private static final int WORDS = 6;
     private static final int KEPT_WORDS = WORDS << 13;
 
-    private final Bits slots = new Bits();
+    private final ObjectTable table;
     private long[] words = {};
     private int size;
 
+    public ChangeLog(ObjectTable table) {
+        this.table = table;
+    }
+
     public int size() {
         return size;
-    }
-
-    public void fetch() {
-        slots.fetch();
-    }
-
-    public boolean has(int slot) {
-        return slots.has(slot);
     }
 
     public int slot(int change) {
@@ -65,10 +60,25 @@ public final class ChangeLog {
         return words[change * WORDS + MOTION];
     }
 
-    public void clear() {
-        for (int change = 0; change < size; change++) {
-            slots.remove(slot(change));
+    /** Brings the tags of the objects into the cache. */
+    public void fetchTags(LabelSets sets) {
+        if (sets.areMany()) {
+            for (int change = 0; change < size; change++) {
+                sets.fetchLater(labels(change));
+            }
+            sets.fetchTags();
         }
+    }
+
+    /** Takes its marks off the records, so that objects may change or another log may be filled. It can still be read. */
+    public void close() {
+        for (int change = 0; change < size; change++) {
+            table.flipLogged(slot(change));
+        }
+    }
+
+    /** It has been closed. */
+    public void clear() {
         if (words.length > KEPT_WORDS && 4 * size * WORDS < words.length) {
             words = new long[KEPT_WORDS];
         }
@@ -76,29 +86,22 @@ public final class ChangeLog {
     }
 
     void addIfNew(long slotAndOldLabels, long oldPlace, long oldMotion) {
-        if (slots.add(Packed.high(slotAndOldLabels))) {
-            int at = size++ * WORDS;
-            if (at == words.length) {
-                words = Arrays.copyOf(words, 2 * size * WORDS);
-            }
-            words[at + SLOT_AND_OLD_LABELS] = slotAndOldLabels;
-            words[at + OLD_PLACE] = oldPlace;
-            words[at + OLD_MOTION] = oldMotion;
+        int slot = Packed.high(slotAndOldLabels);
+        if (table.isLogged(slot)) {
+            return;
         }
-    }
-
-    /** Notes each object's present state. */
-    void complete(ObjectTable table) {
-        for (int change = 0; change < size; change++) {
-            int at = change * WORDS;
-            int slot = slot(change);
-            words[at + LABELS] = table.labels(slot);
-            words[at + PLACE] = table.place(slot);
-            words[at + MOTION] = table.motion(slot);
-            if (oldLabels(change) == LabelSets.ABSENT) {
-                words[at + OLD_PLACE] = words[at + PLACE];
-                words[at + OLD_MOTION] = words[at + MOTION];
-            }
+        table.flipLogged(slot);
+        int at = size++ * WORDS;
+        if (at == words.length) {
+            words = Arrays.copyOf(words, 2 * size * WORDS);
         }
+        boolean isNew = Packed.low(slotAndOldLabels) == LabelSets.ABSENT;
+        long[] into = words;
+        into[at + SLOT_AND_OLD_LABELS] = slotAndOldLabels;
+        into[at + LABELS] = table.labels(slot);
+        into[at + PLACE] = table.place(slot);
+        into[at + MOTION] = table.motion(slot);
+        into[at + OLD_PLACE] = isNew ? into[at + PLACE] : oldPlace;
+        into[at + OLD_MOTION] = isNew ? into[at + MOTION] : oldMotion;
     }
 }

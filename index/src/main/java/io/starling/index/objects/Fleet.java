@@ -3,7 +3,6 @@ package io.starling.index.objects;
 import com.google.protobuf.ByteString;
 import io.starling.index.labels.LabelSets;
 import io.starling.index.store.IntsByKey;
-import io.starling.index.store.Prefetch;
 import io.starling.model.Invariant;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
@@ -73,7 +72,6 @@ public final class Fleet {
     /** Fills an empty log with the changes since the last settle. Before the first there are none. */
     public void changesSinceSettle(ChangeLog log) {
         history.replay(history.hasSettled() ? settledPosition : history.end(), log);
-        log.complete(table);
     }
 
     /** Whether it settled the snapshot, and still knows what has changed since. */
@@ -84,7 +82,6 @@ public final class Fleet {
     /** Fills an empty log with the changes since a snapshot that it {@link #remembers}. */
     public void changesSince(long snapshot, ChangeLog log) {
         history.replay(history.positionAfter(snapshot), log);
-        log.complete(table);
     }
 
     public void onSettled(long snapshot) {
@@ -127,14 +124,10 @@ public final class Fleet {
 
     /** These are the slots that the keys had before the batch, or 0. */
     private void findSlots(int count) {
-        long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += slotsByKey.touch(pending.key(i));
+            likelySlots[i] = pending.key(i);
         }
-        Prefetch.keep(sum);
-        for (int i = 0; i < count; i++) {
-            likelySlots[i] = Math.max(0, slotsByKey.get(pending.key(i)));
-        }
+        slotsByKey.getAll(likelySlots, count);
         table.fetch(likelySlots, count);
     }
 

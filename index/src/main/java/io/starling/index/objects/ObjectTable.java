@@ -19,12 +19,18 @@ public final class ObjectTable {
     static final int REPORTED = 6;
     static final int WORDS = 7;
 
+    // The labels share their half of a word with two flags.
+    private static final int HELD = 1;
+    private static final int LOGGED = 2;
+    private static final int FLAG_BITS = 2;
+    private static final int NO_LABELS = LabelSets.ABSENT << FLAG_BITS;
+
     private static final int MOST_SLOTS = 1 << 26;
     private static final int PAGE_BITS = 11;
     private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
     private final Numbers slots = new Numbers();
-    private long[][] pages = {{0, Packed.of(0, LabelSets.ABSENT), 0, 0, 0, 0, 0}};
+    private long[][] pages = {{0, Packed.of(0, NO_LABELS), 0, 0, 0, 0, 0}};
 
     /** Every slot in use is below this. */
     public int slots() {
@@ -77,7 +83,7 @@ public final class ObjectTable {
 
     /** Returns the number of its label set, or {@link LabelSets#ABSENT}. */
     public int labels(int slot) {
-        return Packed.low(get(slot, KEY_AND_LABELS));
+        return Packed.low(get(slot, KEY_AND_LABELS)) >> FLAG_BITS;
     }
 
     public long epoch(int slot) {
@@ -90,6 +96,30 @@ public final class ObjectTable {
 
     public long reported(int slot) {
         return get(slot, REPORTED);
+    }
+
+    /**
+     * Says that some query must hear of the object's next change, even if it only leaves a cell or stays where it is. That
+     * holds for the candidates of nearest queries, and the members of areas that report moves.
+     */
+    public void hold(int slot) {
+        page(slot)[start(slot) + KEY_AND_LABELS] |= HELD;
+    }
+
+    /** Returns 1 if it was held, or else 0. A query that still cares will hold it again. */
+    public int release(int slot) {
+        long word = get(slot, KEY_AND_LABELS);
+        page(slot)[start(slot) + KEY_AND_LABELS] = word & ~HELD;
+        return (int) word & HELD;
+    }
+
+    /** Whether it is in the {@link ChangeLog} that is open. */
+    public boolean isLogged(int slot) {
+        return (get(slot, KEY_AND_LABELS) & LOGGED) != 0;
+    }
+
+    void flipLogged(int slot) {
+        page(slot)[start(slot) + KEY_AND_LABELS] ^= LOGGED;
     }
 
     long expires(int slot) {
@@ -108,7 +138,7 @@ public final class ObjectTable {
         } else if (start(slot) == page(slot).length) {
             pages[0] = Arrays.copyOf(pages[0], 2 * pages[0].length);
         }
-        page(slot)[start(slot) + KEY_AND_LABELS] = Packed.of(key, LabelSets.ABSENT);
+        page(slot)[start(slot) + KEY_AND_LABELS] = Packed.of(key, NO_LABELS);
         return slot;
     }
 
@@ -129,7 +159,8 @@ public final class ObjectTable {
     }
 
     void setLabels(int slot, int labels) {
-        page(slot)[start(slot) + KEY_AND_LABELS] = Packed.of(key(slot), labels);
+        page(slot)[start(slot) + KEY_AND_LABELS] =
+                Packed.of(key(slot), labels << FLAG_BITS) | (get(slot, KEY_AND_LABELS) & HELD);
     }
 
     /** Notes where in the history an absent object was last dropped. It has no use for its expiry. */

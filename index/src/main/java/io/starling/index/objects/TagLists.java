@@ -54,15 +54,13 @@ public final class TagLists {
     /** The record has the new labels already. Either set may be {@link LabelSets#ABSENT}. */
     void onRelabeled(int slot, int oldSet, int newSet) {
         // Joining comes first, so that the tags that stay never seem unused.
-        for (int i = newSet == LabelSets.ABSENT ? 0 : sets.size(newSet); --i >= 0; ) {
-            int tag = sets.tag(newSet, i);
-            if (oldSet == LabelSets.ABSENT || !sets.has(oldSet, tag)) {
+        for (int tag : sets.tags(newSet)) {
+            if (!sets.has(oldSet, tag)) {
                 append(tag, slot);
             }
             counts[tag]++;
         }
-        for (int i = oldSet == LabelSets.ABSENT ? 0 : sets.size(oldSet); --i >= 0; ) {
-            int tag = sets.tag(oldSet, i);
+        for (int tag : sets.tags(oldSet)) {
             if (--counts[tag] == 0) {
                 lists[tag] = null;
             }
@@ -100,7 +98,7 @@ public final class TagLists {
         int size = 0;
         for (int at = 1; at <= list[0]; at++) {
             int slot = list[at];
-            if ((size == 0 || list[size] != slot) && table.isPresent(slot) && sets.has(table.labels(slot), tag)) {
+            if ((size == 0 || list[size] != slot) && sets.has(table.labels(slot), tag)) {
                 list[++size] = slot;
             }
         }

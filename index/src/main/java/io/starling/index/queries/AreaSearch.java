@@ -97,8 +97,8 @@ final class AreaSearch {
     /** Marks every object that may be a member as held, without judging any. */
     void holdAll(AreaQuery query) {
         collect(query);
-        inside.forEach((int slot) -> settling.held.add(slot));
-        doubtful.forEach((int slot) -> settling.held.add(slot));
+        inside.forEach((int slot) -> fleet.table.hold(slot));
+        doubtful.forEach((int slot) -> fleet.table.hold(slot));
     }
 
     /** Lets go of lists that a large area has grown. */
@@ -168,6 +168,12 @@ final class AreaSearch {
         Prefetch.keep(sum);
         // An object may have changed while it waited to be judged.
         boolean allMatch = query.exact && query.unjudged == null;
+        if (!allMatch && fleet.labels.areMany()) {
+            for (int i = from; i < to; i++) {
+                fleet.labels.fetchLater(table.labels(slots[i]));
+            }
+            fleet.labels.fetchTags();
+        }
         int mismatches = 0;
         int mismatchedSet = 0;
         for (int i = from; i < to; i++) {

@@ -1,6 +1,7 @@
 package io.starling.index.queries;
 
 import io.starling.index.labels.LabelSets;
+import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
@@ -24,12 +25,16 @@ final class AreaUpkeep {
     }
 
     /** Applies the changes that hit it. */
-    void follow(AreaQuery query, int[] changes, int count) {
+    void follow(AreaQuery query, Hits hits) {
         ChangeLog log = settling.log;
         AreaQuery.Unjudged unjudged = query.unjudged;
         int before = query.members;
-        for (int i = 0; i < count; i++) {
-            int change = changes[i];
+        for (int hit = hits.first(query.ticket); hit != Hits.END; hit = hits.next(hit)) {
+            int change = hits.take(hit, query.ticket);
+            if (change == Hits.REPEATED) {
+                continue;
+            }
+            settling.followedNanos += Settling.HIT_NANOS;
             if (unjudged != null && unjudged.slots.has(log.slot(change))) {
                 unjudged.inside.remove(log.slot(change));
                 continue;
@@ -61,7 +66,7 @@ final class AreaUpkeep {
     void enter(AreaQuery query, int slot, long place, long motion) {
         query.members++;
         if (query.reportsMoves()) {
-            settling.held.add(slot);
+            fleet.table.hold(slot);
         }
         if (query.namesMembers()) {
             writer.entered(slot, query.memberMeters(place, motion, settling.projection));
@@ -94,7 +99,7 @@ final class AreaUpkeep {
                 writer.left(slot);
             }
         } else {
-            settling.held.add(slot);
+            fleet.table.hold(slot);
             if (query.namesMembers()) {
                 writer.moved(slot, query.memberMeters(place, motion, settling.projection));
             }

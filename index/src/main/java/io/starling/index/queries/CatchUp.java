@@ -17,7 +17,7 @@ final class CatchUp {
     private static final int READING_NANOS = 3;
 
     private final Settling settling;
-    private final ChangeLog log = new ChangeLog();
+    private final ChangeLog log;
     private final Bands byOldPlace;
     private final Bands byPlace;
     private final Zone zone = new Zone();
@@ -25,7 +25,9 @@ final class CatchUp {
 
     CatchUp(Settling settling, long since) {
         this.settling = settling;
+        log = new ChangeLog(settling.fleet.table);
         settling.fleet.changesSince(since, log);
+        log.close();
         byOldPlace = new Bands(log::oldPlace);
         byPlace = new Bands(log::place);
         settling.budget.spend((long) SORTING_NANOS * log.size());

@@ -1,11 +1,12 @@
 package io.starling.index.queries;
 
 import io.starling.index.labels.LabelSets;
+import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
-import io.starling.index.store.Bits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /** Keeps nearest queries current. It re-ranks the objects that changed, and searches only when fewer than k are left. */
 final class NearestUpkeep {
@@ -25,9 +26,8 @@ final class NearestUpkeep {
     private final Plans plans;
     private final NearestSearch search;
 
-    // The members that have dropped out of the candidates of the query whose turn it is.
-    private final IntArrayList droppedSlots = new IntArrayList();
-    private final Bits dropped = new Bits();
+    /** The members that have dropped out of the candidates in this turn: twice the slot, plus 1 if it has come back. */
+    private final IntArrayList dropped = new IntArrayList();
 
     NearestUpkeep(Settling settling, Plans plans) {
         this.settling = settling;
@@ -62,15 +62,18 @@ final class NearestUpkeep {
     }
 
     /** Applies the changes that hit it. Returns false if it needs a search that must wait, and has said so. */
-    boolean follow(NearestQuery query, int[] changes, int count, boolean flooded) {
-        for (int i = 0; i < count && !flooded; i++) {
-            rerank(query, changes[i]);
+    boolean follow(NearestQuery query, Hits hits) {
+        boolean flooded = hits.takeFlooded(query.ticket);
+        for (int hit = hits.first(query.ticket); hit != Hits.END && !flooded; hit = hits.next(hit)) {
+            int change = hits.take(hit, query.ticket);
+            if (change != Hits.REPEATED) {
+                rerank(query, change);
+                settling.followedNanos += Settling.HIT_NANOS;
+            }
         }
         boolean lacking = flooded || (Ranking.size(query.words) < query.k && !query.seesAll());
         if (lacking && (settling.budget.isSpent() || !refill(query))) {
-            while (!droppedSlots.isEmpty()) {
-                dropped.remove(droppedSlots.popInt());
-            }
+            dropped.clear();
             writer.unfinished(false);
             settling.send(query, query.members, 0);
             return false;
@@ -106,7 +109,7 @@ final class NearestUpkeep {
             sent = Ranking.flags(candidates, rank) & SENT;
             if (Ranking.meters(candidates, rank) == meters) {
                 Ranking.setFlags(candidates, rank, sent | CHANGED);
-                settling.held.add(slot);
+                fleet.table.hold(slot);
                 return;
             }
             Ranking.remove(candidates, rank);
@@ -118,14 +121,14 @@ final class NearestUpkeep {
         if (inside && meters <= query.limitMeters && (rank >= 0 || !query.excludes(slot, fleet.ids))) {
             admit(query, slot, meters, sent | CHANGED);
         } else if (sent != 0) {
-            drop(slot);
+            dropped.add(2 * slot);
         }
     }
 
     private void admit(NearestQuery query, int slot, double meters, int flags) {
         makeRoom(query, Ranking.size(query.words) + 1);
         Ranking.insert(query.words, slot, meters, flags, fleet.ids);
-        settling.held.add(slot);
+        fleet.table.hold(slot);
         if (Ranking.size(query.words) >= query.mostCandidates()) {
             dropFrom(query, query.wanted);
             query.guardMeters = Ranking.meters(query.words, query.wanted - 1);
@@ -144,7 +147,7 @@ final class NearestUpkeep {
         makeRoom(query, Ranking.size(found));
         System.arraycopy(found, 0, query.words, 0, 1 + 2 * Ranking.size(found));
         for (int rank = 0; rank < Ranking.size(found); rank++) {
-            settling.held.add(Ranking.slot(found, rank));
+            fleet.table.hold(Ranking.slot(found, rank));
         }
         query.guardMeters = search.guardMeters;
         return true;
@@ -160,19 +163,17 @@ final class NearestUpkeep {
     private void dropFrom(NearestQuery query, int firstRank) {
         for (int rank = firstRank; rank < Ranking.size(query.words); rank++) {
             if ((Ranking.flags(query.words, rank) & SENT) != 0) {
-                drop(Ranking.slot(query.words, rank));
+                dropped.add(2 * Ranking.slot(query.words, rank));
             }
         }
         Ranking.truncate(query.words, firstRank);
     }
 
-    private void drop(int slot) {
-        dropped.add(slot);
-        droppedSlots.add(slot);
-    }
-
     /** Writes what turns the members that were sent into the first k candidates. */
     private void writeChange(NearestQuery query) {
+        if (dropped.size() > 1) {
+            Arrays.sort(dropped.elements(), 0, dropped.size());
+        }
         long[] candidates = query.words;
         int members = Math.min(query.k, Ranking.size(candidates));
         for (int rank = 0; rank < members; rank++) {
@@ -189,22 +190,31 @@ final class NearestUpkeep {
                 Ranking.setFlags(candidates, rank, 0);
             }
         }
-        while (!droppedSlots.isEmpty()) {
-            int slot = droppedSlots.popInt();
-            if (dropped.remove(slot) != 0) {
-                writer.left(slot);
+        while (!dropped.isEmpty()) {
+            int entry = dropped.popInt();
+            if (entry % 2 == 0) {
+                writer.left(entry / 2);
             }
         }
         query.members = members;
     }
 
     private void writeMember(int slot, double meters, int flags) {
-        if ((flags & SENT) == 0 && dropped.remove(slot) == 0) {
+        if ((flags & SENT) == 0 && !isBack(slot)) {
             writer.entered(slot, meters);
             writer.fetchLater(slot);
-        } else if (log.has(slot)) {
+        } else if ((flags & CHANGED) != 0 || fleet.table.isLogged(slot)) {
             writer.moved(slot, meters);
         }
+    }
+
+    /** Returns whether it is among the dropped, and notes that it has not left after all. */
+    private boolean isBack(int slot) {
+        int at = Arrays.binarySearch(dropped.elements(), 0, dropped.size(), 2 * slot);
+        if (at >= 0) {
+            dropped.set(at, 2 * slot + 1);
+        }
+        return at >= 0;
     }
 
     private void send(NearestQuery to, NearestQuery of) {

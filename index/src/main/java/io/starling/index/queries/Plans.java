@@ -1,7 +1,6 @@
 package io.starling.index.queries;
 
 import io.starling.index.cells.Cells;
-import io.starling.index.cells.Frame;
 import io.starling.index.cells.Grid;
 import io.starling.index.cells.Listings;
 import io.starling.index.cells.Reshaper;
@@ -15,6 +14,8 @@ import io.starling.index.selections.SelectionTree;
 import io.starling.index.selections.Waste;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each query listed in the right grids, and the grids up to date. */
 final class Plans {
@@ -22,11 +23,12 @@ final class Plans {
     private static final int MISMATCHES_PER_LOOK = 8;
 
     /** A hit costs as much as this many objects read by a search. */
-    private static final int WASTE_PER_HIT = 3;
+    private static final int WASTE_PER_HIT = 4;
 
     final Cells cells;
     final Waste waste;
-    final Hits hits = new Hits();
+    final Hits nearestHits = new Hits();
+    final Hits areaHits = new Hits();
 
     private final Settling settling;
     private final QueryTable table;
@@ -40,6 +42,11 @@ final class Plans {
     /** The queries to list before the next matching. Some may have ended since. */
     private final IntArrayList unlisted = new IntArrayList();
 
+    private @Nullable StandingQuery[] byTicket = {};
+
+    /** The queries whose plans are not exact. */
+    private int inexact;
+
     private int mismatches;
     private boolean wasteful;
 
@@ -48,8 +55,8 @@ final class Plans {
         this.table = table;
         Fleet fleet = settling.fleet;
         cells = new Cells(fleet.ids);
-        listings = new Listings(cells, (number, zone) -> {
-            StandingQuery query = table.get(number);
+        listings = new Listings(cells, (ticket, zone) -> {
+            StandingQuery query = listedAs(ticket);
             query.describe(query.listedMeters, zone);
         });
         reshaper = new Reshaper(cells, fleet.table, listings);
@@ -58,7 +65,7 @@ final class Plans {
         grids = new Grids(fleet, cells, reshaper, tree, routes);
         planner = new Planner(fleet, tree, grids);
         waste = new Waste(fleet, tree, grids);
-        matcher = new Matcher(cells, Frame.of(fleet.box), routes, settling.log, settling.held, hits);
+        matcher = new Matcher(fleet, cells, routes, settling.log, nearestHits, areaHits);
     }
 
     /** Whether it has no grid and no selection left. */
@@ -66,26 +73,36 @@ final class Plans {
         return grids.isEmpty() && tree.size() == 1;
     }
 
+    boolean hasGrids() {
+        return !grids.isEmpty();
+    }
+
+    /** The ticket has not been cancelled. */
+    StandingQuery listedAs(int ticket) {
+        return Objects.requireNonNull(byTicket[ticket]);
+    }
+
     /** Brings the cells to the snapshot, and finds the hits. */
     void matchChanges() {
-        cells.fetch();
-        table.fetch();
-        settling.held.fetch();
-        settling.log.fetch();
-        listings.sweep();
+        if (!grids.isEmpty()) {
+            settling.fleet.changesSinceSettle(settling.log);
+            cells.fetchFor(settling.log.size());
+        }
+        listings.sweep(settling.snapshot);
         for (int i = 0; i < unlisted.size(); i++) {
             StandingQuery query = table.find(unlisted.getInt(i));
             if (query != null && query.live && query.listedMeters == StandingQuery.UNLISTED) {
-                query.listedMeters = query.reachMeters();
-                listings.list(query.number, query.plan);
+                list(query);
             }
         }
         unlisted.clear();
         listings.flush();
         if (!grids.isEmpty()) {
-            settling.fleet.changesSinceSettle(settling.log);
             matcher.matchChanges();
             reshaper.reshape();
+            if (inexact > 0) {
+                settling.log.fetchTags(settling.fleet.labels);
+            }
         }
         if (waste.onSnapshot(settling.snapshot)) {
             grids.dropIdle(settling.snapshot);
@@ -104,8 +121,7 @@ final class Plans {
             }
         }
         relist(query);
-        setPlan(query, plan);
-        query.exact = planner.wasExact();
+        setPlan(query, plan, planner.wasExact());
         return true;
     }
 
@@ -133,20 +149,39 @@ final class Plans {
         unlisted.add(query.number);
     }
 
-    /** This comes before its centre changes. */
     void unlist(StandingQuery query) {
         if (query.listedMeters != StandingQuery.UNLISTED) {
-            listings.unlist(query.number, query.plan);
+            listings.cancel(query.ticket);
+            hitsOf(query).ignore(query.ticket);
+            byTicket[query.ticket] = null;
             query.listedMeters = StandingQuery.UNLISTED;
         }
     }
 
     void release(StandingQuery query) {
         unlist(query);
-        setPlan(query, StandingQuery.NO_PLAN);
+        setPlan(query, StandingQuery.NO_PLAN, true);
     }
 
-    private static void setPlan(StandingQuery query, Grid[] plan) {
+    private void list(StandingQuery query) {
+        int ticket = listings.newTicket();
+        if (ticket == byTicket.length) {
+            byTicket = Arrays.copyOf(byTicket, ticket + ticket / 2 + 2);
+        }
+        byTicket[ticket] = query;
+        query.ticket = ticket;
+        query.listedMeters = query.reachMeters();
+        hitsOf(query).accept(ticket);
+        listings.list(ticket, query.plan);
+    }
+
+    private Hits hitsOf(StandingQuery query) {
+        return query instanceof NearestQuery ? nearestHits : areaHits;
+    }
+
+    private void setPlan(StandingQuery query, Grid[] plan, boolean exact) {
+        inexact += (exact ? 0 : 1) - (query.exact ? 0 : 1);
+        query.exact = exact;
         for (Grid grid : query.plan) {
             grid.users--;
         }

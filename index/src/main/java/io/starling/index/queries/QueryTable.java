@@ -2,7 +2,6 @@ package io.starling.index.queries;
 
 import io.starling.index.store.IntsByKey;
 import io.starling.index.store.Numbers;
-import io.starling.index.store.Prefetch;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -48,10 +47,6 @@ public final class QueryTable {
 
     public long tag(int handle) {
         return tags[handle];
-    }
-
-    void fetch() {
-        Prefetch.all(byNumber, numbers.limit());
     }
 
     StandingQuery get(int number) {

@@ -3,7 +3,6 @@ package io.starling.index.queries;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
-import io.starling.index.store.Bits;
 import io.starling.index.store.Budget;
 import io.starling.model.geo.Projection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,24 +16,25 @@ final class Settling {
     static final int SEARCH_NANOS = 2_000;
 
     final Fleet fleet;
-    final ChangeLog log = new ChangeLog();
+    final ChangeLog log;
     final Budget budget = new Budget();
     final ChangeWriter writer;
     final Projection projection = new Projection();
-
-    /** At least the candidates of nearest queries, and the members of areas that report moves. */
-    final Bits held = new Bits();
 
     long snapshot;
 
     /** The price of all that has been sent so far. */
     long sentNanos;
 
+    /** The price of all the hits that have been followed so far. */
+    long followedNanos;
+
     private final QueryTable table;
 
     Settling(Fleet fleet, QueryTable table) {
         this.fleet = fleet;
         this.table = table;
+        log = new ChangeLog(fleet.table);
         writer = new ChangeWriter(fleet);
     }
 

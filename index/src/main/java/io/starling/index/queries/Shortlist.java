@@ -5,7 +5,6 @@ import io.starling.index.cells.Track;
 import io.starling.index.objects.Fleet;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.store.Packed;
-import io.starling.index.store.Prefetch;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Projection;
 import java.util.Arrays;
@@ -111,7 +110,8 @@ final class Shortlist {
         long beyond = beyondBound();
         for (int i = 0; i < count; i++) {
             track.lay(places[i], table.motion(slots[i]));
-            double stray = track.follow(query.aheadSeconds);
+            track.follow(query.aheadSeconds);
+            double stray = track.strayMeters(query.aheadSeconds);
             double chord = Math.max(0, Math.sqrt(centre.squaredChord(track.lonE7(), track.latE7())) - stray);
             long entry = entry(chord * chord, slots[i]);
             if (entry < beyond) {
@@ -122,11 +122,12 @@ final class Shortlist {
     }
 
     private int dropMismatches(int from) {
-        long sum = 0;
-        for (int i = from; i < size; i++) {
-            sum += fleet.labels.size(table.labels(Packed.low(entries[i])));
+        if (fleet.labels.areMany()) {
+            for (int i = from; i < size; i++) {
+                fleet.labels.fetchLater(table.labels(Packed.low(entries[i])));
+            }
+            fleet.labels.fetchTags();
         }
-        Prefetch.keep(sum);
         int before = size;
         size = from;
         for (int i = from; i < before; i++) {

@@ -77,7 +77,7 @@ public final class StandingQueries {
         StandingQuery query = polygons == null && source.hasNearest()
                 ? nearestQuery(source, filter, reachMeters)
                 : new AreaQuery(source, polygons, filter, moves);
-        add(query);
+        table.add(query);
         int handle = table.newHandle();
         subscribe(query, handle, tag);
         return handle;
@@ -91,7 +91,7 @@ public final class StandingQueries {
         } else {
             table.unsubscribe(query, handle);
             query = new NearestQuery(filters.retain(query.filter), query.aheadSeconds, null, query.k, query.maxMeters);
-            add(query);
+            table.add(query);
         }
         query.aim(lonE7, latE7, reachMeters);
         subscribe(query, handle, tag);
@@ -137,11 +137,13 @@ public final class StandingQueries {
     public void settle(long snapshot, long upkeepNanos, long startingNanos, PartialSink sink) {
         settling.snapshot = snapshot;
         plans.matchChanges();
-        if (settling.log.size() > 0 || plans.isEmpty()) {
+        if (settling.log.size() > 0 || !plans.hasGrids()) {
             catchUps.clear();
         }
         settling.budget.renew(upkeepNanos);
-        followChanges(sink);
+        followChanges(plans.areaHits, sink);
+        followChanges(plans.nearestHits, sink);
+        settling.log.close();
         settling.log.clear();
         settling.budget.renew(startingNanos);
         startWaiting(sink);
@@ -154,13 +156,12 @@ public final class StandingQueries {
         }
     }
 
-    private void followChanges(PartialSink sink) {
-        Hits hits = plans.hits;
+    private void followChanges(Hits hits, PartialSink sink) {
         for (int from = 0; from < hits.awakeCount(); from += BATCH) {
             int to = Math.min(hits.awakeCount(), from + BATCH);
             fetch(hits, from, to);
             for (int i = from; i < to; i++) {
-                follow(table.get(hits.awake(i)), hits);
+                follow(plans.listedAs(hits.awake(i)), hits);
                 settling.writer.flushIfFull(sink);
             }
         }
@@ -171,29 +172,35 @@ public final class StandingQueries {
     private void fetch(Hits hits, int from, int to) {
         long sum = 0;
         for (int i = from; i < to; i++) {
-            sum += table.get(hits.awake(i)).touch();
+            sum += plans.listedAs(hits.awake(i)).touch();
         }
         for (int i = from; i < to; i++) {
-            long[] words = table.get(hits.awake(i)).words;
+            long[] words = plans.listedAs(hits.awake(i)).words;
             // A branch, unlike an index computed from the length, lets these reads start before the length has come.
             sum += words.length > 22 ? words[6] + words[14] + words[22] : words[Math.min(words.length - 1, 6)];
+        }
+        for (int i = from; i < to && filters.areMany(); i++) {
+            sum += plans.listedAs(hits.awake(i)).filter.hash;
+        }
+        for (int i = from; i < to && filters.areMany(); i++) {
+            LabelFilter filter = plans.listedAs(hits.awake(i)).filter;
+            sum += filter.required.length + filter.alternatives.length;
         }
         Prefetch.keep(sum);
     }
 
     private void follow(StandingQuery query, Hits hits) {
         long before = spentNanos();
-        int count = hits.take(query.number);
         if (query instanceof NearestQuery near) {
-            if (!nearest.follow(near, hits.taken(), count, hits.takeFlooded(query.number))) {
+            if (!nearest.follow(near, hits)) {
                 stop(near);
                 waiting.add(near.number);
             }
         } else {
-            areas.follow((AreaQuery) query, hits.taken(), count);
+            areas.follow((AreaQuery) query, hits);
         }
         plans.afterTurn(query);
-        query.charge((long) Settling.HIT_NANOS * count + spentNanos() - before, settling.snapshot);
+        query.charge(spentNanos() - before, settling.snapshot);
     }
 
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
@@ -277,7 +284,7 @@ public final class StandingQueries {
 
     /** Only ever rises within one budget. */
     private long spentNanos() {
-        return settling.sentNanos - settling.budget.nanosLeft();
+        return settling.sentNanos + settling.followedNanos - settling.budget.nanosLeft();
     }
 
     private static NearestQuery nearestQuery(Query source, LabelFilter filter, double reachMeters) {
@@ -286,11 +293,6 @@ public final class StandingQueries {
         var query = new NearestQuery(filter, source.getAheadSeconds(), Exclusions.of(source), shape.getK(), maxMeters);
         query.aim(Degrees.toE7(shape.getLon()), Degrees.toE7(shape.getLat()), reachMeters);
         return query;
-    }
-
-    private void add(StandingQuery query) {
-        table.add(query);
-        plans.hits.allowQuery(query.number);
     }
 
     private void subscribe(StandingQuery query, int handle, long tag) {

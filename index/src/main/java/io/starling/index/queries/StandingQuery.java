@@ -20,7 +20,7 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** A cost loses half its weight in each such period of snapshot time, about half a second. */
     private static final int COST_PERIOD_BITS = 19;
 
-    /** Names it in covers and hits. Its subscribers know it by their handles. */
+    /** Its place in the table. Its subscribers know it by their handles. */
     int number;
 
     // Its first subscriber, and the handles of any others.
@@ -42,13 +42,14 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     Grid[] plan = NO_PLAN;
 
     /** Whether every object in the plan's grids matches the filter. */
-    boolean exact;
+    boolean exact = true;
 
     /** Whether it follows the changes. It does not while it waits for a search. */
     boolean live;
 
-    /** The radius under which its covers are in the cells. */
+    // The radius under which its covers are in the cells, and the ticket that they bear.
     double listedMeters = UNLISTED;
+    int ticket;
 
     /** The array that its turn reads, for fetching it ahead without a call that is hard to predict. */
     long[] words;
@@ -113,7 +114,7 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
 
     /** Describes where objects matter to it, out to this radius. */
     void describe(double meters, Zone into) {
-        into.query = number;
+        into.ticket = ticket;
         into.centre.moveTo(lonE7, latE7, cosLat);
         into.meters = meters;
         into.aheadSeconds = aheadSeconds;

@@ -62,8 +62,8 @@ final class ChangeEncoder {
 
     /** The field is the one for members that entered, or that moved. */
     void member(int field, int slot, long metersBits) {
-        int set = table.labels(slot);
-        byte[] out = reserve(MEMBER_BYTES + labels.mostBytes(set));
+        byte[] tags = labels.encoding(table.labels(slot));
+        byte[] out = reserve(MEMBER_BYTES + tags.length);
         int body = tag(out, length, field, WIRETYPE_LENGTH_DELIMITED) + 1;
         int at = varintField(out, body, Member.KEY_FIELD_NUMBER, Integer.toUnsignedLong(table.key(slot)));
         if (field == Change.ENTERED_FIELD_NUMBER) {
@@ -75,7 +75,8 @@ final class ChangeEncoder {
         at = fixed32Field(out, at, Member.LAT_E7_FIELD_NUMBER, Place.lat(table.place(slot)));
         at = fixed64Field(out, at, Member.METERS_FIELD_NUMBER, metersBits);
         at = fixed64Field(out, at, Member.REPORTED_FIELD_NUMBER, table.reported(slot));
-        at = labels.write(set, out, at);
+        System.arraycopy(tags, 0, out, at, tags.length);
+        at += tags.length;
         // A field that is 0 is written and then left behind, which takes no branch.
         int speedClass = Motion.speedClass(table.motion(slot));
         out[tag(out, at, Member.SPEED_CLASS_FIELD_NUMBER, WIRETYPE_VARINT)] = (byte) speedClass;

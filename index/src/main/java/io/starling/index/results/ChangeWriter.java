@@ -179,6 +179,14 @@ public final class ChangeWriter {
     private void fetch() {
         fleet.table.fetch(coldSlots.elements(), coldSlots.size());
         fleet.ids.fetch(enteredSlots.elements(), enteredSlots.size());
+        if (fleet.labels.areMany()) {
+            for (int at = 0; at < eventWords; at += 2) {
+                if (Packed.high(events[at]) != LEFT) {
+                    fleet.labels.fetchLater(fleet.table.labels(Packed.low(events[at])));
+                }
+            }
+            fleet.labels.fetchEncodings();
+        }
         coldSlots.clear();
         enteredSlots.clear();
     }

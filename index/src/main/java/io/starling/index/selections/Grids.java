@@ -24,6 +24,7 @@ public final class Grids {
     /** Past this, forgetting every route is quicker than finding the objects. */
     private static final int MANY_OBJECTS = 1 << 12;
 
+    private static final int BATCH = 256;
     private static final int NO_TAG = -1;
 
     private final Fleet fleet;
@@ -67,7 +68,7 @@ public final class Grids {
         return grid.filled;
     }
 
-    /** The cells must agree with the table, and hold no covers of queries that have gone. */
+    /** The cells must agree with the table. */
     public void dropIdle(long snapshot) {
         entries = 0;
         for (int number = 0; number < tree.limit(); number++) {
@@ -79,6 +80,7 @@ public final class Grids {
                     drop(selection.grids.remove(i));
                 } else {
                     entries += grid.objects;
+                    reshaper.retile(grid);
                 }
             }
             while (selection != null
@@ -132,6 +134,9 @@ public final class Grids {
         int to = Math.min(fleet.table.slots(), from + SLOTS_PER_STEP);
         IntArrayList slots = new IntArrayList(to - from);
         for (int slot = from; slot < to; slot++) {
+            if (slot % BATCH == 0 && selection.conditions.length > 0 && fleet.labels.areMany()) {
+                fetchTags(slot, Math.min(to, slot + BATCH));
+            }
             if (fleet.table.isPresent(slot) && selection.accepts(fleet.table.labels(slot), fleet.labels)) {
                 slots.add(slot);
             }
@@ -140,6 +145,13 @@ public final class Grids {
         insert(grid, slots, budget);
         grid.filled = to == fleet.table.slots();
         routes.setFilling(grid.filled ? null : grid, to);
+    }
+
+    private void fetchTags(int from, int to) {
+        for (int slot = from; slot < to; slot++) {
+            fleet.labels.fetchLater(fleet.table.labels(slot));
+        }
+        fleet.labels.fetchTags();
     }
 
     private void insert(Grid grid, IntArrayList slots, Budget budget) {

@@ -113,8 +113,9 @@ public final class Routes {
                 found.add(route);
             }
         }
-        for (int i = selection.childrenHaving == 0 ? 0 : sets.size(set); --i >= 0; ) {
-            Selection child = tree.child(selection, Condition.having(sets.tag(set, i)));
+        int[] tags = sets.tags(set);
+        for (int i = 0; selection.childrenHaving > 0 && i < tags.length; i++) {
+            Selection child = tree.child(selection, Condition.having(tags[i]));
             if (child != null) {
                 addRoutes(child, set);
             }

@@ -43,10 +43,6 @@ public final class Bits {
         return NONE;
     }
 
-    public void fetch() {
-        Prefetch.all(words);
-    }
-
     public int bytes() {
         return Long.BYTES * words.length;
     }

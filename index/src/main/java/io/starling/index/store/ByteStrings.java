@@ -67,6 +67,19 @@ public final class ByteStrings {
         return strings[number];
     }
 
+    /** Brings strings into the cache. */
+    public void fetch(int[] which, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += strings[which[i]] == FREE ? 1 : 0;
+        }
+        for (int i = 0; i < count; i++) {
+            byte[] string = strings[which[i]];
+            sum += string.length == 0 ? 0 : string[string.length / 2] + string[string.length - 1];
+        }
+        Prefetch.keep(sum);
+    }
+
     public int users(int number) {
         return users[number];
     }

@@ -20,11 +20,25 @@ public final class IntsByKey {
         Arrays.fill(segments, new long[1]);
     }
 
-    /** Reads the word where the key's probe starts, to bring it into the cache. */
-    public long touch(int key) {
-        long hash = hash(key);
-        long[] words = segments[segment(hash)];
-        return words[home(hash, words)];
+    /** Replaces each key by its value, or by 0 if it has none. All their words are fetched together. */
+    public void getAll(int[] keys, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            long hash = hash(keys[i]);
+            long[] words = segments[segment(hash)];
+            sum += words[home(hash, words)];
+        }
+        Prefetch.keep(sum);
+        for (int i = 0; i < count; i++) {
+            int key = keys[i];
+            long hash = hash(key);
+            long[] words = segments[segment(hash)];
+            int at = home(hash, words);
+            // Nine keys in ten are in one of their first two words. Choosing between those takes no branch.
+            int other = Packed.high(words[at]) ^ key;
+            long word = words[(at + ((other | -other) >>> 31)) & (words.length - 1)];
+            keys[i] = Math.max(0, Packed.high(word) == key ? Packed.low(word) - 1 : get(key));
+        }
     }
 
     public int get(int key) {

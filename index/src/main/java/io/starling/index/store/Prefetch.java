@@ -1,13 +1,12 @@
 package io.starling.index.store;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * Java has no prefetch instruction. So a batch first reads what it will need in a loop without branches, where the cache
  * misses overlap, and gives the sum to this class so that the compiler keeps those reads.
  */
 public final class Prefetch {
-    private static final int LINE_BYTES = 64;
+    public static final int INTS_PER_LINE = 16;
+
     private static final long UNLIKELY = 0x5EED_5EED_5EED_5EEDL;
 
     @SuppressWarnings("UnusedVariable")
@@ -15,26 +14,18 @@ public final class Prefetch {
 
     private Prefetch() {}
 
-    /** Reads the start of an array in order, which is cheaper than meeting even a few of its lines one at a time. */
+    /** Reads the start of an array in order, which is cheaper than meeting most of its lines one at a time. */
     public static void all(int[] array, int length) {
         long sum = 0;
-        for (int at = 0; at < length; at += LINE_BYTES / Integer.BYTES) {
+        for (int at = 0; at < length; at += INTS_PER_LINE) {
             sum += array[at];
         }
         keep(sum);
     }
 
-    public static void all(long[] array) {
+    public static void all(Object[] array, int length) {
         long sum = 0;
-        for (int at = 0; at < array.length; at += LINE_BYTES / Long.BYTES) {
-            sum += array[at];
-        }
-        keep(sum);
-    }
-
-    public static void all(@Nullable Object[] array, int length) {
-        long sum = 0;
-        for (int at = 0; at < length; at += LINE_BYTES / Integer.BYTES) {
+        for (int at = 0; at < length; at += INTS_PER_LINE) {
             sum += array[at] == null ? 1 : 0;
         }
         keep(sum);
