@@ -55,7 +55,7 @@ final class Shortlist {
         return mismatchedSet;
     }
 
-    /** Keeps those that may be wanted, and returns how many were near enough but failed the filter. */
+    /** Keeps those that may be wanted, and estimates how many of all failed the filter, from those that were near enough. */
     int offer(int[] slots, int count) {
         if (size + count >= entries.length) {
             entries = Arrays.copyOf(entries, 2 * (size + count) + 1);
@@ -68,7 +68,8 @@ final class Shortlist {
         } else {
             addArriving(slots, count);
         }
-        int mismatches = query.exact ? 0 : dropMismatches(from);
+        int near = size - from;
+        int mismatches = query.exact || near == 0 ? 0 : (int) ((long) count * dropMismatches(from) / near);
         if (query.exclusions != null) {
             dropExcluded(from);
         }

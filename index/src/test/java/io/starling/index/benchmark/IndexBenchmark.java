@@ -136,7 +136,7 @@ public final class IndexBenchmark {
         watchesByKind.forEach(watches -> watches.forEach(BenchWatch::end));
         widening.clear();
         settle();
-        snapshot += 20_000_000;
+        snapshot += 4_000_000;
         settle();
         regions.forEach(BenchRegion::resetCounts);
         watchesByKind.forEach(watches -> watches.forEach(watch -> start(watch, watch.query)));
