@@ -96,7 +96,7 @@ final class LabelSet {
 
     /** What it takes in a region, besides its labels' own bytes. */
     int indexedBytes() {
-        return (int) IndexBytes.ofSets(1, shown, head(COUNT));
+        return (int) IndexBytes.ofSets(1, head(MARKS_END) - HEAD, head(COUNT));
     }
 
     int weight() {

@@ -112,13 +112,14 @@ class GrowthTest {
         table.write(IntStream.range(0, 8000)
                 .mapToObj(i -> report.formatted(i, 1, i, i, i))
                 .toArray(String[]::new));
-        long shared = IndexBytes.OBJECT + IndexBytes.ofSets(1, 3);
+        long shared = IndexBytes.OBJECT + IndexBytes.ofSets(1, 21, 3);
         assertThat(table.table.size().getIndexed() / 8000 - shared)
                 .isCloseTo(IndexBytes.ofLabels(15, 3), withinPercentage(10));
         table.write(IntStream.range(0, 8000)
                 .mapToObj(i -> report.formatted(i, 2, i % 20, i / 20 % 20, i / 400))
                 .toArray(String[]::new));
-        assertThat(table.table.size().getIndexed() / 8000).isCloseTo(shared, withinPercentage(2));
+        assertThat(table.table.size().getIndexed() / 8000)
+                .isCloseTo(IndexBytes.OBJECT + IndexBytes.ofSets(1, 14, 3), withinPercentage(2));
     }
 
     @Test
