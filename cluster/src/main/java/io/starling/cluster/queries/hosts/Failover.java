@@ -63,21 +63,32 @@ final class Failover {
 
     /** Returns whether any host's health has changed. */
     boolean review(Collection<HostLink> links, RegionMap map, long nowNanos) {
+        int failing = 0;
+        for (HostLink link : links) {
+            Conduct conduct = link.conduct;
+            Health seeming = judge(link, map, nowNanos);
+            if (seeming.compareTo(conduct.seeming) > 0 && (seeming != Health.STUCK || !conduct.seeming.isFailing())) {
+                conduct.worseNanos = nowNanos;
+            }
+            conduct.seeming = seeming;
+            failing += seeming.isFailing() ? 1 : 0;
+        }
         boolean changed = false;
         for (HostLink link : links) {
+            // If most hosts are late, the trouble is not theirs, and the few others could not carry their queries.
+            if (2 * failing > links.size() && link.conduct.seeming != Health.UNREACHABLE) {
+                link.conduct.worseNanos = nowNanos;
+            }
             Health before = link.health;
-            review(link, judge(link, map, nowNanos), nowNanos);
+            review(link, nowNanos);
             changed |= link.health != before;
         }
         return changed;
     }
 
-    private void review(HostLink link, Health seeming, long nowNanos) {
+    private void review(HostLink link, long nowNanos) {
         Conduct conduct = link.conduct;
-        if (seeming.compareTo(conduct.seeming) > 0 && seeming != Health.STUCK) {
-            conduct.worseNanos = nowNanos;
-        }
-        conduct.seeming = seeming;
+        Health seeming = conduct.seeming;
         if (seeming.isFailing() && seeming.compareTo(link.health) > 0) {
             if (nowNanos - conduct.worseNanos >= (seeming == Health.UNREACHABLE ? MUTE_FOR_NANOS : BEHIND_FOR_NANOS)) {
                 avoid(link, seeming, nowNanos);
