@@ -20,12 +20,12 @@ final class Failover {
     private static final long DOUBT_NANOS = MILLISECONDS.toNanos(50);
 
     /** A live host answers when it is asked, even while the cuts pause or its feed turns to another ledger copy. */
-    private static final long SILENT_NANOS = MILLISECONDS.toNanos(90);
+    private static final long SILENT_NANOS = MILLISECONDS.toNanos(110);
 
-    private static final long ANSWER_NANOS = MILLISECONDS.toNanos(15);
+    private static final long ANSWER_NANOS = MILLISECONDS.toNanos(30);
 
     /** Orders may be lost while frames still come. */
-    private static final long DEAF_NANOS = MILLISECONDS.toNanos(200);
+    private static final long DEAF_NANOS = MILLISECONDS.toNanos(220);
 
     /** A shorter delay may be overload, which is no reason to burden a twin that is saturated too. */
     private static final long GONE_NANOS = MILLISECONDS.toNanos(400);
@@ -76,7 +76,7 @@ final class Failover {
         boolean changed = false;
         for (HostLink link : links) {
             // If most hosts are late, the trouble is not theirs, and the few others could not carry their queries.
-            if (2 * failing > links.size() && link.conduct.seeming != Health.UNREACHABLE) {
+            if (2 * failing > links.size() && link.silentNanos(nowNanos) < GONE_NANOS) {
                 link.conduct.worseNanos = nowNanos;
             }
             Health before = link.health;
@@ -130,7 +130,10 @@ final class Failover {
         }
         long twinLagNanos = leastLagOfTwins(
                 link, map, Math.max(overdueNanos, Math.max(silentNanos, unansweredNanos)) > GONE_NANOS, nowNanos);
-        boolean mute = (silentNanos > SILENT_NANOS && unansweredNanos > ANSWER_NANOS) || unansweredNanos > DEAF_NANOS;
+        // One that was behind when it last spoke may be catching up in one long turn.
+        boolean wasOnTime = overdueNanos - silentNanos < DOUBT_NANOS;
+        boolean mute = (wasOnTime && silentNanos > SILENT_NANOS && unansweredNanos > ANSWER_NANOS)
+                || unansweredNanos > DEAF_NANOS;
         if (link.health == Health.UNREACHABLE ? !link.isAnswering(nowNanos) : mute && twinLagNanos != Long.MAX_VALUE) {
             return Health.UNREACHABLE;
         }
