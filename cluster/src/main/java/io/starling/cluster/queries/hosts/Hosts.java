@@ -103,6 +103,9 @@ public final class Hosts {
         if (!gone.isEmpty()) {
             listener.onPartsLost(Route::isClosed);
         }
+        if (reshaped && any(link -> link.health.isFailing() && link.hasParts())) {
+            listener.onHealthChanged(); // They may have somewhere to go now.
+        }
         if (map == null || reshared) {
             listener.onMapChanged();
         }
