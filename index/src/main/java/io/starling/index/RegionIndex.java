@@ -107,8 +107,8 @@ public final class RegionIndex {
      * Expires what is due at the snapshot, and reports each result that has changed. It may be called again with the
      * same snapshot, to go on with what is {@link #gathering}. The sink must not call this index.
      *
-     * @param budgetNanos about how long it may spend on first results. Nearest queries that have run out of candidates
-     *     may take as long again to search, and those that find no time left say that they are incomplete.
+     * @param budgetNanos about how long it may spend on first results. Nearest queries that must search again, and
+     *     polygons that are far slower than usual, may take as long again. Those that find no time left are put off.
      */
     public void settle(long next, long budgetNanos, PartialSink sink) {
         settle(next, Math.max(LEAST_UPKEEP_NANOS, budgetNanos), budgetNanos, sink);

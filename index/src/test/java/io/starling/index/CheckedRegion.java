@@ -49,6 +49,7 @@ final class CheckedRegion implements PartialSink {
         boolean countOnly;
         boolean quiet;
         boolean paused;
+        boolean putOff;
 
         /** The size of the result that it started from, or -1. */
         int heldBefore = -1;
@@ -165,6 +166,7 @@ final class CheckedRegion implements PartialSink {
         Subscriber subscriber = subscribers.get(tag);
         Change change = parse(Arrays.copyOfRange(bytes, at, at + length));
         checkKind(subscriber, change, count, complete);
+        subscriber.putOff = !complete && length == 0 && (subscriber.complete || subscriber.putOff);
         apply(subscriber, change);
         subscriber.heldBefore = change.getReset() ? -1 : subscriber.heldBefore;
         subscriber.count = count + Math.max(0, subscriber.heldBefore);
@@ -183,9 +185,8 @@ final class CheckedRegion implements PartialSink {
 
     private static void checkKind(Subscriber subscriber, Change change, int count, boolean complete) {
         boolean first = subscriber.changes == 0;
-        boolean nearest = subscriber.query.hasNearest();
         if (!first || subscriber.heldBefore < 0) {
-            assertThat(change.getReset()).isEqualTo(first || (nearest && !subscriber.complete));
+            assertThat(change.getReset()).isEqualTo(first || subscriber.putOff);
         }
         if (subscriber.countOnly || subscriber.quiet) {
             assertThat(change.toBuilder().clearReset().build()).isEqualTo(Change.getDefaultInstance());
@@ -193,7 +194,6 @@ final class CheckedRegion implements PartialSink {
                     .as("a change changes the count")
                     .isTrue();
         } else if (subscriber.complete) {
-            assertThat(nearest || complete).isTrue();
             assertThat(change.getSerializedSize() > 0)
                     .as("a change changes something, or says that the query must wait")
                     .isEqualTo(complete);
@@ -225,7 +225,7 @@ final class CheckedRegion implements PartialSink {
     }
 
     private void check(Subscriber subscriber, long snapshot) {
-        if (!subscriber.complete && (subscriber.query.hasNearest() || subscriber.countOnly || subscriber.quiet)) {
+        if (!subscriber.complete && (subscriber.putOff || subscriber.countOnly || subscriber.quiet)) {
             return;
         }
         List<Member> truth = FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values());

@@ -113,6 +113,37 @@ class RegionIndexTest {
     }
 
     @Test
+    void aScribbleIsGatheredInShortStepsAndPutOffWhenItCannotKeepUp() {
+        for (int key = 0; key < 120; key++) {
+            putWithin(key, 10_000);
+        }
+        Query.Builder scribble = Query.newBuilder();
+        var ring = scribble.getWithinBuilder().addPolygonsBuilder().addRingsBuilder();
+        for (int corner = 0; corner < 10_000; corner++) {
+            ring.addLonLat(13.4 + random.nextDouble(-0.01, 0.01)).addLonLat(52.5 + random.nextDouble(-0.01, 0.01));
+        }
+        ring.addLonLat(ring.getLonLat(0)).addLonLat(ring.getLonLat(1));
+        long slow = region.watch(scribble.build(), ANYWHERE, false);
+        long other = region.watch(square(5_000), ANYWHERE, false);
+        int steps = 0;
+        do {
+            region.settle(++steps, 0, 0);
+        } while (region.index.gathering());
+        assertThat(steps).isBetween(3, 6);
+
+        for (int key = 0; key < 120; key++) {
+            putWithin(key, 10_000);
+        }
+        region.settle(++steps, 1_000_000, 0);
+        assertThat(region.subscribers.get(slow).complete).isFalse();
+        assertThat(region.subscribers.get(other).complete).isTrue();
+        assertThat(region.index.dearest(1).get(0).tag()).isEqualTo(slow);
+        while (region.index.gathering()) {
+            region.settle(++steps, 0, 0);
+        }
+    }
+
+    @Test
     void manyQueriesThatStartTogetherTakeTurns() {
         for (int key = 0; key < 1_000; key++) {
             putWithin(key, 1_000);

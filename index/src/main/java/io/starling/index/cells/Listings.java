@@ -3,6 +3,7 @@ package io.starling.index.cells;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Prefetch;
+import io.starling.model.geo.Effort;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 
@@ -41,7 +42,7 @@ public final class Listings {
     public Listings(Cells cells, Zone.Source zones) {
         this.cells = cells;
         this.zones = zones;
-        walk = new ZoneWalk(cells);
+        walk = new ZoneWalk(cells, new Effort());
     }
 
     public int newTicket() {

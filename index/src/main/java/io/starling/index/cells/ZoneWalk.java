@@ -2,6 +2,7 @@ package io.starling.index.cells;
 
 import io.starling.index.store.Bits;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Effort;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Polygons.Overlap;
 import io.starling.model.geo.Sphere;
@@ -21,8 +22,12 @@ public final class ZoneWalk {
     /** Cells this small are not worth a cover of their own, and rounding would spoil it. */
     private static final int LEAST_INNER_BITS = 3;
 
+    /** Past this much time on its polygons, the rest of a walk goes by the disc alone. */
+    private static final long MOST_EFFORT_NANOS = 2_000_000;
+
     public final Zone zone = new Zone();
 
+    private final Effort effort;
     private final Cells cells;
     private final int[] discCover = new int[Cover.INTS];
     private final int[] innerCover = new int[Cover.INTS];
@@ -37,7 +42,10 @@ public final class ZoneWalk {
     /** Cells below this size are compared with the polygons. For larger ones the disc says nearly as much. */
     private double smallE7;
 
-    public ZoneWalk(Cells cells) {
+    private long lastEffortNanos;
+
+    public ZoneWalk(Cells cells, Effort effort) {
+        this.effort = effort;
         this.cells = cells;
     }
 
@@ -101,6 +109,7 @@ public final class ZoneWalk {
         squaredChord = chord * chord;
         zone.centre.openWindow(chord);
         zone.writeCover(grid.strayMeters(group, zone.centre, zone.meters, zone.aheadSeconds), discCover);
+        lastEffortNanos = effort.nanos() + MOST_EFFORT_NANOS;
         smallE7 = zone.polygons == null ? 0 : zone.meters / Sphere.METERS_PER_E7 / 2;
     }
 
@@ -143,13 +152,16 @@ public final class ZoneWalk {
         if (polygons == null || west > frame.east() || south > frame.north()) {
             return true;
         }
+        if (effort.nanos() > lastEffortNanos) {
+            return false;
+        }
         long side = 1L << bits;
         Box box = new Box((int) west, (int) south, (int) Math.min(frame.east(), west + side - 1), (int)
                 Math.min(frame.north(), south + side - 1));
         if (zone.aheadSeconds > 0) {
-            return !polygons.touches(box, marginMeters / Sphere.TOP_SPEED);
+            return !polygons.touches(box, marginMeters / Sphere.TOP_SPEED, effort);
         }
-        Overlap overlap = polygons.overlap(box);
+        Overlap overlap = polygons.overlap(box, effort);
         if (overlap == Overlap.ALL && bits >= LEAST_INNER_BITS && isInsideWithMargin(polygons, west, south, side)) {
             zone.writeInnerCover(west, south, side, innerCover);
             addAll(cell);
@@ -158,14 +170,16 @@ public final class ZoneWalk {
         return overlap == Overlap.NONE;
     }
 
-    private static boolean isInsideWithMargin(Polygons polygons, long west, long south, long side) {
+    private boolean isInsideWithMargin(Polygons polygons, long west, long south, long side) {
         Box globe = Box.GLOBE;
         return west - side > globe.west()
                 && south - side > globe.south()
                 && west + 2 * side < globe.east()
                 && south + 2 * side < globe.north()
-                && polygons.overlap(new Box((int) (west - side), (int) (south - side), (int) (west + 2 * side), (int)
-                                (south + 2 * side)))
+                && polygons.overlap(
+                                new Box((int) (west - side), (int) (south - side), (int) (west + 2 * side), (int)
+                                        (south + 2 * side)),
+                                effort)
                         == Overlap.ALL;
     }
 

@@ -8,6 +8,7 @@ import io.starling.index.objects.Motion;
 import io.starling.index.store.Bits;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Edges;
+import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Projection;
@@ -29,8 +30,6 @@ final class AreaQuery extends StandingQuery {
 
         /** Those of them that are known to be inside. */
         final Bits inside = new Bits();
-
-        int nextSlot;
 
         /** It waits to be asked for its next piece. */
         boolean paused;
@@ -111,6 +110,11 @@ final class AreaQuery extends StandingQuery {
         into.ignoresMoves = !reportsMoves();
     }
 
+    @Override
+    boolean isGathering() {
+        return unjudged != null;
+    }
+
     boolean reportsMoves() {
         return moves && !countOnly;
     }
@@ -128,22 +132,23 @@ final class AreaQuery extends StandingQuery {
     }
 
     /** Judges two states of an object. Adds 1 if the first is inside, and 2 if the second is. */
-    int containsEach(long place, long motion, long otherPlace, long otherMotion, Projection projection) {
+    int containsEach(long place, long motion, long otherPlace, long otherMotion, Projection projection, Effort effort) {
         if (words != NO_CORNERS) {
             return Edges.holdsEach(
                     words, judgedPlace(place, motion, projection), judgedPlace(otherPlace, otherMotion, projection));
         }
-        return (contains(place, motion, projection) ? 1 : 0) + (contains(otherPlace, otherMotion, projection) ? 2 : 0);
+        return (contains(place, motion, projection, effort) ? 1 : 0)
+                + (contains(otherPlace, otherMotion, projection, effort) ? 2 : 0);
     }
 
-    boolean contains(long place, long motion, Projection projection) {
+    boolean contains(long place, long motion, Projection projection, Effort effort) {
         if (polygons == null) {
             return meters(place, motion, projection) <= outerMeters;
         }
         long judged = judgedPlace(place, motion, projection);
         return words != NO_CORNERS
                 ? Edges.holdsEach(words, judged, judged) != 0
-                : polygons.contains(Place.lon(judged), Place.lat(judged));
+                : polygons.contains(Place.lon(judged), Place.lat(judged), effort);
     }
 
     /** Only a circle's members have a distance. */

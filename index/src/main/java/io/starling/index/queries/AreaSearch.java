@@ -37,61 +37,48 @@ final class AreaSearch {
     private final IntArrayList doubtful = new IntArrayList();
     private final IntArrayList leaves = new IntArrayList();
 
+    private long mostEffortNanos;
+
     AreaSearch(Settling settling, Plans plans, AreaUpkeep upkeep) {
         this.settling = settling;
         this.plans = plans;
         this.upkeep = upkeep;
         fleet = settling.fleet;
         cells = plans.cells;
-        walk = new ZoneWalk(cells);
+        walk = new ZoneWalk(cells, settling.effort);
     }
 
     /** Sends the result, or its first piece. */
     void start(AreaQuery query) {
         collect(query);
         int objects = inside.size() + doubtful.size();
+        query.members = 0;
         settling.writer.reset();
-        if (objects > PIECE_MEMBERS) {
-            Unjudged unjudged = new Unjudged();
-            inside.forEach((int slot) -> unjudged.inside.add(slot));
-            inside.forEach((int slot) -> unjudged.slots.add(slot));
-            doubtful.forEach((int slot) -> unjudged.slots.add(slot));
-            query.unjudged = unjudged;
-            gatherPiece(query, unjudged);
-            return;
-        }
-        if (query.plan.length > 1) {
-            dropRepeats();
-        }
-        judgeAll(query);
-        if (query.aheadSeconds > 0) {
-            plans.waste.onDrift(query.plan, query.aheadSeconds, objects, 2 * query.members);
-        }
-        finish(query);
-    }
-
-    void gatherPiece(AreaQuery query, Unjudged unjudged) {
-        int before = query.members;
-        int slot = unjudged.slots.next(unjudged.nextSlot);
-        for (int judged = 0;
-                slot != Bits.NONE && judged < PIECE_OBJECTS && query.members - before < PIECE_MEMBERS;
-                judged += BATCH) {
-            inside.clear();
-            doubtful.clear();
-            for (int i = 0; i < BATCH && slot != Bits.NONE; i++, slot = unjudged.slots.next(slot)) {
-                unjudged.slots.remove(slot);
-                (unjudged.inside.has(slot) ? inside : doubtful).add(slot);
+        beginStep(query);
+        if (objects <= PIECE_MEMBERS) {
+            if (query.plan.length > 1) {
+                dropRepeats();
             }
             judgeAll(query);
+            if (query.aheadSeconds > 0) {
+                plans.waste.onDrift(query.plan, query.aheadSeconds, objects, 2 * query.members);
+            }
         }
-        if (slot == Bits.NONE) {
+        if (inside.isEmpty() && doubtful.isEmpty()) {
             finish(query);
             return;
         }
-        unjudged.nextSlot = slot;
-        unjudged.paused = query.onRequest && query.namesMembers();
-        settling.writer.unfinished(unjudged.paused);
-        settling.send(query, query.members, 0);
+        Unjudged unjudged = new Unjudged();
+        inside.forEach((int slot) -> unjudged.inside.add(slot));
+        inside.forEach((int slot) -> unjudged.slots.add(slot));
+        doubtful.forEach((int slot) -> unjudged.slots.add(slot));
+        query.unjudged = unjudged;
+        gather(query, unjudged);
+    }
+
+    void gatherPiece(AreaQuery query, Unjudged unjudged) {
+        beginStep(query);
+        gather(query, unjudged);
     }
 
     /** Marks every object that may be a member as held, without judging any. */
@@ -107,6 +94,41 @@ final class AreaSearch {
         inside.trim(PIECE_MEMBERS);
         doubtful.clear();
         doubtful.trim(PIECE_MEMBERS);
+    }
+
+    private void beginStep(AreaQuery query) {
+        mostEffortNanos = settling.effort.nanos() + Settling.STEP_NANOS;
+        query.describe(query.reachMeters(), walk.zone);
+        walk.zone.ignoresMoves = true;
+        walk.zone.writeCover(0, cover);
+    }
+
+    private boolean hasTime() {
+        return settling.effort.nanos() < mostEffortNanos;
+    }
+
+    private void gather(AreaQuery query, Unjudged unjudged) {
+        int mostMembers = query.members + PIECE_MEMBERS;
+        int slot = unjudged.slots.next(0);
+        for (int judged = 0;
+                slot != Bits.NONE && judged < PIECE_OBJECTS && query.members < mostMembers && hasTime();
+                judged += BATCH) {
+            inside.clear();
+            doubtful.clear();
+            for (int i = 0; i < BATCH && slot != Bits.NONE; i++, slot = unjudged.slots.next(slot)) {
+                unjudged.slots.remove(slot);
+                (unjudged.inside.has(slot) ? inside : doubtful).add(slot);
+            }
+            judgeAll(query);
+            doubtful.forEach((int left) -> unjudged.slots.add(left));
+        }
+        if (unjudged.slots.next(0) == Bits.NONE) {
+            finish(query);
+            return;
+        }
+        unjudged.paused = query.onRequest && query.namesMembers();
+        settling.writer.unfinished(unjudged.paused);
+        settling.send(query, query.members, 0);
     }
 
     private void finish(AreaQuery query) {
@@ -146,20 +168,21 @@ final class AreaSearch {
         doubtful.forEach((int slot) -> seen.remove(slot));
     }
 
+    /** Takes the objects out of the two lists as it judges them. It leaves doubtful ones if the step's time is up. */
     private void judgeAll(AreaQuery query) {
-        query.describe(query.reachMeters(), walk.zone);
-        walk.zone.ignoresMoves = true;
-        walk.zone.writeCover(0, cover);
-        for (int from = 0; from < inside.size(); from += BATCH) {
-            judge(query, inside.elements(), from, Math.min(inside.size(), from + BATCH), true);
-        }
-        for (int from = 0; from < doubtful.size(); from += BATCH) {
-            judge(query, doubtful.elements(), from, Math.min(doubtful.size(), from + BATCH), false);
-        }
         settling.budget.spend((long) Settling.OBJECT_NANOS * (inside.size() + 2L * doubtful.size()));
+        while (!inside.isEmpty()) {
+            judgeLast(query, inside, true);
+        }
+        while (!doubtful.isEmpty() && hasTime()) {
+            judgeLast(query, doubtful, false);
+        }
     }
 
-    private void judge(AreaQuery query, int[] slots, int from, int to, boolean areInside) {
+    private void judgeLast(AreaQuery query, IntArrayList objects, boolean areInside) {
+        int[] slots = objects.elements();
+        int to = objects.size();
+        int from = Math.max(0, to - BATCH);
         ObjectTable table = fleet.table;
         long sum = 0;
         for (int i = from; i < to; i++) {
@@ -176,8 +199,8 @@ final class AreaSearch {
         }
         int mismatches = 0;
         int mismatchedSet = 0;
-        for (int i = from; i < to; i++) {
-            int slot = slots[i];
+        while (objects.size() > from && (areInside || hasTime())) {
+            int slot = objects.popInt();
             long place = table.place(slot);
             int reach = query.aheadSeconds > 0 ? 0 : Cover.reach(cover, 0, Place.lon(place), Place.lat(place));
             if (reach >= Cover.RIM || !table.isPresent(slot)) {
@@ -188,7 +211,7 @@ final class AreaSearch {
                 mismatchedSet = table.labels(slot);
             } else if ((areInside
                             || (query.aheadSeconds == 0 && reach < Cover.core(cover, 0))
-                            || query.contains(place, table.motion(slot), settling.projection))
+                            || query.contains(place, table.motion(slot), settling.projection, settling.effort))
                     && query.admits(slot, fleet)) {
                 upkeep.enter(query, slot, place, table.motion(slot));
             }

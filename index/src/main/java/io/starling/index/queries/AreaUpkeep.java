@@ -12,6 +12,9 @@ final class AreaUpkeep {
     private static final int WAS = 1;
     private static final int IS = 2;
 
+    /** Far more than judging one change takes, unless the edges lie in thousands of layers. */
+    private static final int USUAL_EFFORT_NANOS = 20_000;
+
     private final Settling settling;
     private final Fleet fleet;
     private final ChangeWriter writer;
@@ -24,17 +27,18 @@ final class AreaUpkeep {
         writer = settling.writer;
     }
 
-    /** Applies the changes that hit it. */
-    void follow(AreaQuery query, Hits hits) {
+    /** Applies the changes that hit it. Returns false if its polygons are too slow for that now, and has said so. */
+    boolean follow(AreaQuery query, Hits hits) {
         ChangeLog log = settling.log;
         AreaQuery.Unjudged unjudged = query.unjudged;
         int before = query.members;
+        long effortNanos = settling.effort.nanos();
         for (int hit = hits.first(query.ticket); hit != Hits.END; hit = hits.next(hit)) {
             int change = hits.take(hit, query.ticket);
             if (change == Hits.REPEATED) {
                 continue;
             }
-            settling.followedNanos += Settling.HIT_NANOS;
+            settling.countHit();
             if (unjudged != null && unjudged.slots.has(log.slot(change))) {
                 unjudged.inside.remove(log.slot(change));
                 continue;
@@ -43,6 +47,12 @@ final class AreaUpkeep {
                     query.exact && log.labels(change) == log.oldLabels(change) ? WAS | IS : matches(query, log, change);
             if (matches != 0) {
                 apply(query, log, change, matches);
+                effortNanos += USUAL_EFFORT_NANOS;
+                if (settling.effort.nanos() > effortNanos && isOverBudget(effortNanos)) {
+                    settling.sendPutOff(query, before);
+                    return false;
+                }
+                effortNanos = Math.max(effortNanos, settling.effort.nanos());
             } else if (log.labels(change) != LabelSets.ABSENT) {
                 plans.onMismatch(query, log.labels(change));
             }
@@ -53,6 +63,13 @@ final class AreaUpkeep {
             }
             settling.send(query, query.members, 0);
         }
+        return true;
+    }
+
+    /** Only what is beyond the usual counts, so no ordinary area is ever put off. */
+    private boolean isOverBudget(long usualEffortNanos) {
+        settling.budget.spend(settling.effort.nanos() - usualEffortNanos);
+        return settling.budget.isSpent();
     }
 
     /** Applies a change from any log, whether or not it hit the query. */
@@ -87,7 +104,13 @@ final class AreaUpkeep {
         long place = log.place(change);
         long motion = log.motion(change);
         int member = matches
-                & query.containsEach(log.oldPlace(change), log.oldMotion(change), place, motion, settling.projection);
+                & query.containsEach(
+                        log.oldPlace(change),
+                        log.oldMotion(change),
+                        place,
+                        motion,
+                        settling.projection,
+                        settling.effort);
         if (member == 0 || (member == (WAS | IS) && !query.reportsMoves()) || !query.admits(slot, fleet)) {
             return;
         }

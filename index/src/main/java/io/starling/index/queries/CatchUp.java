@@ -5,6 +5,7 @@ import io.starling.index.cells.Zone;
 import io.starling.index.objects.ChangeLog;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -15,6 +16,9 @@ final class CatchUp {
     private static final int CHANGES_PER_BAND = 16;
     private static final int SORTING_NANOS = 40;
     private static final int READING_NANOS = 3;
+
+    /** What a large polygon may take for each change. Past that it is gathered afresh, which can be done in steps. */
+    private static final int USUAL_EFFORT_NANOS = 1_000;
 
     private final Settling settling;
     private final ChangeLog log;
@@ -33,35 +37,48 @@ final class CatchUp {
         settling.budget.spend((long) SORTING_NANOS * log.size());
     }
 
-    /** Sends what has changed in the query's result. */
-    void send(AreaQuery query, AreaUpkeep upkeep) {
+    /** Sends what has changed in the query's result. Returns false, and sends nothing, if its polygons are too slow. */
+    boolean send(AreaQuery query, AreaUpkeep upkeep) {
+        IntArrayList changes = changesNear(query);
+        long mostEffortNanos = settling.effort.nanos() + Settling.STEP_NANOS;
+        settling.budget.spend(Settling.SEARCH_NANOS + (long) Settling.HIT_NANOS * changes.size());
+        for (int i = 0; i < changes.size(); i++) {
+            upkeep.apply(query, log, changes.getInt(i));
+            if (settling.effort.nanos() > mostEffortNanos + (long) i * USUAL_EFFORT_NANOS) {
+                settling.writer.cancel();
+                return false;
+            }
+        }
+        settling.send(query, query.members, 0);
+        return true;
+    }
+
+    /** Returns the changes whose old or new place is within the query's reach, each once. */
+    private IntArrayList changesNear(AreaQuery query) {
         query.describe(query.reachMeters(), zone);
         zone.aheadSeconds = 0;
         double travelMeters = Sphere.TOP_SPEED * query.aheadSeconds;
         zone.writeCover(travelMeters, cover);
         long reachE7 = (long) Sphere.latReachE7(zone.meters + travelMeters) + 1;
-        int judged = 0;
+        IntArrayList changes = new IntArrayList();
         int end = byOldPlace.end(query.latE7 + reachE7);
         int start = byOldPlace.start(query.latE7 - reachE7);
         for (int at = start; at < end; at++) {
             if (isCovered(byOldPlace.places[at])) {
-                upkeep.apply(query, log, byOldPlace.changes[at]);
-                judged++;
+                changes.add(byOldPlace.changes[at]);
             }
         }
-        long nanos = 2L * READING_NANOS * (end - start);
+        settling.budget.spend(2L * READING_NANOS * (end - start));
         end = byPlace.end(query.latE7 + reachE7);
         for (int at = byPlace.start(query.latE7 - reachE7); at < end; at++) {
-            if (isCovered(byPlace.places[at]) && !wasJudged(byPlace.changes[at], query.latE7, reachE7)) {
-                upkeep.apply(query, log, byPlace.changes[at]);
-                judged++;
+            if (isCovered(byPlace.places[at]) && !wasFound(byPlace.changes[at], query.latE7, reachE7)) {
+                changes.add(byPlace.changes[at]);
             }
         }
-        settling.budget.spend(Settling.SEARCH_NANOS + nanos + (long) Settling.HIT_NANOS * judged);
-        settling.send(query, query.members, 0);
+        return changes;
     }
 
-    private boolean wasJudged(int change, int latE7, long reachE7) {
+    private boolean wasFound(int change, int latE7, long reachE7) {
         int band = byOldPlace.band(Place.lat(log.oldPlace(change)));
         return isCovered(log.oldPlace(change))
                 && band >= byOldPlace.band(latE7 - reachE7)

@@ -19,6 +19,9 @@ final class NearestUpkeep {
     /** A listed cover may be this much wider than needed before the query is listed anew. */
     private static final double LOOSEST_COVER = 1.4;
 
+    /** With more hits than this, as when a crowd appears inside the guard, a search is quicker than the rest of them. */
+    private static final int HITS_PER_CANDIDATE = 3;
+
     private final Settling settling;
     private final Fleet fleet;
     private final ChangeLog log;
@@ -64,18 +67,19 @@ final class NearestUpkeep {
     /** Applies the changes that hit it. Returns false if it needs a search that must wait, and has said so. */
     boolean follow(NearestQuery query, Hits hits) {
         boolean flooded = hits.takeFlooded(query.ticket);
+        int left = HITS_PER_CANDIDATE * query.mostCandidates();
         for (int hit = hits.first(query.ticket); hit != Hits.END && !flooded; hit = hits.next(hit)) {
             int change = hits.take(hit, query.ticket);
             if (change != Hits.REPEATED) {
                 rerank(query, change);
-                settling.followedNanos += Settling.HIT_NANOS;
+                settling.countHit();
+                flooded = --left == 0;
             }
         }
         boolean lacking = flooded || (Ranking.size(query.words) < query.k && !query.seesAll());
         if (lacking && (settling.budget.isSpent() || !refill(query))) {
             dropped.clear();
-            writer.unfinished(false);
-            settling.send(query, query.members, 0);
+            settling.sendPutOff(query, query.members);
             return false;
         }
         writeChange(query);

@@ -137,7 +137,7 @@ final class Plans {
     void afterTurn(StandingQuery query) {
         if (wasteful) {
             wasteful = false;
-            if (query.live && !settling.budget.isSpent()) {
+            if (query.live && !query.isGathering() && !settling.budget.isSpent()) {
                 replan(query);
             }
         }

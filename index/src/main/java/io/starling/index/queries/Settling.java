@@ -4,6 +4,7 @@ import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.store.Budget;
+import io.starling.model.geo.Effort;
 import io.starling.model.geo.Projection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -15,19 +16,19 @@ final class Settling {
     static final int OBJECT_NANOS = 25;
     static final int SEARCH_NANOS = 2_000;
 
+    /** No query spends much longer than this on its polygons without a look at the budget. */
+    static final int STEP_NANOS = 2_000_000;
+
     final Fleet fleet;
     final ChangeLog log;
     final Budget budget = new Budget();
     final ChangeWriter writer;
     final Projection projection = new Projection();
+    final Effort effort = new Effort();
 
     long snapshot;
 
-    /** The price of all that has been sent so far. */
-    long sentNanos;
-
-    /** The price of all the hits that have been followed so far. */
-    long followedNanos;
+    private long workedNanos;
 
     private final QueryTable table;
 
@@ -38,9 +39,25 @@ final class Settling {
         writer = new ChangeWriter(fleet);
     }
 
+    /** The price of all the hits, encoding and tests on polygons so far. Searches are paid from the budget. */
+    long workedNanos() {
+        return workedNanos + effort.nanos();
+    }
+
+    void countHit() {
+        workedNanos += HIT_NANOS;
+    }
+
+    /** Says that a query's result is not known, in place of whatever has been written of its change. */
+    void sendPutOff(StandingQuery query, int count) {
+        writer.cancel();
+        writer.unfinished(false);
+        send(query, count, 0);
+    }
+
     /** Ends the present change, for each of the query's subscribers. */
     void send(StandingQuery query, int count, double lastMeters) {
-        sentNanos += (long) MEMBER_NANOS * writer.events();
+        workedNanos += (long) MEMBER_NANOS * writer.events();
         writer.end(query.tag, count, lastMeters);
         IntArrayList followers = query.followers;
         for (int i = 0; followers != null && i < followers.size(); i++) {

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends a region's standing queries, and orders their work in a settle. */
@@ -40,7 +41,9 @@ public final class StandingQueries {
     private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(0);
     private final IntLinkedOpenHashSet gathering = new IntLinkedOpenHashSet(0);
 
+    /** Those that have had their piece in this settle. */
     private final IntArrayList handled = new IntArrayList();
+
     private int guests;
 
     public StandingQueries(Fleet fleet) {
@@ -190,50 +193,49 @@ public final class StandingQueries {
     }
 
     private void follow(StandingQuery query, Hits hits) {
-        long before = spentNanos();
-        if (query instanceof NearestQuery near) {
-            if (!nearest.follow(near, hits)) {
-                stop(near);
-                waiting.add(near.number);
-            }
-        } else {
-            areas.follow((AreaQuery) query, hits);
+        long before = settling.workedNanos() - settling.budget.nanosLeft();
+        if (!(query instanceof NearestQuery near
+                ? nearest.follow(near, hits)
+                : areas.follow((AreaQuery) query, hits))) {
+            stop(query);
+            waiting.add(query.number);
         }
         plans.afterTurn(query);
-        query.charge(spentNanos() - before, settling.snapshot);
+        query.charge(settling.workedNanos() - settling.budget.nanosLeft() - before, settling.snapshot);
     }
 
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
     private void startWaiting(PartialSink sink) {
         while (!waiting.isEmpty() && !settling.budget.isSpent()) {
             StandingQuery query = table.get(waiting.removeFirstInt());
-            long before = spentNanos();
-            long sent = settling.sentNanos;
+            long before = settling.workedNanos();
+            long left = settling.budget.nanosLeft();
             if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query))) {
                 waiting.add(query.number);
             }
-            query.charge(spentNanos() - before, settling.snapshot);
-            settling.budget.spend(settling.sentNanos - sent);
-            settling.writer.flushIfFull(sink);
+            endStep(query, before, left, sink);
         }
     }
 
     /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */
     private void gatherPieces(PartialSink sink) {
-        for (int left = gathering.size(), done = 0; left > 0 && (done++ == 0 || !settling.budget.isSpent()); left--) {
+        for (int done = 0; !gathering.isEmpty() && (done == 0 || !settling.budget.isSpent()); done++) {
             AreaQuery query = (AreaQuery) table.get(gathering.removeFirstInt());
-            long before = spentNanos();
-            long sent = settling.sentNanos;
-            if (query.unjudged != null) {
-                areaSearch.gatherPiece(query, query.unjudged);
-            }
+            long before = settling.workedNanos();
+            long left = settling.budget.nanosLeft();
+            areaSearch.gatherPiece(query, Objects.requireNonNull(query.unjudged));
             noteIfGathering(query);
-            query.charge(spentNanos() - before, settling.snapshot);
-            settling.budget.spend(settling.sentNanos - sent);
-            settling.writer.flushIfFull(sink);
+            endStep(query, before, left, sink);
         }
         gathering.addAll(handled);
         handled.clear();
+    }
+
+    /** In a first result, encoding and polygons count against the budget too. */
+    private void endStep(StandingQuery query, long workedBefore, long budgetBefore, PartialSink sink) {
+        settling.budget.spend(settling.workedNanos() - workedBefore);
+        query.charge(budgetBefore - settling.budget.nanosLeft(), settling.snapshot);
+        settling.writer.flushIfFull(sink);
     }
 
     private boolean start(NearestQuery query) {
@@ -256,17 +258,25 @@ public final class StandingQueries {
             return false;
         }
         query.live = true;
-        if (fleet.remembers(query.since)) {
-            query.quiet = false;
-            if (query.reportsMoves()) {
-                areaSearch.holdAll(query);
-            }
-            catchUpFrom(query.since).send(query, areas);
-        } else {
+        plans.relist(query);
+        if (!catchUp(query)) {
             areaSearch.start(query);
             noteIfGathering(query);
         }
         return true;
+    }
+
+    private boolean catchUp(AreaQuery query) {
+        long since = query.since;
+        query.since = AreaQuery.NO_SNAPSHOT;
+        if (!fleet.remembers(since)) {
+            return false;
+        }
+        query.quiet = false;
+        if (query.reportsMoves()) {
+            areaSearch.holdAll(query);
+        }
+        return catchUpFrom(since).send(query, areas);
     }
 
     private CatchUp catchUpFrom(long snapshot) {
@@ -280,11 +290,6 @@ public final class StandingQueries {
         if (query.unjudged != null && !query.unjudged.paused) {
             handled.add(query.number);
         }
-    }
-
-    /** Only ever rises within one budget. */
-    private long spentNanos() {
-        return settling.sentNanos + settling.followedNanos - settling.budget.nanosLeft();
     }
 
     private static NearestQuery nearestQuery(Query source, LabelFilter filter, double reachMeters) {
@@ -306,6 +311,10 @@ public final class StandingQueries {
         if (query.live && query instanceof NearestQuery near) {
             table.close(near);
         }
+        if (query.isGathering()) {
+            ((AreaQuery) query).unjudged = null;
+            gathering.remove(query.number);
+        }
         plans.unlist(query);
         query.live = false;
     }
@@ -315,7 +324,6 @@ public final class StandingQueries {
         plans.release(query);
         filters.release(query.filter);
         waiting.remove(query.number);
-        gathering.remove(query.number);
         table.remove(query);
     }
 }

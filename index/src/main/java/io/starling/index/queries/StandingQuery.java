@@ -112,6 +112,11 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** Reads fields from its start, middle and end, to bring it into the cache. */
     abstract long touch();
 
+    /** Whether it is partway through a first result. It then keeps its plan, since it relies on the hits from there. */
+    boolean isGathering() {
+        return false;
+    }
+
     /** Describes where objects matter to it, out to this radius. */
     void describe(double meters, Zone into) {
         into.ticket = ticket;

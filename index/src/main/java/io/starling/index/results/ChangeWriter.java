@@ -81,6 +81,11 @@ public final class ChangeWriter {
         coldSlots.add(slot);
     }
 
+    /** Empties the present change. */
+    public void cancel() {
+        eventWords = endedWords;
+    }
+
     /** Counts the members that the present change names. */
     public int events() {
         return (eventWords - endedWords) / 2;

@@ -9,9 +9,9 @@ public interface PartialSink {
      * @param tag the value given to {@code watch} or {@code move}
      * @param count the members after this change
      * @param lastMeters for a complete nearest result with members, the distance of the farthest; else 0
-     * @param complete false if the result is not known at this snapshot. A circle or area is then still being gathered,
-     *     and the changes so far describe a true subset. A nearest query has had to put off a search: this change is
-     *     empty, and the next is a reset.
+     * @param complete false if the result is not known at this snapshot. Either a circle or area is still being gathered,
+     *     and the changes so far describe a true subset. Or the query has been put off for lack of time: then this
+     *     change is empty, and the next is a reset.
      * @param change holds an encoded {@code starling.v1.Change} in the given range, until this call returns
      */
     void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length);

@@ -65,12 +65,12 @@ final class EdgeTree {
         return new Box(Place.lon(low), Place.lat(low), Place.lon(high), Place.lat(high));
     }
 
-    boolean contains(long place) {
-        return !isEmpty() && locate(0, place) != OUTSIDE;
+    boolean contains(long place, Effort effort) {
+        return !isEmpty() && locate(0, place, effort) != OUTSIDE;
     }
 
-    boolean hasEdgeIn(Box box) {
-        return !isEmpty() && hasEdgeIn(0, box);
+    boolean hasEdgeIn(Box box, Effort effort) {
+        return !isEmpty() && hasEdgeIn(0, box, effort);
     }
 
     /** Returns polygons, each its outer ring and then its holes, that hold the same places within the boxes. */
@@ -82,28 +82,31 @@ final class EdgeTree {
         return polygons;
     }
 
-    private int locate(int node, long place) {
+    private int locate(int node, long place, Effort effort) {
+        effort.steps++;
         if (!mayHold(node, place)) {
             return OUTSIDE;
         }
         if (kind(node) == RUN) {
-            long crossings = crossings(node, place);
+            long crossings = crossings(node, place, effort);
             return crossings >= Edges.TOUCH ? ON_EDGE : (int) (crossings & 1) * INSIDE;
         }
-        int first = locate(node + WORDS, place);
+        int first = locate(node + WORDS, place, effort);
         if (kind(node) == GROUP) {
-            return first == INSIDE ? INSIDE : Math.max(first, locate(secondChild(node), place));
+            return first == INSIDE ? INSIDE : Math.max(first, locate(secondChild(node), place, effort));
         }
-        return first == OUTSIDE || locate(secondChild(node), place) == INSIDE ? OUTSIDE : first;
+        return first == OUTSIDE || locate(secondChild(node), place, effort) == INSIDE ? OUTSIDE : first;
     }
 
-    private long crossings(int run, long place) {
+    private long crossings(int run, long place, Effort effort) {
+        effort.steps++;
         if (!mayHold(run, place)) {
             return Edges.crossing(corners[firstCorner(run)], corners[lastCorner(run)], place);
         }
         if (secondChild(run) != NONE) {
-            return crossings(run + WORDS, place) + crossings(secondChild(run), place);
+            return crossings(run + WORDS, place, effort) + crossings(secondChild(run), place, effort);
         }
+        effort.steps += lastCorner(run) - firstCorner(run);
         long crossings = 0;
         for (int corner = firstCorner(run); corner < lastCorner(run); corner++) {
             crossings += Edges.crossing(corners[corner], corners[corner + 1], place);
@@ -111,13 +114,15 @@ final class EdgeTree {
         return crossings;
     }
 
-    private boolean hasEdgeIn(int node, Box box) {
+    private boolean hasEdgeIn(int node, Box box, Effort effort) {
+        effort.steps++;
         if (!mayMeet(node, box)) {
             return false;
         }
         if (secondChild(node) != NONE) {
-            return hasEdgeIn(node + WORDS, box) || hasEdgeIn(secondChild(node), box);
+            return hasEdgeIn(node + WORDS, box, effort) || hasEdgeIn(secondChild(node), box, effort);
         }
+        effort.steps += lastCorner(node) - firstCorner(node);
         for (int corner = firstCorner(node); corner < lastCorner(node); corner++) {
             if (Edges.meets(corners[corner], corners[corner + 1], box)) {
                 return true;

@@ -85,30 +85,38 @@ public final class Polygons {
         return edges.isEmpty() ? NOWHERE : edges.bounds();
     }
 
-    public boolean contains(int lonE7, int latE7) {
+    public boolean contains(int lonE7, int latE7, Effort effort) {
         if (Math.abs(latE7) == Box.GLOBE.north()) {
             return (poles & (latE7 > 0 ? NORTH_POLE : SOUTH_POLE)) != 0;
         }
-        return edges.contains(Place.of(lonE7, latE7))
-                || (Math.abs(lonE7) == Box.GLOBE.east() && edges.contains(Place.of(-lonE7, latE7)));
+        return edges.contains(Place.of(lonE7, latE7), effort)
+                || (Math.abs(lonE7) == Box.GLOBE.east() && edges.contains(Place.of(-lonE7, latE7), effort));
     }
 
     public Overlap overlap(Box box) {
-        if ((poles & polesOf(box)) != 0 || edges.hasEdgeIn(box)) {
+        return overlap(box, new Effort());
+    }
+
+    public Overlap overlap(Box box, Effort effort) {
+        if ((poles & polesOf(box)) != 0 || edges.hasEdgeIn(box, effort)) {
             return Overlap.SOME;
         }
-        if (edges.contains(Place.of(box.west(), box.south()))) {
+        if (edges.contains(Place.of(box.west(), box.south()), effort)) {
             return Overlap.ALL;
         }
-        boolean acrossMeridian = (box.west() == Box.GLOBE.west() && hasEdgeOn(Box.GLOBE.east(), box))
-                || (box.east() == Box.GLOBE.east() && hasEdgeOn(Box.GLOBE.west(), box));
+        boolean acrossMeridian = (box.west() == Box.GLOBE.west() && hasEdgeOn(Box.GLOBE.east(), box, effort))
+                || (box.east() == Box.GLOBE.east() && hasEdgeOn(Box.GLOBE.west(), box, effort));
         return acrossMeridian ? Overlap.SOME : Overlap.NONE;
     }
 
     /** Whether an object that is reported in the box can be inside that much later. It is sometimes true in vain. */
     public boolean touches(Box box, double aheadSeconds) {
+        return touches(box, aheadSeconds, new Effort());
+    }
+
+    public boolean touches(Box box, double aheadSeconds, Effort effort) {
         for (Box each : reachable(box, aheadSeconds)) {
-            if (overlap(each) != Overlap.NONE) {
+            if (overlap(each, effort) != Overlap.NONE) {
                 return true;
             }
         }
@@ -151,7 +159,7 @@ public final class Polygons {
         // Within the box a great circle is shorter than that line, at its narrowest, by less than this.
         double narrowest = Trig.cos(Math.max(-box.south(), box.north()));
         double span = ((double) box.east() - box.west() + box.north() - box.south()) * Trig.RADIANS_PER_E7;
-        double innerE7 = few && contains(lon, lat)
+        double innerE7 = few && contains(lon, lat, new Effort())
                 ? Edges.nearest(corners, Place.of(lon, lat), narrowest) * (1 - span * span)
                 : 0;
         return new Circles(
@@ -161,8 +169,8 @@ public final class Polygons {
                 poles != 0 ? Double.POSITIVE_INFINITY : outerE7 * Sphere.METERS_PER_E7 + ROUNDING_METERS);
     }
 
-    private boolean hasEdgeOn(int lonE7, Box box) {
-        return edges.hasEdgeIn(new Box(lonE7, box.south(), lonE7, box.north()));
+    private boolean hasEdgeOn(int lonE7, Box box, Effort effort) {
+        return edges.hasEdgeIn(new Box(lonE7, box.south(), lonE7, box.north()), effort);
     }
 
     /** Returns boxes with every place that matters of those that the box's objects can reach. */

@@ -51,8 +51,12 @@ class PolygonsTest {
                 int x = (int) Math.round(projection.lonE7());
                 int y = (int) Math.round(projection.latE7());
                 boolean inside = holds(area, x, y);
-                assertThat(whole.contains(x, y)).as("%d, %d", x, y).isEqualTo(inside);
-                assertThat(piece.contains(x, y)).as("%d, %d of %s", x, y, box).isEqualTo(inside);
+                assertThat(whole.contains(x, y, new Effort()))
+                        .as("%d, %d", x, y)
+                        .isEqualTo(inside);
+                assertThat(piece.contains(x, y, new Effort()))
+                        .as("%d, %d of %s", x, y, box)
+                        .isEqualTo(inside);
                 assertThat(!inside || whole.touches(box, aheadSeconds)).isTrue();
             }
         }
@@ -62,7 +66,7 @@ class PolygonsTest {
     void thePiecesOfAnOutlineTogetherAreHardlyLargerThanTheWhole() {
         Polygons outline = Polygons.of(area(circular(100_000, corner -> 1_000_000.0)));
         assertThat(bytesOfPieces(outline)).isLessThan(outline.bytes() * 3L / 2);
-        assertThat(outline.overlap(new Box(LON, LAT, LON + 700_000, LAT + 700_000)))
+        assertThat(outline.overlap(new Box(LON, LAT, LON + 700_000, LAT + 700_000), new Effort()))
                 .isEqualTo(Overlap.ALL);
         assertThat(outline.touches(new Box(LON + 720_000, LAT + 720_000, LON + 900_000, LAT + 900_000), 0))
                 .isFalse();
@@ -75,6 +79,17 @@ class PolygonsTest {
         assertThat(block.touches(east, 0)).isFalse();
         assertThat(block.touches(east, 1)).isFalse();
         assertThat(block.touches(east, 120)).isTrue();
+    }
+
+    @Test
+    void aTestAmongTheSpikesOfAStarReadsFewOfThem() {
+        Polygons star = Polygons.of(area(circular(25_000, corner -> corner % 2 == 0 ? 1_000_000.0 : 50_000.0)));
+        Effort effort = new Effort();
+        for (int i = 0; i < 1_000; i++) {
+            long place = onCircle(SPOTS[0], 100_000 + 900 * i, 0.618 * i);
+            star.contains(Place.lon(place), Place.lat(place), effort);
+        }
+        assertThat(effort.nanos() / 1_000).isLessThan(1_000);
     }
 
     @Test
