@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * only stores what it is given. The first queries build the grids that they need, within the budgets of their settles.
  */
 public final class RegionIndex {
-    private static final long USUAL_BUDGET_NANOS = 4_000_000;
-
     /** Putting off the few searches of an ordinary settle would cost more than it saves. */
     private static final long LEAST_UPKEEP_NANOS = 2_000_000;
 
@@ -71,11 +69,6 @@ public final class RegionIndex {
         active().unwatch(handle);
     }
 
-    /** Leaves the members out of a new circle's or area's changes, up to and with the first that is complete. */
-    public void keepQuiet(int handle) {
-        active().keepQuiet(handle);
-    }
-
     /** Leaves the members out of all of a new circle's or area's changes. They come only when the count changes. */
     public void countOnly(int handle) {
         active().countOnly(handle);
@@ -93,12 +86,7 @@ public final class RegionIndex {
         return fleet.remembers(earlierSnapshot);
     }
 
-    /** Makes a new circle or area wait for {@link #gatherMore} after each piece of a large first result. */
-    public void gatherOnRequest(int handle) {
-        active().gatherOnRequest(handle);
-    }
-
-    /** Asks for one more piece. */
+    /** Asks for the next piece of a large first result, after {@link PartialSink#pieceEnded}. */
     public void gatherMore(int handle) {
         active().gatherMore(handle);
     }
@@ -114,36 +102,35 @@ public final class RegionIndex {
         settle(next, Math.max(LEAST_UPKEEP_NANOS, budgetNanos), budgetNanos, sink);
     }
 
-    /** Settles with a few milliseconds for first results. No query that has had a result is left incomplete. */
-    public void settle(long next, PartialSink sink) {
-        settle(next, Long.MAX_VALUE, USUAL_BUDGET_NANOS, sink);
-    }
-
     /** Whether another {@link #settle} would bring a result, or more of one. */
     public boolean gathering() {
         return queries != null && queries.hasWork();
     }
 
-    /** Queries that share their work each have all of its cost. */
+    /** Queries that share their work have equal shares of its cost. */
     public QueryCost cost(int handle) {
         StandingQuery query = active().table.of(handle);
-        return new QueryCost(handle, active().table.tag(handle), query.nanosPerSecond(snapshot), query.bytes());
+        return new QueryCost(
+                handle,
+                active().table.tag(handle),
+                query.nanosPerSecond(snapshot),
+                query.bytes() / query.subscribers());
     }
 
-    /** Returns the queries that take the most time, dearest first, and one of those that share it. It reads them all. */
+    /** Returns the queries that take the most time, dearest first. It reads them all. */
     public List<QueryCost> dearest(int most) {
         Comparator<QueryCost> byTime = Comparator.comparingLong(QueryCost::nanosPerSecond);
         var dearest = new PriorityQueue<>(byTime);
         for (int number = 0; queries != null && most > 0 && number < queries.table.limit(); number++) {
             StandingQuery query = queries.table.find(number);
-            if (query != null
-                    && (dearest.size() < most
-                            || query.nanosPerSecond(snapshot)
-                                    > dearest.element().nanosPerSecond())) {
-                dearest.add(cost(query.handle()));
-                if (dearest.size() > most) {
+            for (int i = 0; query != null && i < query.subscribers(); i++) {
+                if (dearest.size() == most) {
+                    if (query.nanosPerSecond(snapshot) <= dearest.element().nanosPerSecond()) {
+                        break;
+                    }
                     dearest.remove();
                 }
+                dearest.add(cost(query.handle(i)));
             }
         }
         return dearest.stream().sorted(byTime.reversed()).toList();

@@ -47,7 +47,6 @@ final class CheckedRegion implements PartialSink {
         boolean complete;
         double lastMeters;
         boolean countOnly;
-        boolean quiet;
         boolean paused;
         boolean putOff;
 
@@ -114,11 +113,6 @@ final class CheckedRegion implements PartialSink {
         index.countOnly(subscribers.get(tag).handle);
     }
 
-    void keepQuiet(long tag) {
-        subscribers.get(tag).quiet = true;
-        index.keepQuiet(subscribers.get(tag).handle);
-    }
-
     /** Returns whether the index remembers the snapshot. */
     boolean startFrom(long tag, long snapshot) {
         Subscriber subscriber = subscribers.get(tag);
@@ -128,9 +122,15 @@ final class CheckedRegion implements PartialSink {
         return index.startFrom(subscriber.handle, snapshot);
     }
 
-    void gatherMore(long tag) {
-        subscribers.get(tag).paused = false;
-        index.gatherMore(subscribers.get(tag).handle);
+    /** Asks for the next piece of each result that waits. Returns whether any result is unfinished. */
+    boolean gatherMore() {
+        for (Subscriber subscriber : subscribers.values()) {
+            if (subscriber.paused) {
+                subscriber.paused = false;
+                index.gatherMore(subscriber.handle);
+            }
+        }
+        return index.gathering();
     }
 
     void settle(long snapshot) {
@@ -170,9 +170,10 @@ final class CheckedRegion implements PartialSink {
         apply(subscriber, change);
         subscriber.heldBefore = change.getReset() ? -1 : subscriber.heldBefore;
         subscriber.count = count + Math.max(0, subscriber.heldBefore);
-        if (!subscriber.countOnly && !subscriber.quiet) {
+        if (!subscriber.countOnly) {
             assertThat(subscriber.members.size()).isEqualTo(subscriber.count);
         }
+        subscriber.paused &= !subscriber.putOff && !change.getReset();
         subscriber.changes++;
         subscriber.complete = complete;
         subscriber.lastMeters = lastMeters;
@@ -188,7 +189,7 @@ final class CheckedRegion implements PartialSink {
         if (!first || subscriber.heldBefore < 0) {
             assertThat(change.getReset()).isEqualTo(first || subscriber.putOff);
         }
-        if (subscriber.countOnly || subscriber.quiet) {
+        if (subscriber.countOnly) {
             assertThat(change.toBuilder().clearReset().build()).isEqualTo(Change.getDefaultInstance());
             assertThat(!subscriber.complete || count + Math.max(0, subscriber.heldBefore) != subscriber.count)
                     .as("a change changes the count")
@@ -225,18 +226,12 @@ final class CheckedRegion implements PartialSink {
     }
 
     private void check(Subscriber subscriber, long snapshot) {
-        if (!subscriber.complete && (subscriber.putOff || subscriber.countOnly || subscriber.quiet)) {
+        if (!subscriber.complete && (subscriber.putOff || subscriber.countOnly)) {
             return;
         }
         List<Member> truth = FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values());
-        if (subscriber.countOnly || subscriber.quiet) {
+        if (subscriber.countOnly) {
             assertThat(subscriber.count).as("%s", subscriber.query).isEqualTo(truth.size());
-            if (subscriber.quiet) {
-                // It takes over the members from another part with the same result.
-                subscriber.members.apply(
-                        Change.newBuilder().addAllEntered(truth).build());
-                subscriber.quiet = false;
-            }
             return;
         }
         List<Member> expected = comparable(truth, subscriber.moves);

@@ -51,6 +51,7 @@ class RandomRegionTest {
                     region,
                     snapshot,
                     step % 10 == 9 ? queries / 8 : step % 10 == 5 && seed % 3 == 0 ? 0 : queries);
+            region.gatherMore();
             region.settle(snapshot, budgetNanos(random), budgetNanos(random));
         }
         region.subscribers.values().forEach(subscriber -> checkFootprint(region, subscriber));
@@ -72,6 +73,12 @@ class RandomRegionTest {
             double reachMeters = random.nextInt(4) == 0 ? world.meters() : Double.POSITIVE_INFINITY;
             Query query = world.query(fleet);
             for (int equal = random.nextInt(8) == 0 ? random.nextInt(5) : 0; equal >= 0; equal--) {
+                if (query.hasNearest() && reachMeters < 1e7 && random.nextInt(4) == 0) {
+                    // The same result for now, but not once it moves.
+                    query = query.toBuilder()
+                            .setNearest(query.getNearest().toBuilder().setMaxMeters(reachMeters * (1 + equal)))
+                            .build();
+                }
                 long tag = region.watch(query, reachMeters, random.nextBoolean());
                 if (!query.hasNearest()) {
                     varyArea(random, region, snapshot, tag);
@@ -93,9 +100,6 @@ class RandomRegionTest {
     private static void varyArea(Random random, CheckedRegion region, long snapshot, long tag) {
         if (random.nextInt(8) == 0) {
             region.countOnly(tag);
-        } else if (random.nextInt(8) == 0) {
-            region.keepQuiet(tag);
-            return;
         }
         // A snapshot that is settled again, after more writes, no longer names one result.
         List<Long> pasts =

@@ -78,7 +78,7 @@ class RegionIndexTest {
         region.settle(0);
         assertThat(region.subscribers.get(large).complete).isFalse();
         assertThat(region.subscribers.get(small).complete).isTrue();
-        for (int snapshot = 1; region.index.gathering(); snapshot++) {
+        for (int snapshot = 1; region.gatherMore(); snapshot++) {
             assertThat(snapshot).isLessThan(10);
             for (int i = 0; i < 2_000; i++) {
                 region.remove(random.nextInt(objects));
@@ -90,12 +90,11 @@ class RegionIndexTest {
     }
 
     @Test
-    void aResultThatIsGatheredOnRequestWaitsAfterEachPieceAndKeepsWhatItHasCurrent() {
+    void aLargeFirstResultWaitsAfterEachPieceAndKeepsWhatItHasCurrent() {
         for (int key = 0; key < 20_000; key++) {
             putWithin(key, 100_000);
         }
         long tag = region.watch(square(95_000), ANYWHERE, true);
-        region.index.gatherOnRequest(region.subscribers.get(tag).handle);
         region.settle(0);
         int pieces = 1;
         for (int snapshot = 1; !region.subscribers.get(tag).complete; snapshot += 2, pieces++) {
@@ -106,7 +105,7 @@ class RegionIndexTest {
             region.settle(snapshot);
             assertThat(region.index.gathering()).isFalse();
             assertThat(members(tag).size()).isCloseTo(before, within(100));
-            region.gatherMore(tag);
+            region.gatherMore();
             region.settle(snapshot + 1);
         }
         assertThat(pieces).isEqualTo(3);
@@ -128,7 +127,7 @@ class RegionIndexTest {
         int steps = 0;
         do {
             region.settle(++steps, 0, 0);
-        } while (region.index.gathering());
+        } while (region.gatherMore());
         assertThat(steps).isBetween(3, 6);
 
         for (int key = 0; key < 120; key++) {
@@ -138,7 +137,7 @@ class RegionIndexTest {
         assertThat(region.subscribers.get(slow).complete).isFalse();
         assertThat(region.subscribers.get(other).complete).isTrue();
         assertThat(region.index.dearest(1).get(0).tag()).isEqualTo(slow);
-        while (region.index.gathering()) {
+        while (region.gatherMore()) {
             region.settle(++steps, 0, 0);
         }
     }
@@ -155,7 +154,7 @@ class RegionIndexTest {
         assertThat(region.index.gathering()).isTrue();
         region.unwatch(39);
         region.watch(nearest(3), ANYWHERE, false);
-        for (int snapshot = 1; region.index.gathering(); snapshot++) {
+        for (int snapshot = 1; region.gatherMore(); snapshot++) {
             assertThat(snapshot).isLessThan(10);
             putWithin(snapshot, 100_000);
             region.settle(snapshot, 0, 1_000_000);
@@ -171,7 +170,7 @@ class RegionIndexTest {
         long ahead = region.watch(lookAhead("free"), ANYWHERE, false);
         long rare = region.watch(lookAhead("rare"), ANYWHERE, false);
         int snapshot = 0;
-        for (; region.index.gathering(); snapshot++) {
+        for (; region.gatherMore(); snapshot++) {
             for (int i = 0; i < 2_000; i++) {
                 drive(random.nextInt(objects + 1_000), i % 2 == 0 ? "free" : "busy");
                 region.remove(random.nextInt(objects));
@@ -260,15 +259,16 @@ class RegionIndexTest {
             region.watch(nearest(3), ANYWHERE, false);
         }
         region.settle(0);
-        assertThat(region.index.dearest(10)).hasSize(1);
+        assertThat(costs()).hasSize(1);
+        assertThat(region.index.cost(0).bytes()).isLessThan(100);
         region.unwatch(0);
         long moved = region.move(2, LON + 500, LAT, ANYWHERE);
         putWithin(0, 0);
         region.settle(1);
-        assertThat(region.index.dearest(10)).hasSize(2);
+        assertThat(costs()).hasSize(2);
         region.move(moved, LON, LAT, ANYWHERE);
         region.settle(2);
-        assertThat(region.index.dearest(10)).hasSize(1);
+        assertThat(costs()).hasSize(1);
     }
 
     @Test
@@ -436,6 +436,14 @@ class RegionIndexTest {
         assertThatIllegalStateException()
                 .isThrownBy(() -> region.index.put(Report.still(7, LON, LAT, 1).toState(false, true)))
                 .withMessageContaining("Object 7");
+    }
+
+    /** The different figures for memory, which those who share a query divide evenly. */
+    private List<Long> costs() {
+        return region.index.dearest(10).stream()
+                .map(QueryCost::bytes)
+                .distinct()
+                .toList();
     }
 
     private void put(int key, int lonE7, int latE7, String... tags) {

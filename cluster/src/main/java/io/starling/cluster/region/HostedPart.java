@@ -66,7 +66,6 @@ final class HostedPart {
         int handle = install.getPolygons().isEmpty()
                 ? index.watch(query.build(), Double.POSITIVE_INFINITY, install.getMoves(), tag)
                 : index.watch(query.build(), Polygons.fromBytes(install.getPolygons()), install.getMoves(), tag);
-        index.gatherOnRequest(handle);
         if (install.getSince() != 0) {
             index.startFrom(handle, install.getSince());
         }

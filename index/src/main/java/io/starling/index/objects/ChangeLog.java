@@ -85,6 +85,16 @@ public final class ChangeLog {
         size = 0;
     }
 
+    /** Brings the records of objects that are about to be added into the cache. */
+    public void fetch(int[] slots, int count) {
+        table.fetch(slots, count);
+    }
+
+    /** Adds an object as if it had been absent, unless it is here already. */
+    public void addAsNew(int slot) {
+        addIfNew(Packed.of(slot, LabelSets.ABSENT), 0, 0);
+    }
+
     void addIfNew(long slotAndOldLabels, long oldPlace, long oldMotion) {
         int slot = Packed.high(slotAndOldLabels);
         if (table.isLogged(slot)) {

@@ -71,7 +71,9 @@ public final class Fleet {
 
     /** Fills an empty log with the changes since the last settle. Before the first there are none. */
     public void changesSinceSettle(ChangeLog log) {
-        history.replay(history.hasSettled() ? settledPosition : history.end(), log);
+        for (long position = settledPosition; position < history.end() && history.hasSettled(); position++) {
+            history.replay(position, log);
+        }
     }
 
     /** Whether it settled the snapshot, and still knows what has changed since. */
@@ -79,9 +81,9 @@ public final class Fleet {
         return history.positionAfter(snapshot) != History.FORGOTTEN;
     }
 
-    /** Fills an empty log with the changes since a snapshot that it {@link #remembers}. */
-    public void changesSince(long snapshot, ChangeLog log) {
-        history.replay(history.positionAfter(snapshot), log);
+    /** Returns a view of the changes since a snapshot that it {@link #remembers}. */
+    public Past past(long snapshot) {
+        return new Past(history, history.positionAfter(snapshot));
     }
 
     public void onSettled(long snapshot) {

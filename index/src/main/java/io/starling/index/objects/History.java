@@ -54,13 +54,23 @@ final class History {
         page[at + MOTION] = motion;
     }
 
-    /** Adds the entries from a position on to the log. */
-    void replay(long from, ChangeLog log) {
-        for (long position = from; position < end; position++) {
-            long[] page = page(position >>> PAGE_BITS);
-            int at = offset(position);
-            log.addIfNew(page[at + SLOT_AND_LABELS], page[at + PLACE], page[at + MOTION]);
-        }
+    int slot(long position) {
+        return Packed.high(word(position, SLOT_AND_LABELS));
+    }
+
+    int labels(long position) {
+        return Packed.low(word(position, SLOT_AND_LABELS));
+    }
+
+    long place(long position) {
+        return word(position, PLACE);
+    }
+
+    /** Adds an entry to the log, unless that has the object. */
+    void replay(long position, ChangeLog log) {
+        long[] page = page(position >>> PAGE_BITS);
+        int at = offset(position);
+        log.addIfNew(page[at + SLOT_AND_LABELS], page[at + PLACE], page[at + MOTION]);
     }
 
     /** Returns the position of the first change after the settle, or {@link #FORGOTTEN}. */
@@ -115,6 +125,10 @@ final class History {
         }
         newest = page == NO_PAGE ? new long[PAGE_ENTRIES * WORDS] : page;
         pages[(int) number & (pages.length - 1)] = newest;
+    }
+
+    private long word(long position, int field) {
+        return page(position >>> PAGE_BITS)[offset(position) + field];
     }
 
     private long[] page(long number) {

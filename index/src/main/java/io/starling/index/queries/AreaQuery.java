@@ -50,9 +50,7 @@ final class AreaQuery extends StandingQuery {
     Unjudged unjudged;
 
     // How its subscriber wants the result.
-    boolean quiet;
     boolean countOnly;
-    boolean onRequest;
     long since = NO_SNAPSHOT;
 
     AreaQuery(Query query, @Nullable Polygons polygons, LabelFilter filter, boolean moves) {
@@ -117,11 +115,6 @@ final class AreaQuery extends StandingQuery {
 
     boolean reportsMoves() {
         return moves && !countOnly;
-    }
-
-    /** Whether its changes now name the members. */
-    boolean namesMembers() {
-        return !countOnly && !quiet;
     }
 
     /** Whether the object can be a member at all, wherever it is. */

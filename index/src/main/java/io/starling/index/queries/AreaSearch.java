@@ -81,11 +81,12 @@ final class AreaSearch {
         gather(query, unjudged);
     }
 
-    /** Marks every object that may be a member as held, without judging any. */
-    void holdAll(AreaQuery query) {
+    /** Fills the list with every object that may be a member, some perhaps twice. */
+    void collectNear(AreaQuery query, IntArrayList into) {
         collect(query);
-        inside.forEach((int slot) -> fleet.table.hold(slot));
-        doubtful.forEach((int slot) -> fleet.table.hold(slot));
+        into.clear();
+        into.addAll(inside);
+        into.addAll(doubtful);
     }
 
     /** Lets go of lists that a large area has grown. */
@@ -126,14 +127,13 @@ final class AreaSearch {
             finish(query);
             return;
         }
-        unjudged.paused = query.onRequest && query.namesMembers();
+        unjudged.paused = !query.countOnly;
         settling.writer.unfinished(unjudged.paused);
         settling.send(query, query.members, 0);
     }
 
     private void finish(AreaQuery query) {
         query.unjudged = null;
-        query.quiet = false;
         settling.send(query, query.members, 0);
     }
 

@@ -85,7 +85,7 @@ final class AreaUpkeep {
         if (query.reportsMoves()) {
             fleet.table.hold(slot);
         }
-        if (query.namesMembers()) {
+        if (!query.countOnly) {
             writer.entered(slot, query.memberMeters(place, motion, settling.projection));
             writer.fetchLater(slot);
         }
@@ -118,14 +118,12 @@ final class AreaUpkeep {
             enter(query, slot, place, motion);
         } else if (member == WAS) {
             query.members--;
-            if (query.namesMembers()) {
+            if (!query.countOnly) {
                 writer.left(slot);
             }
         } else {
             fleet.table.hold(slot);
-            if (query.namesMembers()) {
-                writer.moved(slot, query.memberMeters(place, motion, settling.projection));
-            }
+            writer.moved(slot, query.memberMeters(place, motion, settling.projection));
         }
     }
 }

@@ -3,134 +3,110 @@ package io.starling.index.queries;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.Zone;
 import io.starling.index.objects.ChangeLog;
+import io.starling.index.objects.Fleet;
+import io.starling.index.objects.Past;
+import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntToLongFunction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /**
- * All that has changed since one earlier snapshot, for the circles and areas whose subscribers have their results from
- * then. The changes are sorted into bands of latitude, so that a small area reads few of them.
+ * Starts a circle or area whose subscriber has its result from an earlier snapshot. Only an object that has changed since
+ * can have entered or left. Those that were near it come from the {@link Past}, and those that are near it from its cells.
  */
 final class CatchUp {
-    private static final int CHANGES_PER_BAND = 16;
-    private static final int SORTING_NANOS = 40;
-    private static final int READING_NANOS = 3;
+    private static final int MOST_PASTS = 8;
+    private static final int ENTRY_NANOS = 10;
 
     /** What a large polygon may take for each change. Past that it is gathered afresh, which can be done in steps. */
     private static final int USUAL_EFFORT_NANOS = 1_000;
 
     private final Settling settling;
+    private final Fleet fleet;
+    private final AreaSearch search;
+    private final AreaUpkeep upkeep;
     private final ChangeLog log;
-    private final Bands byOldPlace;
-    private final Bands byPlace;
     private final Zone zone = new Zone();
     private final int[] cover = new int[Cover.INTS];
+    private final IntArrayList near = new IntArrayList();
 
-    CatchUp(Settling settling, long since) {
+    /** By snapshot, the one that was used last at the end. Many areas come at once, from a few snapshots. */
+    private final Long2ObjectLinkedOpenHashMap<Past> pasts = new Long2ObjectLinkedOpenHashMap<>(0);
+
+    CatchUp(Settling settling, AreaSearch search, AreaUpkeep upkeep) {
         this.settling = settling;
-        log = new ChangeLog(settling.fleet.table);
-        settling.fleet.changesSince(since, log);
-        log.close();
-        byOldPlace = new Bands(log::oldPlace);
-        byPlace = new Bands(log::place);
-        settling.budget.spend((long) SORTING_NANOS * log.size());
+        this.search = search;
+        this.upkeep = upkeep;
+        fleet = settling.fleet;
+        log = new ChangeLog(fleet.table);
     }
 
-    /** Sends what has changed in the query's result. Returns false, and sends nothing, if its polygons are too slow. */
-    boolean send(AreaQuery query, AreaUpkeep upkeep) {
-        IntArrayList changes = changesNear(query);
+    /** Sends what has changed. Returns false, and sends nothing, if that is not known or the polygons are too slow. */
+    boolean send(AreaQuery query, long since) {
+        if (!fleet.remembers(since)) {
+            return false;
+        }
+        logChangesNear(query, pastOf(since));
+        settling.budget.spend((long) Settling.HIT_NANOS * log.size());
         long mostEffortNanos = settling.effort.nanos() + Settling.STEP_NANOS;
-        settling.budget.spend(Settling.SEARCH_NANOS + (long) Settling.HIT_NANOS * changes.size());
-        for (int i = 0; i < changes.size(); i++) {
-            upkeep.apply(query, log, changes.getInt(i));
-            if (settling.effort.nanos() > mostEffortNanos + (long) i * USUAL_EFFORT_NANOS) {
-                settling.writer.cancel();
-                return false;
-            }
+        int change = 0;
+        for (; change < log.size() && settling.effort.nanos() < mostEffortNanos; change++) {
+            upkeep.apply(query, log, change);
+            mostEffortNanos += USUAL_EFFORT_NANOS;
         }
-        settling.send(query, query.members, 0);
-        return true;
+        boolean done = change == log.size();
+        log.clear();
+        if (done) {
+            settling.send(query, query.members, 0);
+        } else {
+            settling.writer.cancel();
+        }
+        return done;
     }
 
-    /** Returns the changes whose old or new place is within the query's reach, each once. */
-    private IntArrayList changesNear(AreaQuery query) {
-        query.describe(query.reachMeters(), zone);
-        zone.aheadSeconds = 0;
+    void dropForgotten() {
+        if (!pasts.isEmpty()) {
+            pasts.keySet().removeIf((long snapshot) -> !fleet.remembers(snapshot));
+            near.clear();
+            near.trim(AreaSearch.PIECE_MEMBERS);
+        }
+    }
+
+    private Past pastOf(long since) {
+        Past past = pasts.getAndMoveToLast(since);
+        if (past == null) {
+            past = fleet.past(since);
+            pasts.put(since, past);
+            if (pasts.size() > MOST_PASTS) {
+                pasts.removeFirst();
+            }
+        }
+        settling.budget.spend((long) ENTRY_NANOS * past.update());
+        return past;
+    }
+
+    private void logChangesNear(AreaQuery query, Past past) {
         double travelMeters = Sphere.TOP_SPEED * query.aheadSeconds;
+        query.describe(query.reachMeters(), zone);
         zone.writeCover(travelMeters, cover);
-        long reachE7 = (long) Sphere.latReachE7(zone.meters + travelMeters) + 1;
-        IntArrayList changes = new IntArrayList();
-        int end = byOldPlace.end(query.latE7 + reachE7);
-        int start = byOldPlace.start(query.latE7 - reachE7);
-        for (int at = start; at < end; at++) {
-            if (isCovered(byOldPlace.places[at])) {
-                changes.add(byOldPlace.changes[at]);
-            }
+        Box centre = new Box(query.lonE7, query.latE7, query.lonE7, query.latE7);
+        for (Box box : centre.widenedBy(zone.meters + travelMeters)) {
+            past.addThoseIn(box, this::isCovered, log);
         }
-        settling.budget.spend(2L * READING_NANOS * (end - start));
-        end = byPlace.end(query.latE7 + reachE7);
-        for (int at = byPlace.start(query.latE7 - reachE7); at < end; at++) {
-            if (isCovered(byPlace.places[at]) && !wasFound(byPlace.changes[at], query.latE7, reachE7)) {
-                changes.add(byPlace.changes[at]);
-            }
+        search.collectNear(query, near);
+        if (query.reportsMoves()) {
+            fleet.table.fetch(near.elements(), near.size());
+            near.forEach((int slot) -> fleet.table.hold(slot));
         }
-        return changes;
-    }
-
-    private boolean wasFound(int change, int latE7, long reachE7) {
-        int band = byOldPlace.band(Place.lat(log.oldPlace(change)));
-        return isCovered(log.oldPlace(change))
-                && band >= byOldPlace.band(latE7 - reachE7)
-                && band <= byOldPlace.band(latE7 + reachE7);
+        near.removeIf(slot -> !past.hasChanged(slot));
+        log.fetch(near.elements(), near.size());
+        // One that is not in the log yet was too far away to be a member, which is as good as absent.
+        near.forEach((int slot) -> log.addAsNew(slot));
+        log.close();
     }
 
     private boolean isCovered(long place) {
         return Cover.reach(cover, 0, Place.lon(place), Place.lat(place)) < Cover.RIM;
-    }
-
-    /** The changes in the order of the band that one of their places is in. */
-    private final class Bands {
-        final long[] places = new long[log.size()];
-        final int[] changes = new int[log.size()];
-
-        private final int[] starts = new int[log.size() / CHANGES_PER_BAND + 2];
-        private final long south;
-        private final double bandsPerE7;
-
-        Bands(IntToLongFunction placeOf) {
-            int least = Integer.MAX_VALUE;
-            int most = Integer.MIN_VALUE;
-            for (int change = 0; change < log.size(); change++) {
-                least = Math.min(least, Place.lat(placeOf.applyAsLong(change)));
-                most = Math.max(most, Place.lat(placeOf.applyAsLong(change)));
-            }
-            south = least;
-            bandsPerE7 = (starts.length - 1) / Math.max(1.0, 1.0 + most - least);
-            for (int change = 0; change < log.size(); change++) {
-                starts[band(Place.lat(placeOf.applyAsLong(change)))]++;
-            }
-            for (int band = 1; band < starts.length; band++) {
-                starts[band] += starts[band - 1];
-            }
-            for (int change = 0; change < log.size(); change++) {
-                long place = placeOf.applyAsLong(change);
-                int at = --starts[band(Place.lat(place))];
-                places[at] = place;
-                changes[at] = change;
-            }
-        }
-
-        int start(long latE7) {
-            return starts[band(latE7)];
-        }
-
-        int end(long latE7) {
-            return starts[band(latE7) + 1];
-        }
-
-        int band(long latE7) {
-            return Math.max(0, Math.min(starts.length - 2, (int) ((double) (latE7 - south) * bandsPerE7)));
-        }
     }
 }

@@ -73,10 +73,6 @@ final class Plans {
         return grids.isEmpty() && tree.size() == 1;
     }
 
-    boolean hasGrids() {
-        return !grids.isEmpty();
-    }
-
     /** The ticket has not been cancelled. */
     StandingQuery listedAs(int ticket) {
         return Objects.requireNonNull(byTicket[ticket]);

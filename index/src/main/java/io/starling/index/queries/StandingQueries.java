@@ -12,8 +12,6 @@ import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class StandingQueries {
     /** This many queries are fetched into the cache together, ahead of their turns. */
     private static final int BATCH = 128;
-
-    private static final int MOST_CATCH_UPS = 8;
 
     public final QueryTable table = new QueryTable();
 
@@ -33,9 +29,7 @@ public final class StandingQueries {
     private final NearestUpkeep nearest;
     private final AreaUpkeep areas;
     private final AreaSearch areaSearch;
-
-    /** By the snapshot that they start from. They hold until an object changes. */
-    private final Long2ObjectMap<CatchUp> catchUps = new Long2ObjectArrayMap<>();
+    private final CatchUp catchUp;
 
     // The queries that wait for a search, and those that have more to gather, each in the order of their turns.
     private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(0);
@@ -54,6 +48,7 @@ public final class StandingQueries {
         nearest = new NearestUpkeep(settling, plans);
         areas = new AreaUpkeep(settling, plans);
         areaSearch = new AreaSearch(settling, plans, areas);
+        catchUp = new CatchUp(settling, areaSearch, areas);
     }
 
     /** Whether it has no queries, and nothing left that it had made for any. */
@@ -111,22 +106,12 @@ public final class StandingQueries {
         table.freeHandle(handle);
     }
 
-    public void keepQuiet(int handle) {
-        if (table.of(handle) instanceof AreaQuery area) {
-            area.quiet = true;
-        }
-    }
-
     public void countOnly(int handle) {
         ((AreaQuery) table.of(handle)).countOnly = true;
     }
 
     public void startFrom(int handle, long snapshot) {
         ((AreaQuery) table.of(handle)).since = snapshot;
-    }
-
-    public void gatherOnRequest(int handle) {
-        ((AreaQuery) table.of(handle)).onRequest = true;
     }
 
     public void gatherMore(int handle) {
@@ -140,9 +125,6 @@ public final class StandingQueries {
     public void settle(long snapshot, long upkeepNanos, long startingNanos, PartialSink sink) {
         settling.snapshot = snapshot;
         plans.matchChanges();
-        if (settling.log.size() > 0 || !plans.hasGrids()) {
-            catchUps.clear();
-        }
         settling.budget.renew(upkeepNanos);
         followChanges(plans.areaHits, sink);
         followChanges(plans.nearestHits, sink);
@@ -153,7 +135,7 @@ public final class StandingQueries {
         gatherPieces(sink);
         settling.writer.flush(sink);
         if (!hasWork()) {
-            catchUps.clear();
+            catchUp.dropForgotten();
             settling.writer.trim();
             areaSearch.trim();
         }
@@ -259,31 +241,13 @@ public final class StandingQueries {
         }
         query.live = true;
         plans.relist(query);
-        if (!catchUp(query)) {
+        long since = query.since;
+        query.since = AreaQuery.NO_SNAPSHOT;
+        if (!catchUp.send(query, since)) {
             areaSearch.start(query);
             noteIfGathering(query);
         }
         return true;
-    }
-
-    private boolean catchUp(AreaQuery query) {
-        long since = query.since;
-        query.since = AreaQuery.NO_SNAPSHOT;
-        if (!fleet.remembers(since)) {
-            return false;
-        }
-        query.quiet = false;
-        if (query.reportsMoves()) {
-            areaSearch.holdAll(query);
-        }
-        return catchUpFrom(since).send(query, areas);
-    }
-
-    private CatchUp catchUpFrom(long snapshot) {
-        if (catchUps.size() == MOST_CATCH_UPS && !catchUps.containsKey(snapshot)) {
-            catchUps.clear();
-        }
-        return catchUps.computeIfAbsent(snapshot, since -> new CatchUp(settling, since));
     }
 
     private void noteIfGathering(AreaQuery query) {

@@ -72,8 +72,9 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         return latE7;
     }
 
-    public final int handle() {
-        return handle;
+    /** Returns the handle of one of its {@link #subscribers}, from 0. */
+    public final int handle(int subscriber) {
+        return subscriber == 0 || followers == null ? handle : followers.getInt(subscriber - 1);
     }
 
     public final boolean isLive() {
@@ -92,10 +93,10 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
 
     public abstract long bytes();
 
-    /** Estimates the time that it has lately taken. */
+    /** Estimates the time that it has lately taken for each subscriber. */
     public final long nanosPerSecond(long snapshot) {
         double periods = 1 + (double) (snapshot & ((1 << COST_PERIOD_BITS) - 1)) / (1 << COST_PERIOD_BITS);
-        return (long) (fadedCost(snapshot) / (periods * (1 << COST_PERIOD_BITS) / 1e6));
+        return (long) (fadedCost(snapshot) / (periods * (1 << COST_PERIOD_BITS) / 1e6)) / subscribers();
     }
 
     final void charge(long nanos, long snapshot) {

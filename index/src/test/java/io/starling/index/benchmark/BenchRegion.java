@@ -30,6 +30,9 @@ final class BenchRegion implements PartialSink {
     long changes;
     long bytes;
 
+    /** The snapshot whose results the subscribers of new areas have, if any. */
+    long startFrom;
+
     private final List<ObjectState> reports = new ArrayList<>();
     private int queuedReports;
     private final IntArrayList removals = new IntArrayList();
@@ -39,6 +42,7 @@ final class BenchRegion implements PartialSink {
     /** The parts without a complete result, which are the only ones whose results are read. */
     private final List<Part> unanswered = new ArrayList<>();
 
+    private final List<Part> paused = new ArrayList<>();
     private long firstUnansweredTag;
 
     /** One query's share in one region. */
@@ -119,8 +123,10 @@ final class BenchRegion implements PartialSink {
         ending.forEach(part -> index.unwatch(part.handle));
         long end = cpuNanos();
         longestNanos = Math.max(longestNanos, end - start);
-        while (index.gathering()) {
+        while (index.gathering() || !paused.isEmpty()) {
             long before = end;
+            paused.forEach(part -> index.gatherMore(part.handle));
+            paused.clear();
             index.settle(snapshot, BUDGET_NANOS, this);
             end = cpuNanos();
             longestNanos = Math.max(longestNanos, end - before);
@@ -162,6 +168,14 @@ final class BenchRegion implements PartialSink {
         }
     }
 
+    @Override
+    public void pieceEnded(long tag) {
+        Part part = unanswered.get((int) (tag - firstUnansweredTag));
+        if (!ending.contains(part)) {
+            paused.add(part);
+        }
+    }
+
     private void start(Part part) {
         long tag = firstUnansweredTag + unanswered.size();
         unanswered.add(part);
@@ -170,6 +184,7 @@ final class BenchRegion implements PartialSink {
             index.move(part.handle, Degrees.toE7(to.getLon()), Degrees.toE7(to.getLat()), part.reachMeters, tag);
         } else if (part.piece != null) {
             part.handle = index.watch(part.query, part.piece, part.moves, tag);
+            index.startFrom(part.handle, startFrom);
         } else {
             part.handle = index.watch(part.query, part.reachMeters, part.moves, tag);
         }

@@ -20,6 +20,7 @@ public final class IndexBenchmark {
     private static final long TICK_MICROS = 1_000_000 / TICKS_PER_SECOND;
     private static final int OBJECTS_PER_REGION = 90_000;
     private static final int WARM_UP_SECONDS = 4;
+    private static final int TICKS_TO_TAKE_OVER = 15;
 
     private final double scale;
     private final BenchLoad load;
@@ -87,16 +88,20 @@ public final class IndexBenchmark {
 
     private void play(int ticks) {
         for (int tick = 0; tick < ticks; tick++) {
-            snapshot += TICK_MICROS;
-            // A stride that is prime to the fleet's size keeps the order of reports unrelated to that of slots.
-            for (long turn = snapshot / TICK_MICROS % TICKS_PER_REPORT; turn < city.objects; turn += TICKS_PER_REPORT) {
-                move((int) (turn * 1_000_003 % city.objects));
-            }
+            report();
             watchesByKind.forEach(this::moveSome);
             for (int i = 0; i < 5_000 * scale / TICKS_PER_SECOND && !load.askers.isEmpty(); i++) {
                 askOnce();
             }
             settle();
+        }
+    }
+
+    private void report() {
+        snapshot += TICK_MICROS;
+        // A stride that is prime to the fleet's size keeps the order of reports unrelated to that of slots.
+        for (long turn = snapshot / TICK_MICROS % TICKS_PER_REPORT; turn < city.objects; turn += TICKS_PER_REPORT) {
+            move((int) (turn * 1_000_003 % city.objects));
         }
     }
 
@@ -131,13 +136,18 @@ public final class IndexBenchmark {
         watch.end();
     }
 
-    /** Ends every query, lets the regions stand by for long enough to drop their cells, and starts all again at once. */
+    /** Ends every query, lets the regions stand by until they drop their grids, and starts all again as after a failure. */
     private void takeOver() {
         watchesByKind.forEach(watches -> watches.forEach(BenchWatch::end));
         widening.clear();
         settle();
-        snapshot += 4_000_000;
+        snapshot += 6_000_000;
         settle();
+        regions.forEach(region -> region.startFrom = snapshot);
+        for (int tick = 0; tick < TICKS_TO_TAKE_OVER; tick++) {
+            report();
+            settle();
+        }
         regions.forEach(BenchRegion::resetCounts);
         watchesByKind.forEach(watches -> watches.forEach(watch -> start(watch, watch.query)));
         while (!widening.isEmpty()) {
