@@ -1,6 +1,7 @@
 package io.starling.client;
 
 import io.grpc.Status;
+import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -9,8 +10,11 @@ final class Standings {
     /** Each stream pings in its own turn, and pings wait behind watches. */
     private static final long PONG_LEEWAY_NANOS = 120 * Loop.MILLI;
 
+    /** A stream that still moves may be catching up after a pause, so it may lag by more. */
+    private static final long SLOW_NANOS = 180 * Loop.MILLI;
+
     /** The share of the queries that may flee at once, and that is earned back in a tick. */
-    private static final double MOST_FLEEING = 0.6;
+    private static final double MOST_FLEEING = 0.4;
 
     private static final double FLEEING_PER_TICK = 0.0005;
 
@@ -47,9 +51,13 @@ final class Standings {
                 probation.impose(stream.gateway);
             }
             if (hasFallenSilent(stream, now)
-                    || (!stream.queries.isEmpty()
-                            && isLeftBehind(stream, now)
-                            && flights.spend(stream.queries.size(), MOST_FLEEING * queries + FEW_QUERIES))) {
+                    || (!stream.queries.isEmpty() && isLeftBehind(stream, now) && mayFlee(stream, queries))) {
+                Loop.LOG.log(
+                        Level.DEBUG,
+                        "Leaving {0} with {1} queries, since it lags by {2} ms",
+                        stream.gateway,
+                        stream.queries.size(),
+                        lagNanos(stream) / Loop.MILLI);
                 stream.end(Status.DEADLINE_EXCEEDED);
             }
         }
@@ -62,10 +70,17 @@ final class Standings {
         return Math.min(lagNanos, loop.now() - stream.openedNanos);
     }
 
+    /** One stream may always go, since with few gateways it has more than the share. */
+    private boolean mayFlee(WatchStream stream, int queries) {
+        int fleeing = stream.queries.size();
+        return flights.spend(fleeing, Math.max(fleeing, MOST_FLEEING * queries) + FEW_QUERIES);
+    }
+
     /** The slower the best of the others is, the more the streams differ by chance, and the less a flight can gain. */
     private boolean isLeftBehind(WatchStream stream, long now) {
         long lagNanos = lagNanos(stream);
-        return lagNanos >= Front.LOST_NANOS
+        boolean moves = loop.awakeNanos() - stream.reachedAwakeNanos < Front.LOST_NANOS;
+        return lagNanos >= (moves ? SLOW_NANOS : Front.LOST_NANOS)
                 && streams.stream()
                         .anyMatch(other -> other != stream
                                 && other.isFresh(now)
@@ -84,13 +99,13 @@ final class Standings {
                                 other.speaks(now) && (other.isFresh(now) || silentNanos >= OVERLOADED_SILENCE_NANOS));
     }
 
-    /** What at least half of the streams that ever spoke have reached. */
+    /** What most of the streams that ever spoke have reached, or the better one of two. */
     private long median(ToLongFunction<WatchStream> measure) {
         long[] values = streams.stream()
                 .filter(Link::wasHeard)
                 .mapToLong(measure)
                 .sorted()
                 .toArray();
-        return values.length == 0 ? Pings.NEVER : values[values.length / 2];
+        return values.length == 0 ? Pings.NEVER : values[values.length == 2 ? 1 : (values.length - 1) / 2];
     }
 }

@@ -40,6 +40,8 @@ final class WatchStream extends Link {
     /** The newest snapshot of a progress that was not stale. */
     long reached;
 
+    long reachedAwakeNanos;
+
     /** How many queries leave it in one tick, or 0 while it is not being left. */
     int leavingPerTick;
 
@@ -279,8 +281,9 @@ final class WatchStream extends Link {
     private void onProgress(Progress progress) {
         boolean stale = progress.getStale() || frame.stale;
         coverage.onProgress(progress, stale, byNumber.length);
-        if (!stale) {
-            reached = Math.max(reached, progress.getSnapshot());
+        if (!stale && progress.getSnapshot() > reached) {
+            reached = progress.getSnapshot();
+            reachedAwakeNanos = loop.awakeNanos();
         }
     }
 

@@ -163,12 +163,12 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
-    void staysPutThroughAnElection() {
+    void staysPutThroughAnElectionWhoseLastCutReachedOnlyTheOtherGateway() {
+        home.silent = true;
+        pass(50);
         both.forEach(gateway -> gateway.silent = true);
         pass(200);
-        spare.silent = false;
-        pass(50);
-        home.silent = false;
+        both.forEach(gateway -> gateway.silent = false);
         pass(1000);
         expect();
         assertThat(both).allMatch(gateway -> gateway.streamsOpened.get() == 1);

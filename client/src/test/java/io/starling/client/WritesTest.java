@@ -112,8 +112,14 @@ class WritesTest extends TwoGateways {
     @Test
     void repeatsNothingWhileAllGatewaysWaitForAnElection() {
         List<Runnable> held = new ArrayList<>();
-        both.forEach(gateway -> gateway.onWrite =
-                (request, replies) -> held.add(() -> replies.onNext(reply(request, Outcome.APPLIED))));
+        both.forEach(gateway -> gateway.onWrite = (request, replies) -> {
+            // The second request makes the last cut, and the first does not.
+            if (request.getNumber() == 2) {
+                replies.onNext(reply(request, Outcome.APPLIED));
+            } else {
+                held.add(() -> replies.onNext(reply(request, Outcome.APPLIED)));
+            }
+        });
         List<Long> waits = writeEveryFiveMillis(connect(options(first, second)), 40);
         time.advance(20);
         int requests = held.size();
@@ -121,7 +127,7 @@ class WritesTest extends TwoGateways {
         time.advance(1000);
 
         assertThat(waits).hasSize(40);
-        assertThat(held).hasSize(requests).hasSizeLessThanOrEqualTo(40);
+        assertThat(held).hasSize(requests).hasSizeLessThan(40);
     }
 
     @Test
