@@ -65,9 +65,12 @@ final class Standings {
 
     /** How long ago most streams had what this one lacks. Pongs show a gateway that speaks but does not hear. */
     long lagNanos(WatchStream stream) {
-        long lagNanos = Math.max(
-                snapshots.lagNanos(stream.reached), pongs.lagNanos(stream.pings.answeredNanos()) - PONG_LEEWAY_NANOS);
+        long lagNanos = Math.max(snapshots.lagNanos(stream.reached), pongLagNanos(stream));
         return Math.min(lagNanos, loop.now() - stream.openedNanos);
+    }
+
+    private long pongLagNanos(WatchStream stream) {
+        return pongs.lagNanos(stream.pings.answeredNanos()) - PONG_LEEWAY_NANOS;
     }
 
     /** One stream may always go, since with few gateways it has more than the share. */
@@ -79,7 +82,8 @@ final class Standings {
     /** The slower the best of the others is, the more the streams differ by chance, and the less a flight can gain. */
     private boolean isLeftBehind(WatchStream stream, long now) {
         long lagNanos = lagNanos(stream);
-        boolean moves = loop.awakeNanos() - stream.reachedAwakeNanos < Front.LOST_NANOS;
+        boolean moves = loop.awakeNanos() - stream.reachedAwakeNanos < Front.LOST_NANOS
+                && pongLagNanos(stream) < Front.LOST_NANOS;
         return lagNanos >= (moves ? SLOW_NANOS : Front.LOST_NANOS)
                 && streams.stream()
                         .anyMatch(other -> other != stream
