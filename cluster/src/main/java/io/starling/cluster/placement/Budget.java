@@ -16,7 +16,7 @@ final class Budget {
     private static final double OVERDRAFT_SECONDS = 8;
 
     /** A step must have paid for itself after this long. */
-    private static final double HORIZON_SECONDS = 30;
+    static final double HORIZON_SECONDS = 30;
 
     // What the parts of a step take, in seconds of a thread. Each may be off by a factor of two.
     private static final double HOST_PER_REGION = 0.005;

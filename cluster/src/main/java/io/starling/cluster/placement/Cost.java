@@ -1,6 +1,7 @@
 package io.starling.cluster.placement;
 
 import io.starling.cluster.wire.PlaceSample;
+import org.jspecify.annotations.Nullable;
 
 /** What has been learnt about one box. Times are shares of a thread of the usual speed. */
 final class Cost {
@@ -19,6 +20,9 @@ final class Cost {
     double rowsBusy;
     double queriesBusy;
 
+    /** What its queries took in about the last second. */
+    double burst;
+
     /** What each copy pays. */
     double ofObjects;
 
@@ -33,12 +37,12 @@ final class Cost {
 
     final Evidence tooLarge = new Evidence();
 
-    /** The last sample from which no line could be drawn. */
-    PlaceSample indivisible = PlaceSample.getDefaultInstance();
+    /** The last sample that was looked at, while it is too large. */
+    @Nullable
+    PlaceSample sample;
 
-    boolean isIndivisible() {
-        return indivisible.hasStamp();
-    }
+    /** Whether no line could be drawn from that. */
+    boolean indivisible;
 
     /** What its own queries cost. Guests count for nothing in a box's size, since a cut only makes more of them. */
     double ofOwnQueries() {
@@ -62,6 +66,7 @@ final class Cost {
         ofObjects += objectPart * whole.ofObjects;
         ofServing += objectPart * whole.ofServing;
         queries += queryPart * whole.queries;
+        copiesNeeded = Math.max(0, copiesNeeded) + queryPart * Math.max(0, whole.copiesNeeded);
         queriesBusy += queryPart * whole.queriesBusy;
         ofQueries += queryPart * whole.ofQueries;
     }

@@ -1,7 +1,7 @@
 package io.starling.cluster.placement;
 
 import io.starling.cluster.wire.RegionReport;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -17,12 +17,16 @@ final class Costs {
     private static final double COUNTED_BUSY = 0.04;
 
     private static final double OBJECTS_PER_QUERY = 10;
+
+    /** The time of fewer queries says little about that of the next. */
+    private static final double QUERIES_TO_PRICE = 10_000;
+
     private static final double MEMORY_SECONDS = 3;
     private static final double LEAST_TOLERANCE = 0.2;
     private static final double NOISES_TOLERATED = 3;
 
     /** A host's speed shows only in times well above this share of a thread. */
-    private static final double LEAST_ROWS_BUSY = 0.02;
+    private static final double LEAST_ROWS_BUSY = 0.004;
 
     /** A host that counts as no slower keeps a standing-by copy, by which its recovery shows. */
     private static final double MOST_SLOWNESS = 4;
@@ -32,6 +36,8 @@ final class Costs {
     private double load;
     private double size;
     private double speed;
+    private double busyPerQuery;
+    private double usualBusy;
     private double hosts;
 
     /** How far a host's time usually is from its recent mean, in fair levels. */
@@ -59,7 +65,7 @@ final class Costs {
         }
         price();
         total();
-        noise += pull * (scatter(pull) / fairLevel() - noise);
+        measureNoise(pull);
     }
 
     double objects() {
@@ -79,6 +85,11 @@ final class Costs {
     /** In fair levels, how far a host may be above the mean. It widens with the noise in the measurements. */
     double tolerance() {
         return Math.max(LEAST_TOLERANCE, NOISES_TOLERATED * noise);
+    }
+
+    /** The median host's time in about the last second. */
+    double usualBusy() {
+        return usualBusy;
     }
 
     /** Whether queries of its place may still be in the boxes that it replaces. */
@@ -119,7 +130,8 @@ final class Costs {
                 others += twins;
             }
         }
-        worker.beside += pull * (own / others - worker.beside);
+        // One long wait for a core must not make a host slow, so this has a longer memory, and that of a logarithm.
+        worker.beside *= Math.pow(own / others / worker.beside, pull / 2);
         worker.slowness = Math.max(1, Math.min(MOST_SLOWNESS, worker.beside / (1 + tolerance())));
     }
 
@@ -178,6 +190,9 @@ final class Costs {
         double fall = partly ? 0 : pull;
         cost.known = true;
         cost.objects = follow(cost.objects, objects, 1, fall);
+        // Counts have no noise, so a crowd that gathers is known to be dear before its time shows that.
+        cost.queriesBusy += cost.timed ? busyPerQuery * Math.max(0, queries - cost.queries) : 0;
+        cost.burst = queriesBusy;
         cost.queries = follow(cost.queries, queries, 1, fall);
         cost.guests = follow(cost.guests, guests, 1, fall);
         double rowsBusy = meanRowsBusy(tile, copy -> true, this::standingBusy);
@@ -205,6 +220,7 @@ final class Costs {
         }
         Cost average = new Cost();
         average.add(sum, 1.0 / Math.max(1, known), 1.0 / Math.max(1, known));
+        busyPerQuery = sum.queriesBusy / (sum.queries + QUERIES_TO_PRICE);
         objects = average.objects * draft.tiles.size();
         double counted = (2 * (average.objects + 1) + OBJECTS_PER_QUERY * average.queries) * draft.tiles.size();
         double perObject = COUNTED_BUSY * Math.max(1, hosts) / counted;
@@ -236,18 +252,27 @@ final class Costs {
         size = Math.max(size, timedSize / Math.max(1, timed) * draft.tiles.size());
     }
 
-    /** The median over the hosts, so that trouble at a few does not count as noise. */
-    private double scatter(double pull) {
-        double[] gaps = new double[draft.workers.size()];
+    /** Takes medians over the hosts, so that trouble at a few counts for nothing. */
+    private void measureNoise(double pull) {
+        DoubleArrayList latest = new DoubleArrayList();
+        DoubleArrayList gaps = new DoubleArrayList();
         for (Worker worker : draft.workers) {
             double busy = 0;
             for (Copy copy : worker.copies) {
                 busy += copy.report != null && copy.isReady() ? copy.report.getBusy() : 0;
             }
-            gaps[worker.number] = Math.abs(busy - worker.busy);
+            if (worker.stays()) {
+                latest.add(busy);
+                gaps.add(Math.abs(busy - worker.busy));
+            }
             worker.busy += pull * (busy - worker.busy);
         }
-        Arrays.sort(gaps);
-        return gaps[(gaps.length - 1) / 2];
+        usualBusy = median(latest);
+        noise += pull * (median(gaps) / fairLevel() - noise);
+    }
+
+    private static double median(DoubleArrayList values) {
+        values.unstableSort(null);
+        return values.isEmpty() ? 0 : values.getDouble((values.size() - 1) / 2);
     }
 }

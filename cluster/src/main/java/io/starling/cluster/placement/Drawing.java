@@ -22,8 +22,8 @@ final class Drawing {
     static final double LARGEST_PART = 1.5;
     private static final double LEAST_PART = 0.6;
 
-    /** A query that spans a line is worked out on both sides, and then merged. */
-    private static final double CROSSING_COST = 2;
+    /** Beside what its host is seen to spend on rows, a copy costs the ledger and the network, and must match them. */
+    private static final double COPY_COST = 3;
 
     /** The crowd at a line is that within this part of the sample's extent. */
     private static final double NEAR = 0.04;
@@ -108,8 +108,9 @@ final class Drawing {
         Line line =
                 size < LARGEST_PART * boxSize || byLon.size() < 2 * LEAST_PLACES ? null : bestLine(byLon, byLat, size);
         // Without the line, each further host that the box needs would keep all of its objects.
-        double saved = (cost.ofObjects + cost.ofServing) * Math.max(0.5, size / (boxSize * boxesPerHost) - 1);
-        if (line == null || CROSSING_COST * line.crossed > saved) {
+        double saved =
+                COPY_COST * (cost.ofObjects + cost.ofServing) * Math.max(0.5, size / (boxSize * boxesPerHost) - 1);
+        if (line == null || line.crossed > saved) {
             parts.add(new Part(path, box, cost));
             return;
         }

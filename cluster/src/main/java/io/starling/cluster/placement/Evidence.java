@@ -22,6 +22,11 @@ final class Evidence {
         return suspected;
     }
 
+    /** Its cause is gone. */
+    void clear() {
+        sum = 0;
+    }
+
     boolean proven() {
         return sum >= PROOF;
     }

@@ -14,6 +14,9 @@ final class Levelling {
     /** Each copy with queries matches every update against them, so a share smaller than this is not worth having. */
     private static final double LEAST_FRACTION = 0.2;
 
+    /** How many times its even part of a crowd a copy may get. */
+    private static final double MOST_OVER_EVEN = 1.4;
+
     /** @param queryPart how much of the box's queries goes */
     private record Step(Copy from, Worker to, @Nullable Copy twin, double queryPart, double gain) {}
 
@@ -35,6 +38,12 @@ final class Levelling {
                 double level = worker.level() / costs.fairLevel();
                 worker.heavy.add((level - 1) / costs.tolerance() - 1, seconds);
                 worker.light.add((1 / (1 + 2 * costs.tolerance()) - level) / costs.tolerance(), seconds);
+                if (!isHeavy(worker) && worker.heavy.proven()) {
+                    worker.heavy.clear();
+                }
+                if (!isLight(worker) && worker.light.proven()) {
+                    worker.light.clear();
+                }
             }
         }
         if (draft.workers.stream().noneMatch(worker -> worker.heavy.proven() || worker.light.proven())) {
@@ -47,6 +56,31 @@ final class Levelling {
         List<Worker> light = heaviestFirst.stream().filter(this::isLight).toList();
         for (Worker giver : heaviestFirst) {
             while (relieve(giver, isHeavy(giver) ? draft.workers : light)) {}
+        }
+    }
+
+    /** Gives a box's queries back to one copy, once sharing them has long ceased to help. */
+    void gather() {
+        double fair = costs.fairLevel();
+        for (Worker giver : draft.workers) {
+            for (Copy from : giver.copies) {
+                Tile tile = from.tile;
+                if (from.share() == 0 || tile.copies.size() != 2 || tile.cost.copiesNeeded > 1) {
+                    continue;
+                }
+                Copy to = tile.copies.get(1 - tile.copies.indexOf(from));
+                double part = tile.fraction(from);
+                if (to.worker != null
+                        && to.share() >= from.share()
+                        && Math.min(from.seconds, to.seconds) > Budget.HORIZON_SECONDS
+                        && to.worker.levelWith(part * tile.cost.ofQueries) < fair
+                        && giver.levelWith(tile.cost.ofObjects - from.load) > fair / (1 + costs.tolerance())
+                        && isFree(tile)
+                        && isJudged(to.worker)
+                        && budget.allows(to.worker)) {
+                    take(new Step(from, to.worker, to, part, 0));
+                }
+            }
         }
     }
 
@@ -74,7 +108,7 @@ final class Levelling {
         }
         Step best = null;
         for (Copy copy : giver.copies) {
-            for (Copy twin : copy.share() > 0 && copy.tile.isSteady() ? copy.tile.copies : List.<Copy>of()) {
+            for (Copy twin : copy.share() > 0 && isFree(copy.tile) ? copy.tile.copies : List.<Copy>of()) {
                 if (twin.worker != null && takes.test(twin.worker)) {
                     best = better(best, shift(copy, giver, twin, twin.worker));
                 }
@@ -84,8 +118,7 @@ final class Levelling {
         boolean grave = giver.level() > costs.fairLevel() * (1 + 1.5 * costs.tolerance());
         if (best == null && budget.allowsLoading()) {
             for (Copy copy : giver.copies) {
-                // A box that is about to be divided would be loaded for nothing.
-                if (copy.tile.isSteady() && (copy.tile.sample == 0 || copy.tile.cost.isIndivisible())) {
+                if (isFree(copy.tile)) {
                     best = better(best, move(copy, giver, grave ? takes : takes.and(this::isLight)));
                 }
             }
@@ -94,6 +127,11 @@ final class Levelling {
             take(best);
         }
         return best != null;
+    }
+
+    /** A box that has just changed has yet to show its cost, and one about to be divided would move for nothing. */
+    private static boolean isFree(Tile tile) {
+        return tile.isSteady() && !tile.dividing && !tile.any(copy -> copy.seconds < Lifecycle.NOTICE_SECONDS);
     }
 
     private static @Nullable Step better(@Nullable Step one, @Nullable Step other) {
@@ -118,7 +156,10 @@ final class Levelling {
         double given = from.load - tile.cost.ofCopy(tile.fraction(from) - part);
         double taken = tile.cost.ofCopy(tile.fraction(to) + part) - to.load;
         double gain = gain(giver, given, taker, taken);
-        return isWorth(gain, Budget.shiftSeconds(tile.cost, part)) ? new Step(from, taker, to, part, gain) : null;
+        boolean spread = (tile.fraction(to) + part) * tile.cost.copiesNeeded <= MOST_OVER_EVEN;
+        return spread && isWorth(gain, Budget.shiftSeconds(tile.cost, part))
+                ? new Step(from, taker, to, part, gain)
+                : null;
     }
 
     private @Nullable Step move(Copy copy, Worker giver, Predicate<Worker> takes) {

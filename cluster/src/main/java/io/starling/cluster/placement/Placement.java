@@ -16,6 +16,7 @@ public final class Placement {
     private final Lifecycle lifecycle = new Lifecycle(draft);
     private final Siting siting = new Siting(draft);
     private final Redundancy redundancy;
+    private final Crowds crowds;
     private final Redrawing redrawing;
     private final Levelling levelling;
     private long plannedNanos;
@@ -24,7 +25,8 @@ public final class Placement {
         plannedNanos = nowNanos;
         budget = new Budget(nowNanos);
         redundancy = new Redundancy(draft, siting, budget);
-        redrawing = new Redrawing(draft, costs, redundancy, budget);
+        crowds = new Crowds(draft, costs, redundancy);
+        redrawing = new Redrawing(draft, costs, crowds, redundancy, budget);
         levelling = new Levelling(draft, costs, siting, budget);
     }
 
@@ -49,10 +51,13 @@ public final class Placement {
             budget.begin(ledgerThreads, costs.objects(), draft.tiles.size(), nowNanos);
             redundancy.fillHoles();
             boolean whole = redundancy.restore();
-            redrawing.divide(seconds, whole);
+            boolean mayLoad = whole && budget.allowsHotSpot(draft.workers);
+            redrawing.divide(seconds, mayLoad);
+            crowds.review(seconds, mayLoad);
             redundancy.trim();
             if (whole) {
                 levelling.level(seconds);
+                levelling.gather();
                 redrawing.join(seconds);
             }
             redrawing.askForSamples();

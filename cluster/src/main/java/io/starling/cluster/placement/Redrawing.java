@@ -27,53 +27,51 @@ final class Redrawing {
     /** Fewer boxes are never urgent, so a branch waits this many times as long as loading it would take. */
     private static final double PATIENCE = 100;
 
-    /** A crowd keeps its copies for about this long after it has last needed them. */
-    private static final double CROWD_MEMORY_SECONDS = 20;
-
     /** @param wanted how many boxes it should have, with the fraction */
     private record Branch(String path, int boxes, double wanted, Cost sum) {}
 
     private final Draft draft;
     private final Costs costs;
+    private final Crowds crowds;
     private final Redundancy redundancy;
     private final Budget budget;
 
     /** By path, for how many seconds a branch has had too many boxes. */
     private Map<String, Double> tooFine = new HashMap<>();
 
-    Redrawing(Draft draft, Costs costs, Redundancy redundancy, Budget budget) {
+    Redrawing(Draft draft, Costs costs, Crowds crowds, Redundancy redundancy, Budget budget) {
         this.draft = draft;
         this.costs = costs;
+        this.crowds = crowds;
         this.redundancy = redundancy;
         this.budget = budget;
     }
 
     /**
-     * Divides the boxes that are too large, or gives them more copies where no line helps.
+     * Divides the boxes that are too large.
      *
-     * @param whole whether no repair waits for the budget
+     * @param mayLoad whether the budget allows it. A box that has yet to serve may be divided anyway.
      */
-    void divide(double seconds, boolean whole) {
+    void divide(double seconds, boolean mayLoad) {
         List<Tile> hot = new ArrayList<>();
         for (Tile tile : draft.tiles.values()) {
             Cost cost = tile.cost;
-            double remembered = cost.copiesNeeded * Math.exp(-seconds / CROWD_MEMORY_SECONDS);
-            cost.copiesNeeded = Math.max(copiesFor(cost), cost.copiesNeeded < 0 ? spareCopies(tile) : remembered);
             double boxes = cost.size() / boxSize();
-            double excess = Math.max(boxes - slack(), copiesFor(cost) / tile.copies.size() - 1);
+            double excess = Math.max(boxes - slack(), crowds.copiesFor(cost) / tile.copies.size() - 1);
             cost.tooLarge.add(cost.known ? excess / costs.tolerance() : -1, seconds);
             if (cost.tooLarge.suspected() && tile.redraws == null) {
                 tile.sample = samplesFor(boxes);
                 hot.add(tile);
             } else {
-                cost.indivisible = PlaceSample.getDefaultInstance();
+                cost.sample = null;
+                cost.indivisible = false;
             }
         }
-        boolean affordable = budget.allowsHotSpot(draft.workers);
         hot.sort(Comparator.comparingDouble(tile -> -tile.cost.size()));
         for (Tile tile : hot) {
-            if (tile.cost.tooLarge.proven() && (!tile.isServed() || (whole && affordable))) {
+            if (tile.cost.tooLarge.proven() && (!tile.isServed() || mayLoad)) {
                 divide(tile);
+                tile.dividing = !tile.cost.indivisible;
             }
         }
         redundancy.fillHoles();
@@ -102,17 +100,21 @@ final class Redrawing {
         }
     }
 
-    /** A request stands for as long as its reason does, so a pile costs no edits. */
+    /**
+     * Two copies are asked, since one may be too busy to answer. A request stands for as long as its reason does, so
+     * a pile costs no edits.
+     */
     void askForSamples() {
         for (Tile tile : draft.tiles.values()) {
-            Copy asked = tile.sample == 0
-                    ? null
+            List<Copy> asked = tile.sample == 0
+                    ? List.of()
                     : tile.copies.stream()
-                            .max(Comparator.comparing(Copy::isReady).thenComparingInt(Copy::share))
-                            .orElse(null);
+                            .sorted(Comparator.comparing(copy -> copy.share() == 0))
+                            .limit(2)
+                            .toList();
             for (Copy copy : tile.copies) {
                 int places = copy.record.getRegion().getSample();
-                int wanted = copy.equals(asked) ? tile.sample : 0;
+                int wanted = asked.contains(copy) ? tile.sample : 0;
                 if (wanted == 0 ? places > 0 : 2 * places < wanted) {
                     draft.setSample(copy, wanted);
                 }
@@ -129,34 +131,23 @@ final class Redrawing {
         return costs.sizePerHost() / BOXES_PER_HOST;
     }
 
-    /**
-     * How many copies its queries need, when rounded up. Each leaves its host some time for other boxes, and takes on
-     * at least as much as it costs by itself.
-     */
-    private double copiesFor(Cost cost) {
-        double own = cost.ofObjects + cost.ofServing;
-        return Math.max(0, cost.ofQueries / Math.max(0.75 * costs.fairLevel() - own, own) - 0.5);
-    }
-
-    /** A new leader assumes that the copies which it finds were needed. */
-    private static int spareCopies(Tile tile) {
-        int active = Redundancy.holders(tile, copy -> copy.share() > 0).size();
-        return active > 2 ? active : 0;
-    }
-
     private static int samplesFor(double boxes) {
         return (int) Math.min(MOST_SAMPLES, SAMPLES_PER_BOX * (boxes + 1));
     }
 
+    /** A copy that stands by has no queries to show, so its sample will do only if they hardly count. */
     private static @Nullable PlaceSample sampleOf(Tile tile) {
+        PlaceSample best = null;
         for (Copy copy : tile.copies) {
             if (copy.report != null
                     && copy.report.hasSample()
                     && copy.record.getRegion().getSample() > 0) {
-                return copy.report.getSample();
+                PlaceSample sample = copy.report.getSample();
+                boolean telling = copy.share() > 0 || tile.cost.ofOwnQueries() < tile.cost.ofObjects / 4;
+                best = telling && (best == null || places(sample) > places(best)) ? sample : best;
             }
         }
-        return null;
+        return best;
     }
 
     private void divide(Tile tile) {
@@ -164,17 +155,22 @@ final class Redrawing {
         if (sample == null) {
             return;
         }
-        if (!sample.equals(tile.cost.indivisible)) {
+        PlaceSample before = tile.cost.sample;
+        tile.cost.sample = sample;
+        // A few places draw a poor map. While they are few any host can carry them, so it waits for as long as more
+        // come.
+        boolean ripe = 4 * places(sample) >= tile.sample || (before != null && places(sample) <= 1.25 * places(before));
+        if (ripe && !sample.equals(before)) {
             List<Drawing.Part> parts = draw(tile.path, List.of(tile));
+            tile.cost.indivisible = parts.size() == 1;
             if (parts.size() > 1) {
                 redraw(tile.path, parts);
-                return;
             }
-            tile.cost.indivisible = sample;
         }
-        if (tile.isSteady()) {
-            redundancy.reinforce(tile);
-        }
+    }
+
+    private static int places(PlaceSample sample) {
+        return sample.getObjectsCount() / 2 + sample.getWeightsCount();
     }
 
     private List<Drawing.Part> draw(String path, List<Tile> old) {
@@ -212,7 +208,7 @@ final class Redrawing {
             draft.outgoing.put(path, old);
         }
         for (Drawing.Part part : parts) {
-            part.cost().copiesNeeded = copiesFor(part.cost());
+            part.cost().copiesNeeded = Math.max(part.cost().copiesNeeded - 0.5, crowds.copiesFor(part.cost()));
             draft.addTile(part.box(), part.path(), part.cost()).redraws = served ? path : null;
         }
     }

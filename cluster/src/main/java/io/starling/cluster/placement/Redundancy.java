@@ -79,13 +79,11 @@ final class Redundancy {
         return whole;
     }
 
-    /** Gives a crowd's queries as many copies as they need. */
-    void reinforce(Tile tile) {
+    /** Gives a crowd's queries as many copies as they need, and returns whether that added any. */
+    boolean reinforce(Tile tile) {
         int before = tile.copies.size();
         while (tile.copies.size() < tile.cost.copiesNeeded && add(tile, Copy.WHOLE_SHARE, Worker::takes, false)) {}
-        if (tile.copies.size() > before) {
-            tile.copies.stream().filter(Copy::stays).forEach(copy -> draft.setShare(copy, Copy.WHOLE_SHARE));
-        }
+        return tile.copies.size() > before;
     }
 
     /** Retires the copies that a box can do without. */

@@ -30,8 +30,11 @@ final class Tile {
     /** Whether it is such another box, and serves only until then. */
     boolean outgoing;
 
-    /** How many places one of its copies should report. */
+    /** How many places its copies should report. */
     int sample;
+
+    /** Whether it is to be divided as soon as its sample comes. */
+    boolean dividing;
 
     Tile(Box box, String path, Cost cost) {
         this.box = box;

@@ -248,6 +248,24 @@ class PlacementTest {
         assertThat(cluster.boxes().values()).allMatch(twins -> twins.size() == 2);
     }
 
+    @Test
+    void aCrowdThatIsCheapBetweenItsBurstsStaysSpreadForThem() {
+        var cluster = loaded(5, 2);
+        cluster.traffic.crowd(3_000, 0, 2e4, 2e4, 100, 0.5);
+        long built = 0;
+        for (int burst = 0; burst < 20; burst++) {
+            built = burst == 10 ? cluster.lastRegion : built;
+            cluster.traffic.burst(8);
+            cluster.run(1);
+            for (Member member : burst < 4 ? List.<Member>of() : cluster.members.values()) {
+                assertThat(Arrays.stream(member.busy)).as("burst %d", burst).allMatch(busy -> busy < 0.85);
+            }
+            cluster.traffic.burst(1);
+            cluster.run(5);
+        }
+        assertThat(cluster.lastRegion - built).isLessThanOrEqualTo(2);
+    }
+
     @ParameterizedTest(name = "{0} nodes")
     @CsvSource({"5", "200"})
     void aRestartOfAllNodesKeepsTheBoxes(int nodes) {

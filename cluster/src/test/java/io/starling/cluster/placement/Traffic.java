@@ -11,11 +11,11 @@ import java.util.SplittableRandom;
 
 /** A fleet and its queries, as clumps that each stand for many. Busy times are shares of one thread. */
 final class Traffic {
-    private static final double BUSY_PER_OBJECT = 0.2e-6;
-    private static final double BUSY_PER_QUERY = 10e-6;
+    private static final double BUSY_PER_OBJECT = 0.1e-6;
+    private static final double BUSY_PER_QUERY = 13e-6;
 
     /** @param reachE7 negative for objects */
-    private record Clump(int lonE7, int latE7, double count, double reachE7, double busy) {
+    private record Clump(int lonE7, int latE7, double count, double reachE7, double busy, boolean crowd) {
         boolean reaches(Box box) {
             return lonE7 + reachE7 >= box.west()
                     && lonE7 - reachE7 <= box.east()
@@ -32,6 +32,7 @@ final class Traffic {
     private final int lonE7;
     private final int latE7;
     private final int grain;
+    private double burst = 1;
 
     /** @param grain how many clumps a city has */
     Traffic(long seed, int grain) {
@@ -64,6 +65,12 @@ final class Traffic {
             add(x, meters * (random.nextDouble() - 0.5), objects / count, queries / count, reachMeters, dearness);
         }
         return this;
+    }
+
+    /** Makes the queries of crowds this many times dearer. */
+    void burst(double times) {
+        burst = times;
+        contents.clear();
     }
 
     Traffic clear() {
@@ -104,11 +111,11 @@ final class Traffic {
 
     private void add(double x, double y, double objects, double queries, double reachMeters, double dearness) {
         if (objects > 0) {
-            clumps.add(new Clump(lonE7 + e7(x), latE7 + e7(y), objects, -1, objects * BUSY_PER_OBJECT));
+            clumps.add(new Clump(lonE7 + e7(x), latE7 + e7(y), objects, -1, objects * BUSY_PER_OBJECT, false));
         }
         if (queries > 0) {
             double busy = queries * dearness * BUSY_PER_QUERY;
-            clumps.add(new Clump(lonE7 + e7(x), latE7 + e7(y), queries, e7(reachMeters), busy));
+            clumps.add(new Clump(lonE7 + e7(x), latE7 + e7(y), queries, e7(reachMeters), busy, dearness != 1));
         }
         contents.clear();
     }
@@ -123,7 +130,7 @@ final class Traffic {
         for (Clump clump : clumps) {
             if (box.contains(clump.lonE7, clump.latE7)) {
                 sums[clump.reachE7 < 0 ? 0 : 1] += clump.count;
-                sums[clump.reachE7 < 0 ? 3 : 4] += clump.busy;
+                sums[clump.reachE7 < 0 ? 3 : 4] += clump.busy * (clump.crowd ? burst : 1);
             } else if (clump.reachE7 > 0 && clump.reaches(box)) {
                 sums[2] += clump.count;
                 sums[4] += clump.busy / 2;
