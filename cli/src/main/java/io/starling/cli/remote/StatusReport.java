@@ -190,7 +190,7 @@ final class StatusReport {
                 Long.toString(region.getId()),
                 region.getOwner(),
                 count(region.getHost()),
-                region.getPhase(),
+                isServing(region) && region.getShare() == 0 ? "standby" : region.getPhase(),
                 count(region.getObjects()),
                 count(region.getQueries()),
                 percent(region.getBusy()),

@@ -84,6 +84,8 @@ final class Regions {
         List<Host> hosts = new ArrayList<>();
         for (NodeRecord node : able) {
             boolean slow = node.getDrain() == NodeRecord.Drain.NONE && node.getHealth() == NodeRecord.Health.SLOW;
+            long roomBytes =
+                    roll.of(node).map(contact -> contact.memory().roomBytes()).orElse(Long.MAX_VALUE);
             for (int thread = 0; thread < node.getHosts(); thread++) {
                 int own = thread;
                 hosts.add(new Host(
@@ -92,6 +94,7 @@ final class Regions {
                         node.getMachine(),
                         zoned ? node.getZone() : relays.groupOf(Configuration.name(node)),
                         !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left,
+                        roomBytes,
                         slow ? NodeRecord.Drain.BRIEF : node.getDrain(),
                         node.getHealth() == NodeRecord.Health.SILENT,
                         roll.of(node).map(contact -> contact.host(own)).orElse(null)));

@@ -19,6 +19,9 @@ public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport
      */
     private static final double DATA_SHARE = 0.4;
 
+    /** Of that budget. */
+    private static final double EASY_SHARE = 0.7;
+
     public static NodeMemory unheard(String name, int hosts) {
         return new NodeMemory(name, hosts, 0, List.of(), List.of());
     }
@@ -26,6 +29,12 @@ public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport
     /** The share of its budget that its copies take alone. */
     public double ledgerShare() {
         return heapBytes == 0 ? 0 : ledgerBytes() / budgetBytes();
+    }
+
+    /** How much its regions may hold before other nodes should get some. */
+    public long roomBytes() {
+        double heldBytes = ledgerBytes() - spareBytes();
+        return heapBytes == 0 ? Long.MAX_VALUE : (long) (EASY_SHARE * budgetBytes() - heldBytes);
     }
 
     boolean takesData() {

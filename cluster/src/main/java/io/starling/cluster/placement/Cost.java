@@ -10,6 +10,7 @@ final class Cost {
 
     boolean timed;
     double objects;
+    double bytes;
 
     /** The queries that are centred in it. */
     double queries;
@@ -62,6 +63,7 @@ final class Cost {
     void add(Cost whole, double objectPart, double queryPart) {
         known = true;
         objects += objectPart * whole.objects;
+        bytes += objectPart * whole.bytes;
         rowsBusy += objectPart * whole.rowsBusy;
         ofObjects += objectPart * whole.ofObjects;
         ofServing += objectPart * whole.ofServing;

@@ -174,6 +174,7 @@ final class Costs {
                 RegionReport report = copy.report;
                 if (report != null && copy.worker != null && copy.isReady()) {
                     objects = Math.max(objects, report.getObjects());
+                    tile.cost.bytes = (double) report.getBytes();
                     queries += report.getQueries() - report.getGuestQueries();
                     guests += report.getGuestQueries();
                     queriesBusy += (report.getBusy() - report.getRowsBusy()) / copy.worker.slowness;

@@ -104,12 +104,13 @@ final class Draft {
     }
 
     /** Starts a copy that will stand by for a moment, and then take the other's share and place. */
-    void move(Copy from, Worker to) {
+    Copy move(Copy from, Worker to) {
         Copy next = add(from.tile, to, 0);
         edit(next, record -> record.setSucceeds(from.id()));
         from.successor = next;
         next.forerunner = from;
         from.tile.reweigh();
+        return next;
     }
 
     void setShare(Copy copy, int share) {

@@ -59,6 +59,38 @@ final class Levelling {
         }
     }
 
+    /** Moves copies off the nodes that are short of memory, those first that hold most for their work. */
+    void makeRoom() {
+        for (Worker giver : draft.workers) {
+            if (siting.roomBytes(giver) >= 0) {
+                continue;
+            }
+            List<Copy> bulkiestFirst = giver.copies.stream()
+                    .filter(copy -> isFree(copy.tile))
+                    .sorted(Comparator.comparingDouble(copy -> -copy.tile.cost.bytes / copy.load))
+                    .toList();
+            for (Copy copy : bulkiestFirst) {
+                Tile tile = copy.tile;
+                Worker taker = siting.roomBytes(giver) >= 0 || !budget.allowsLoading()
+                        ? null
+                        : siting.choose(
+                                tile,
+                                twinsOf(copy),
+                                copy.load,
+                                worker -> isJudged(worker)
+                                        && siting.roomBytes(worker) >= tile.cost.bytes
+                                        && budget.allows(worker));
+                if (taker != null) {
+                    take(new Step(copy, taker, null, tile.fraction(copy), 0));
+                }
+            }
+        }
+    }
+
+    private static List<Worker> twinsOf(Copy copy) {
+        return Redundancy.holders(copy.tile, other -> other.keeps() && !other.equals(copy));
+    }
+
     /** Gives a box's queries back to one copy, once sharing them has long ceased to help. */
     void gather() {
         double fair = costs.fairLevel();
@@ -169,12 +201,14 @@ final class Levelling {
         if (!isWorth(copy.load / giver.speed(), seconds)) {
             return null;
         }
-        List<Worker> others = Redundancy.holders(tile, other -> other.keeps() && !other.equals(copy));
+        List<Worker> others = twinsOf(copy);
         Worker taker = siting.choose(
                 tile,
                 others,
                 copy.load,
-                worker -> takes.test(worker) && isWorth(gain(giver, copy.load, worker, copy.load), seconds));
+                worker -> takes.test(worker)
+                        && siting.roomBytes(worker) >= tile.cost.bytes
+                        && isWorth(gain(giver, copy.load, worker, copy.load), seconds));
         return taker == null ? null : new Step(copy, taker, null, part, gain(giver, copy.load, taker, copy.load));
     }
 
@@ -197,7 +231,7 @@ final class Levelling {
                 step.to.name(),
                 Math.round(100 * step.gain / costs.fairLevel()));
         if (step.twin == null) {
-            draft.move(step.from, step.to);
+            siting.onAdded(draft.move(step.from, step.to));
             budget.chargeLoading(step.to, tile.cost, step.queryPart);
         } else {
             int share = Math.min(step.from.share(), (int) Math.ceil(step.queryPart * tile.shares()));

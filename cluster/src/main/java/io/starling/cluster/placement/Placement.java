@@ -56,6 +56,7 @@ public final class Placement {
             crowds.review(seconds, mayLoad);
             redundancy.trim();
             if (whole) {
+                levelling.makeRoom();
                 levelling.level(seconds);
                 levelling.gather();
                 redrawing.join(seconds);

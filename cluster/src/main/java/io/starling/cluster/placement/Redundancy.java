@@ -179,7 +179,7 @@ final class Redundancy {
         if (worker == null || (budgeted && !budget.allows(worker))) {
             return false;
         }
-        draft.add(tile, worker, share);
+        siting.onAdded(draft.add(tile, worker, share));
         budget.chargeLoading(worker, tile.cost, queryPart);
         return true;
     }

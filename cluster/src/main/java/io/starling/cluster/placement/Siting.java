@@ -23,6 +23,7 @@ final class Siting {
     private double[] withHost = {};
 
     private double[] withNode = {};
+    private double[] roomBytes = {};
     private int[] threads = {};
     private boolean[] stuck = {};
 
@@ -38,13 +39,30 @@ final class Siting {
         withHost = new double[hosts];
         withNode = new double[hosts];
         threads = new int[hosts];
+        roomBytes = new double[hosts];
+        draft.workers.forEach(worker -> roomBytes[worker.node] = (double) worker.host.roomBytes());
         stuck = new boolean[hosts];
         for (Worker worker : draft.workers) {
             threads[worker.node]++;
             stuck[worker.number] = !worker.hasTime();
             for (Copy copy : worker.copies) {
                 stuck[worker.number] |= copy.builds() && !copy.isReady() && copy.seconds > Lifecycle.LATE_SECONDS;
+                roomBytes[worker.node] -= copy.successor == null && !copy.tile.outgoing ? copy.tile.cost.bytes : 0;
             }
+        }
+    }
+
+    /** What its node has room for once the copies that load there are full, and those that leave it are gone. */
+    double roomBytes(Worker worker) {
+        return roomBytes[worker.node];
+    }
+
+    void onAdded(Copy copy) {
+        if (copy.worker != null) {
+            roomBytes[copy.worker.node] -= copy.tile.cost.bytes;
+        }
+        if (copy.forerunner != null && copy.forerunner.worker != null) {
+            roomBytes[copy.forerunner.worker.node] += copy.tile.cost.bytes;
         }
     }
 
@@ -76,9 +94,11 @@ final class Siting {
         double bestScore = Double.POSITIVE_INFINITY;
         for (Worker worker : draft.workers) {
             // It is how full the host would be if the box's other host, or that one's whole node, were lost.
-            double score =
-                    worker.levelWith(load + withHost[worker.number] + withNode[worker.node] / threads[worker.node])
-                            + (stuck[worker.number] || tile.failed.contains(worker) ? LAST_RESORT : 0);
+            double score = worker.levelWith(
+                            load + withHost[worker.number] + withNode[worker.node] / threads[worker.node])
+                    + (stuck[worker.number] || tile.failed.contains(worker) || roomBytes(worker) < tile.cost.bytes
+                            ? LAST_RESORT
+                            : 0);
             if (score < bestScore
                     && allowed.test(worker)
                     && (!apart || isApartFromAny(worker, others))

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -36,6 +37,7 @@ final class ModelCluster {
         final double[] busy;
         final double[] noise;
         double capacity = 1;
+        long budgetBytes = 1L << 40;
         double slowness = 1;
         Drain drain = Drain.NONE;
         boolean silent;
@@ -50,6 +52,14 @@ final class ModelCluster {
             busy = new double[threads];
             noise = new double[threads];
             reports = new HostReport[threads];
+        }
+
+        long heldBytes() {
+            return Arrays.stream(reports)
+                    .filter(Objects::nonNull)
+                    .flatMap(report -> report.getRegionsList().stream())
+                    .mapToLong(RegionReport::getBytes)
+                    .sum();
         }
     }
 
@@ -190,7 +200,8 @@ final class ModelCluster {
         for (Member m : members.values()) {
             for (int thread = 0; thread < m.busy.length; thread++) {
                 HostReport report = m.heard ? m.reports[thread] : null;
-                hosts.add(new Host(m.process, thread, m.machine, m.zone, m.capacity, m.drain, m.silent, report));
+                hosts.add(new Host(
+                        m.process, thread, m.machine, m.zone, m.capacity, m.budgetBytes, m.drain, m.silent, report));
             }
         }
         return hosts;
@@ -319,6 +330,7 @@ final class ModelCluster {
         member.busy[region.getHost()] += busy;
         double stray = Math.exp(noise * (has.noise + member.noise[region.getHost()]) / Math.sqrt(2));
         return report.setReady(true)
+                .setBytes((long) (100 * contents.objects()))
                 .setObjects((int) Math.round(contents.objects()))
                 .setQueries((int) (has.queryPart * (contents.queries() + contents.guests())))
                 .setGuestQueries((int) (has.queryPart * contents.guests()))

@@ -183,6 +183,20 @@ class PlacementTest {
     }
 
     @Test
+    void aNodeThatIsShortOfMemoryGivesCopiesToThoseWithRoomAndOnlyToThose() {
+        var cluster = loaded(5, 2);
+        Member small = cluster.members.get("n0");
+        small.budgetBytes = small.heldBytes() / 2;
+        cluster.settle();
+        assertThat(small.heldBytes()).isBetween(small.budgetBytes / 2, small.budgetBytes);
+
+        long built = cluster.lastRegion;
+        cluster.members.values().forEach(member -> member.budgetBytes = member.heldBytes() / 2);
+        cluster.run(30);
+        assertThat(cluster.lastRegion).isEqualTo(built);
+    }
+
+    @Test
     void aSlowHostLosesWorkForAsLongAsItIsSlow() {
         var cluster = loaded(8, 1);
         Member slow = cluster.members.get("n0");
@@ -310,10 +324,11 @@ class PlacementTest {
         for (int turn = 0; turn < 60; turn++) {
             Member some = all.get(random.nextInt(all.size()));
             Member member = cluster.members.getOrDefault(some.process.getNode(), some);
-            switch (random.nextInt(9)) {
+            switch (random.nextInt(10)) {
                 case 0 -> cluster.lose(member::equals);
                 case 1, 2 -> cluster.restart(member);
                 case 3 -> member.silent = !member.silent;
+                case 9 -> member.budgetBytes = random.nextInt(10_000_000);
                 case 4 -> member.drain = Drain.forNumber(random.nextInt(3));
                 case 5 -> cluster.elect();
                 case 6 -> cluster.traffic.clear().city(random.nextInt(3) * 40_000, random.nextInt(3) * 1e5, 1e4);
