@@ -190,7 +190,7 @@ final class Costs {
         Cost cost = tile.cost;
         double fall = partly ? 0 : pull;
         cost.known = true;
-        cost.objects = follow(cost.objects, objects, 1, fall);
+        cost.objects = objects;
         // Counts have no noise, so a crowd that gathers is known to be dear before its time shows that.
         cost.queriesBusy += cost.timed ? busyPerQuery * Math.max(0, queries - cost.queries) : 0;
         cost.burst = queriesBusy;

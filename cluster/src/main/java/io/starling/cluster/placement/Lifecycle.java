@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Finishes the steps under way: it takes regions from building through serving to retired, and drops the lost ones. */
 final class Lifecycle {
@@ -75,7 +77,11 @@ final class Lifecycle {
     private boolean switchOver(String path, List<Tile> old) {
         List<Tile> next = new ArrayList<>(draft.under(path));
         boolean covered = next.stream().allMatch(tile -> tile.any(Copy::isReady));
-        boolean awaited = next.stream().anyMatch(tile -> tile.any(c -> !c.isReady() && c.seconds < LATE_SECONDS));
+        Set<Worker> swamped = old.stream()
+                .flatMap(tile -> Redundancy.holders(tile, Copy::serves).stream())
+                .filter(worker -> next.size() > old.size())
+                .collect(Collectors.toSet());
+        boolean awaited = next.stream().anyMatch(tile -> tile.any(copy -> isAwaited(copy, swamped)));
         long served = old.stream().filter(Tile::isServed).count();
         if (served > 0 && (!covered || (awaited && served == old.size()))) {
             return false;
@@ -86,6 +92,11 @@ final class Lifecycle {
         }
         next.forEach(draft::release);
         return true;
+    }
+
+    /** A host may be unable to load its new boxes for as long as it has the one that is too large. */
+    private static boolean isAwaited(Copy copy, Set<Worker> swamped) {
+        return !copy.isReady() && copy.seconds < LATE_SECONDS && !swamped.contains(copy.worker);
     }
 
     /** A moved copy stands by at first, so that a host which fails at once has cost no query anything. */

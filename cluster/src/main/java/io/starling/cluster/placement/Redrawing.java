@@ -157,9 +157,10 @@ final class Redrawing {
         }
         PlaceSample before = tile.cost.sample;
         tile.cost.sample = sample;
-        // A few places draw a poor map. While they are few any host can carry them, so it waits for as long as more
-        // come.
-        boolean ripe = 4 * places(sample) >= tile.sample || (before != null && places(sample) <= 1.25 * places(before));
+        // A few places draw a poor map, so it waits for as long as more come and the hosts carry them with ease.
+        boolean ripe = 4 * places(sample) >= tile.sample
+                || (before != null && places(sample) <= 1.25 * places(before))
+                || tile.any(copy -> copy.worker != null && copy.worker.threadBusy() > Budget.THREAD_SHARE);
         if (ripe && !sample.equals(before)) {
             List<Drawing.Part> parts = draw(tile.path, List.of(tile));
             tile.cost.indivisible = parts.size() == 1;

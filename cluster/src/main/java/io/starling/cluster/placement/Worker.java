@@ -59,7 +59,12 @@ final class Worker {
 
     /** Whether it has time left for a step. */
     boolean hasTime() {
-        return host.report() == null || host.report().getBusy() < 1 - Budget.THREAD_SHARE;
+        return threadBusy() < 1 - Budget.THREAD_SHARE;
+    }
+
+    /** The share of recent time that it worked, for its regions or not. */
+    double threadBusy() {
+        return host.report() == null ? 0 : host.report().getBusy();
     }
 
     /** A host that should have nothing may still be all that is left. */
