@@ -43,30 +43,6 @@ public final class Ids {
         return fold(hash);
     }
 
-    /** Not part of any format. It takes four words at a time, as {@link #equal} does, in two independent products. */
-    public static int quickHash(byte[] bytes, int offset, int length, long seed) {
-        if (length < Long.BYTES) {
-            return hash(bytes, offset, length, seed);
-        }
-        int last = length - Long.BYTES;
-        long other = seed * ODD ^ ODD;
-        long hash = seed + length;
-        for (int from = 0; from <= last + 7; from += 4 * Long.BYTES) {
-            hash = fold(word(bytes, offset, from, last) ^ hash, word(bytes, offset, from + 8, last) ^ other)
-                    + fold(word(bytes, offset, from + 16, last) ^ ~hash, word(bytes, offset, from + 24, last) + other);
-        }
-        return (int) (fold(hash) >>> 16);
-    }
-
-    private static long word(byte[] bytes, int offset, int at, int last) {
-        int beyond = at - last;
-        return (long) LONG.get(bytes, offset + last + (beyond & beyond >> 31));
-    }
-
-    private static long fold(long value, long factor) {
-        return Math.multiplyHigh(value, factor) ^ (value * factor);
-    }
-
     /** Compares four words at a time, of which the last overlap. A loop's end would be guessed wrong for most ids. */
     public static boolean equal(byte[] a, int aOffset, byte[] b, int bOffset, int length) {
         if (length < Long.BYTES) {

@@ -32,6 +32,7 @@ public final class Applier {
     private final Row[] rows = new Row[GROUP_ROWS];
     private final int[] hashes = new int[GROUP_ROWS];
     private final int[] guesses = new int[GROUP_ROWS];
+    private final int[] numbers = new int[GROUP_ROWS];
 
     /** For each entry that ends in the group, the number of the group's rows up to its end. */
     private final int[] entryEnds = new int[GROUP_ROWS];
@@ -132,15 +133,19 @@ public final class Applier {
         for (int i = 0; i < count; i++) {
             guesses[i] = table.index.guess(hashes[i]);
         }
+        int known = 0;
         for (int i = 0; i < count; i++) {
-            sum += guesses[i] == IdIndex.ABSENT ? 0 : table.pages.touch(guesses[i], rows[i].idLength);
+            numbers[known] = guesses[i];
+            known += ~guesses[i] >>> 31;
         }
+        sum += table.pages.touch(numbers, known);
+        int sets = 0;
         for (int i = 0; i < count; i++) {
             if (rows[i].hasPayload && guesses[i] != IdIndex.ABSENT) {
-                sum += table.labelSets.touch(table.pages.record(guesses[i]).labels(), rows[i].payloadLength);
+                numbers[sets++] = table.pages.record(guesses[i]).labels();
             }
         }
-        touched = sum;
+        touched = sum + table.labelSets.touch(numbers, sets);
     }
 
     private void applyRows(Table table, int from, int to) {

@@ -35,7 +35,7 @@ final class IdIndex {
     }
 
     int hash(byte[] id, int offset, int length) {
-        return Ids.quickHash(id, offset, length, seed);
+        return Ids.hash(id, offset, length, seed);
     }
 
     /** Reads the cell at which a search starts. */
@@ -49,9 +49,6 @@ final class IdIndex {
         long[] cells = parts[part(hash)];
         int mask = cells.length - 1;
         int at = hash & mask;
-        // Most searches end within three cells, and where is a branch that would often be guessed wrong.
-        at = (at + isOthers(cells[at], hash)) & mask;
-        at = (at + isOthers(cells[at], hash)) & mask;
         while (cells[at] != 0 && hashIn(cells[at]) != hash) {
             at = (at + 1) & mask;
         }
@@ -136,11 +133,6 @@ final class IdIndex {
             at = (at + 1) & mask;
         }
         cells[at] = cell;
-    }
-
-    /** 1 if the cell is in use and has another hash, else 0. */
-    private static int isOthers(long cell, int hash) {
-        return (int) ((-Integer.toUnsignedLong(hashIn(cell) ^ hash) & -(cell & 0xFFFFFFFFL)) >>> 63);
     }
 
     private static int part(int hash) {

@@ -29,10 +29,20 @@ final class LabelSets implements IdIndex.Names {
         return new LabelSet(sets[number]);
     }
 
-    /** Reads both ends of a set's tags, if they have this length. */
-    int touch(int number, int tagsLength) {
-        byte[] set = sets[number];
-        return set[0] + set[Math.min(tagsLength, set.length - 1)];
+    /** Fetches these sets. Each loop's reads depend on the last one's, and not on each other. */
+    int touch(int[] setNumbers, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += sets[setNumbers[i]] == null ? 1 : 0;
+        }
+        for (int i = 0; i < count; i++) {
+            sum += sets[setNumbers[i]].length;
+        }
+        for (int i = 0; i < count; i++) {
+            byte[] set = sets[setNumbers[i]];
+            sum += set[set.length / 2] + set[set.length - 1];
+        }
+        return sum;
     }
 
     boolean hasOneHolder(int number) {

@@ -48,12 +48,16 @@ final class Pages implements IdIndex.Names {
         return new ObjectRecord(idBytes(slot), at(slot));
     }
 
-    /** Reads from each cache line of the record, up to the end of an id of this length. */
-    int touch(int slot, int idLength) {
-        byte[] page = idBytes(slot);
-        int at = at(slot);
-        int last = Math.min(at + ObjectRecord.ID + idLength, page.length) - 1;
-        return page[at] + page[(at + last) >>> 1] + page[last];
+    /** Reads from each cache line of these slots' records, which are in use. */
+    int touch(int[] slots, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            byte[] page = idBytes(slots[i]);
+            int stride = strides[slots[i] >>> PAGE_BITS];
+            int at = (slots[i] & (PAGE_SLOTS - 1)) * stride;
+            sum += page[at] + page[at + ObjectRecord.ID] + page[at + stride - 1];
+        }
+        return sum;
     }
 
     /** Takes a free slot, or the first that was never used. */
