@@ -106,14 +106,9 @@ public final class FeedPublisher implements ShardWatcher {
         if (isFeeding(shard)) {
             newSnapshots.add(snapshot);
         }
-        passed(shard, snapshot);
-        feedOf(shard).history.trim();
-    }
-
-    @Override
-    public void passed(int shard, long micros) {
-        feedOf(shard).history.reach(micros);
+        feedOf(shard).history.reach(snapshot);
         feedOf(shard).routeChanges(subscribersByShard.get(shard), tree);
+        feedOf(shard).history.trim();
     }
 
     @Override

@@ -36,12 +36,6 @@ public interface ShardWatcher {
         return false;
     }
 
-    /**
-     * The changes told since the last call hold from this time on, which need not be a cut's: marks expired. A later
-     * {@link #reached} follows before the next {@link #flush}.
-     */
-    void passed(int shard, long micros);
-
     /** The ledger has applied what it can for now. It calls this after each cut at least. */
     void flush();
 

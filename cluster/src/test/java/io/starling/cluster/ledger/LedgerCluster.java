@@ -306,11 +306,6 @@ final class LedgerCluster {
         }
 
         @Override
-        public void passed(int shard, long micros) {
-            feeds.passed(shard, micros);
-        }
-
-        @Override
         public void flush() {
             feeds.flush();
         }

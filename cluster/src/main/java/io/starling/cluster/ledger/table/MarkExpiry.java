@@ -24,23 +24,12 @@ final class MarkExpiry {
         }
     }
 
-    /**
-     * Returns whether any mark expired. Each change is told with its own time, so regions are exact also at the cuts
-     * that this copy has missed.
-     */
+    /** Returns whether any mark expired. */
     boolean expire(Table table, long snapshot, @Nullable ShardWatcher watcher) {
-        boolean any = false;
+        boolean any = isDue(snapshot);
         while (isDue(snapshot)) {
-            long micros = queue.first().micros;
-            while (isDue(micros)) {
-                int slot = queue.first().slot; // New labels take it off the queue.
-                table.relabel(
-                        slot, new LabelDraft(table.labels(slot)).at(micros).build(), micros, watcher);
-            }
-            if (watcher != null && micros < snapshot) {
-                watcher.passed(table.shard, micros);
-            }
-            any = true;
+            int slot = queue.first().slot; // New labels take it off the queue.
+            table.relabel(slot, new LabelDraft(table.labels(slot)).at(snapshot).build(), snapshot, watcher);
         }
         return any;
     }

@@ -84,7 +84,7 @@ public final class Table implements ShardWatcher.Contents {
 
     /**
      * Expires the marks and keys that are due by a committed snapshot, up to which no further entry applies. The table
-     * comes out the same whichever earlier snapshots it was told of. The watcher must hear of this one next.
+     * comes out the same whichever earlier snapshots it was told of, but the watcher is exact only at those.
      */
     public void reach(long committed, @Nullable ShardWatcher watcher) {
         claims.free(committed);

@@ -63,7 +63,7 @@ class MarksTest {
     }
 
     @Test
-    void eachExpiryIsToldWithItsOwnTimeAndShowsInAnImage() {
+    void anExpiryIsToldAtItsSnapshotAndShowsInAnImage() {
         table.write(
                 REPORT + 1, MARK + "mark{add:'a' key:'1'} ttl_seconds:1", MARK + "mark{add:'b' key:'2'} ttl_seconds:2");
         long start = table.snapshot;
@@ -71,8 +71,10 @@ class MarksTest {
         table.heard.clear();
         table.table.reach(start + SECOND - 1, table);
         assertThat(table.heard).isEmpty();
+        table.table.reach(start + SECOND, table);
+        assertThat(marks()).containsExactly("b");
         table.table.reach(start + 2 * SECOND, table);
-        assertThat(table.heard).containsExactly("labels 0", "passed " + (start + SECOND), "labels 0");
+        assertThat(table.heard).containsExactly("labels 0", "labels 0");
         table.reload();
         assertThat(table.table.snapshot()).isEqualTo(start + 2 * SECOND);
     }

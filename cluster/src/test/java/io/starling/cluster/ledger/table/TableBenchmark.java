@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.RowWriter;
@@ -29,15 +30,23 @@ final class TableBenchmark {
     private static final int CUTS = 200;
 
     private static final Map<String, Fleet> FLEETS = new TreeMap<>(Map.of(
-            "rush", new Fleet(36, 1, false, true),
-            "no-speed", new Fleet(36, 1, false, false),
-            "long-ids", new Fleet(64, 1, false, true),
-            "few-sets", new Fleet(64, 1, true, true),
-            "many-sets", new Fleet(64, 5_000, true, true),
-            "own-sets", new Fleet(64, IDS, true, true)));
+            "rush",
+            new Fleet(36, 1, false, true, false),
+            "no-speed",
+            new Fleet(36, 1, false, false, false),
+            "long-ids",
+            new Fleet(64, 1, false, true, false),
+            "few-sets",
+            new Fleet(64, 1, true, true, false),
+            "many-sets",
+            new Fleet(64, 5_000, true, true, false),
+            "own-sets",
+            new Fleet(64, IDS, true, true, false),
+            "claims",
+            new Fleet(36, 1, false, true, true)));
 
     /** Ids have 20 bytes or more. Each of the families has 1 to 8 tags, and one report in 100 changes one of them. */
-    private record Fleet(int longestId, int families, boolean alwaysTags, boolean speeds) {}
+    private record Fleet(int longestId, int families, boolean alwaysTags, boolean speeds, boolean claims) {}
 
     private final Fleet fleet;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -126,6 +135,19 @@ final class TableBenchmark {
 
     private Write update(int shard, int id) {
         String name = "vehicle-of-a-" + (1_000_000 + id) + "x".repeat(id % (fleet.longestId - 19));
+        if (fleet.claims && seq >= TABLES * IDS) {
+            var mark = Mark.newBuilder().setKey("ride-" + ++seq);
+            if (random.nextBoolean()) {
+                mark.addAdd("claimed").getConditionBuilder().addAll("busy").addNone("claimed");
+            } else {
+                mark.addDrop("claimed");
+            }
+            return Write.newBuilder()
+                    .setOp(Write.Op.MARK)
+                    .setId(name)
+                    .setMark(mark)
+                    .build();
+        }
         var write = Write.newBuilder().setId(name).setSeq(++seq).setTtlSeconds(30);
         write.setLon(13.4 + random.nextDouble(1e-4)).setLat(52.5 + random.nextDouble(1e-4));
         if (fleet.speeds) {
@@ -172,9 +194,6 @@ final class TableBenchmark {
 
         @Override
         public void reached(int shard, long snapshot) {}
-
-        @Override
-        public void passed(int shard, long micros) {}
 
         @Override
         public void flush() {}

@@ -118,11 +118,6 @@ final class TestTable implements ShardWatcher {
     }
 
     @Override
-    public void passed(int shard, long micros) {
-        heard.add("passed " + micros);
-    }
-
-    @Override
     public void opened(int shard, Contents contents, long at) {}
 
     @Override
