@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures freshness on evenly drawn pairs of a write and a standing query. Each rests on what the client library says of
- * that one query, which is asked after every result of it and after every progress on its thread.
+ * that one query, which is asked after every result of it and after progress on its stream.
  */
 final class FreshnessProbes {
     private static final int PER_SLICE = 5;
@@ -65,7 +65,7 @@ final class FreshnessProbes {
     }
 
     /** One pair. If the query ends first, the wait goes on with the one that takes its seat, or counts not at all. */
-    final class Probe {
+    final class Probe extends ProbeLanes.Pending {
         private static final double LATE_FOR_EVER_SECONDS = 20;
         private static final long UNSETTLED = Long.MAX_VALUE;
 
@@ -96,7 +96,13 @@ final class FreshnessProbes {
             fate = writeFate;
         }
 
-        /** Looks at the query again, and returns whether the probe is finished. */
+        @Override
+        int streamId() {
+            Subscriber subscriber = subscribers.at(place);
+            return subscriber == null ? -1 : subscriber.query().streamId();
+        }
+
+        @Override
         boolean observe() {
             Subscriber subscriber = finished ? null : subscribers.at(place);
             if (subscriber == null) {

@@ -61,7 +61,7 @@ public final class Load implements AutoCloseable {
         client = StarlingClient.connect(options.executor(Runnable::run)
                 .maxPendingBytes(Outcomes.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
                 .watchThreads(1 + city.seats().count() / part.count() / QUERIES_PER_THREAD)
-                .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress))));
+                .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress, System.nanoTime()))));
         double peakRate = city.fleet().timetable().peakRate() / part.count();
         boolean writesAside = city.traits().repeatedShare > 0 || city.traits().marksPerSecond > 0;
         sideWriter = writesAside ? StarlingClient.connect(options) : client;

@@ -1,6 +1,5 @@
 package io.starling.bench.load;
 
-import io.starling.bench.load.FreshnessProbes.Probe;
 import io.starling.client.StreamProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,14 +10,20 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the unfinished freshness probes with the client thread that feeds their query. That thread looks at them right
- * after each progress, so the times are exact and no other thread takes its lock.
+ * Keeps the unfinished freshness probes with the client thread that feeds their query. That thread looks at a probe
+ * right after a progress on its query's stream, so the times are exact and no other thread takes its lock.
  *
- * <p>When results are far behind, probes pile up, and looking at all of them would keep the client from catching up. So
- * the oldest become strays, which another thread looks at in turn. Their times can only come out too long.
+ * <p>Each probe has a fixed number of such looks, so late results cost the library's threads no more than it allows.
+ * After them it is a stray. Another thread looks at those in turn, at a fixed rate. A time is taken at the look that
+ * finds the result, so it can only come out too long.
  */
 final class ProbeLanes {
-    private static final int MOST_IN_LANE = 1500;
+    static final int LOOKS_IN_LANE = 24;
+
+    /** A query may have left a stream that has fallen silent. So after this long, any stream's progress will do. */
+    private static final long PATIENCE_NANOS = 15_000_000;
+
+    private static final int MOST_ARRIVALS = 1500;
     private static final int STRAYS_PER_CALL = 200;
 
     /** A probe that fits in no queue counts as late for ever. */
@@ -31,13 +36,26 @@ final class ProbeLanes {
     final LongAdder members = new LongAdder();
 
     private final ThreadLocal<Lane> ofThread = ThreadLocal.withInitial(Lane::new);
-    private final BlockingQueue<Probe> strays = new ArrayBlockingQueue<>(MOST_STRAYS);
+    private final BlockingQueue<Pending> strays = new ArrayBlockingQueue<>(MOST_STRAYS);
     private final AtomicInteger unfinished = new AtomicInteger();
+
+    /** What the lanes need of a probe. */
+    abstract static class Pending {
+        private int looks;
+        private int stream;
+        private long lookedNanos;
+
+        /** Looks at the query again, and returns whether the probe is finished. */
+        abstract boolean observe();
+
+        /** As {@link StreamProgress#streamId}, for its query. */
+        abstract int streamId();
+    }
 
     /** The probes of one thread. */
     static final class Lane {
-        private final BlockingQueue<Probe> arrivals = new ArrayBlockingQueue<>(MOST_IN_LANE);
-        private final List<Probe> probes = new ArrayList<>();
+        private final BlockingQueue<Pending> arrivals = new ArrayBlockingQueue<>(MOST_ARRIVALS);
+        private final List<Pending> probes = new ArrayList<>();
         private final List<Runnable> deferred = new ArrayList<>();
 
         // What results have brought since the last progress.
@@ -55,20 +73,17 @@ final class ProbeLanes {
     }
 
     /** The lane is null for a query that has had no result yet. */
-    void add(Probe probe, @Nullable Lane lane) {
+    void add(Pending probe, @Nullable Lane lane) {
         unfinished.incrementAndGet();
         if (lane == null || !lane.arrivals.offer(probe)) {
             addStray(probe);
         }
     }
 
-    void observeOwn(StreamProgress progress) {
+    void observeOwn(StreamProgress progress, long nowNanos) {
         Lane lane = ofThread.get();
         lane.arrivals.drainTo(lane.probes);
-        lane.probes.removeIf(this::finishes);
-        List<Probe> oldest = lane.probes.subList(0, Math.max(0, lane.probes.size() - MOST_IN_LANE));
-        oldest.forEach(this::addStray);
-        oldest.clear();
+        lane.probes.removeIf(probe -> leavesLane(probe, progress.streamId(), nowNanos));
         lane.deferred.forEach(Runnable::run);
         lane.deferred.clear();
         results.add(progress.results());
@@ -80,7 +95,7 @@ final class ProbeLanes {
 
     /** Call every few milliseconds. */
     void observeStrays() {
-        List<Probe> next = new ArrayList<>();
+        List<Pending> next = new ArrayList<>();
         strays.drainTo(next, STRAYS_PER_CALL);
         next.removeIf(this::finishes);
         next.forEach(this::addStray);
@@ -90,13 +105,29 @@ final class ProbeLanes {
         return unfinished.get() == 0;
     }
 
-    private void addStray(Probe probe) {
+    private boolean leavesLane(Pending probe, int stream, long nowNanos) {
+        if (probe.looks > 0 && probe.stream != stream && nowNanos - probe.lookedNanos < PATIENCE_NANOS) {
+            return false;
+        }
+        if (finishes(probe)) {
+            return true;
+        }
+        if (++probe.looks == LOOKS_IN_LANE) {
+            addStray(probe);
+            return true;
+        }
+        probe.stream = probe.streamId();
+        probe.lookedNanos = nowNanos;
+        return false;
+    }
+
+    private void addStray(Pending probe) {
         if (!strays.offer(probe)) {
             unfinished.decrementAndGet();
         }
     }
 
-    private boolean finishes(Probe probe) {
+    private boolean finishes(Pending probe) {
         boolean finished = probe.observe();
         if (finished) {
             unfinished.decrementAndGet();
