@@ -22,8 +22,17 @@ public interface Env {
      * Sends without blocking. Messages from one actor to another arrive in order and once at most. Between nodes any
      * run of them may be lost, as when a connection breaks or its bounded queue is full, and they may be very late or
      * reach a later incarnation. Within a node none is lost, unless the slot has no actor.
+     *
+     * <p>The message's bytes have been copied when this returns, so its fields may wrap arrays that the caller reuses.
      */
     void send(Address to, Envelope message);
+
+    /**
+     * Says that the actor is done with the byte fields of a message, the very object that it received. They are views of
+     * one array, which may now be overwritten. Its other fields stay valid. A message that is never recycled is left to
+     * the collector, and recycling one twice does nothing.
+     */
+    void recycle(Envelope message);
 
     /** Runs the task on the actor's thread, soon and in the order of the calls. */
     void execute(Runnable task);

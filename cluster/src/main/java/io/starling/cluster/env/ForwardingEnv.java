@@ -17,6 +17,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public void recycle(Envelope message) {
+        env.recycle(message);
+    }
+
+    @Override
     public Address self() {
         return env.self();
     }

@@ -1,10 +1,9 @@
 package io.starling.cluster.relay;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedProgress;
@@ -43,7 +42,8 @@ public final class Relayed<A extends Actor> implements Actor {
     public void onMessage(Address from, Envelope message) {
         if (message.hasBundle()) {
             for (Parcel parcel : message.getBundle().getParcelsList()) {
-                onMessage(new Address(parcel.getFromNode(), parcel.getFromSlot()), open(parcel));
+                onMessage(
+                        new Address(parcel.getFromNode(), parcel.getFromSlot()), Envelopes.parse(parcel.getEnvelope()));
             }
         } else if (arrivals.isInOrder(from, message, env.nanos())) {
             if (message.hasView()) {
@@ -103,15 +103,5 @@ public final class Relayed<A extends Actor> implements Actor {
             snapshot = Math.max(snapshot, progress.getSnapshot());
         }
         return snapshot;
-    }
-
-    private static Envelope open(Parcel parcel) {
-        CodedInputStream in = parcel.getEnvelope().newCodedInput();
-        in.enableAliasing(true);
-        try {
-            return Envelope.parser().parseFrom(in);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A relay passed on a broken message from " + parcel.getFromNode(), e);
-        }
     }
 }

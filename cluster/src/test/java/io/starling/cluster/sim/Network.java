@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries messages between nodes: in order for each pair of actors, once at most, and maybe late or never. */
 public final class Network {
-    /** Sees each message as it is sent, within a node too. */
+    /** Sees each message as it is sent, within a node too. The sender may reuse its bytes afterwards. */
     public interface Tap {
         /** Returns the message to deliver in its place, or null to lose it. */
         @Nullable
@@ -245,7 +245,8 @@ public final class Network {
                 ? new Costs.Price(Costs.Work.NONE, Costs.Work.NONE, message.getSerializedSize())
                 : world.costs.of(from, to, message);
         sender.spend(price.sender());
-        Runnable arrive = () -> world.node(to.node()).deliver(from, to.slot(), message, price.receiver());
+        byte[] encoded = message.toByteArray();
+        Runnable arrive = () -> world.node(to.node()).deliver(from, to.slot(), encoded, price.receiver());
         if (from.node().equals(to.node())) {
             world.afterWork(arrive);
         } else {

@@ -1,14 +1,17 @@
 package io.starling.cluster.sim;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.Notes;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -16,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One actor's thread, and its way to the simulated clock, network and disk. */
 final class SimEnv extends SimThread implements Env {
+    private static final int REMEMBERED_MESSAGES = 128;
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Received(Envelope message, byte[] encoded) {}
+
+    private final ArrayDeque<Received> received = new ArrayDeque<>();
     private final Address self;
     private final SplittableRandom random;
     private @Nullable Actor actor;
@@ -30,11 +39,28 @@ final class SimEnv extends SimThread implements Env {
         actor = constructed;
     }
 
-    void receive(Address from, Envelope message, Costs.Work work) {
+    void receive(Address from, byte[] encoded, Costs.Work work) {
         execute(() -> {
             spend(work);
+            Envelope message = Envelopes.parse(UnsafeByteOperations.unsafeWrap(encoded));
+            if (received.size() == REMEMBERED_MESSAGES) {
+                received.removeLast();
+            }
+            received.addFirst(new Received(message, encoded));
             Objects.requireNonNull(actor).onMessage(from, message);
         });
+    }
+
+    /** Overwrites the message's bytes at once, so that any later use of them goes wrong. */
+    @Override
+    @SuppressWarnings("ReferenceEquality") // Equal messages have arrays of their own.
+    public void recycle(Envelope message) {
+        for (Received recent : received) {
+            if (recent.message == message) {
+                Arrays.fill(recent.encoded, (byte) 0xDB);
+                return;
+            }
+        }
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Platform;
-import io.starling.cluster.wire.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -255,7 +254,7 @@ public final class SimNode implements Platform {
         }
     }
 
-    void deliver(Address from, int slot, Envelope message, Costs.Work work) {
+    void deliver(Address from, int slot, byte[] message, Costs.Work work) {
         SimEnv receiver = process == null ? null : process.actors.get(slot);
         if (receiver != null) {
             receiver.receive(from, message, work);

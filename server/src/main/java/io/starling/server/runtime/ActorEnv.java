@@ -5,6 +5,7 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.Notes;
@@ -144,9 +145,13 @@ final class ActorEnv implements Env {
         }
         ActorEnv neighbour = platform.actor(to.slot());
         if (neighbour != null) {
-            neighbour.post(() -> neighbour.receive(self, message));
+            Envelope copy = Envelopes.parse(message.toByteString());
+            neighbour.post(() -> neighbour.receive(self, copy));
         }
     }
+
+    @Override
+    public void recycle(Envelope message) {}
 
     @Override
     public void execute(Runnable task) {
