@@ -241,6 +241,20 @@ final class QueryGatewayTest {
         assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
     }
 
+    @ParameterizedTest(name = "{0} ms apart")
+    @ValueSource(ints = {0, 5, 10, 15, 20, 30, 100})
+    void aRiderJoinsAnEqualQueryWhoseHostIsAheadOfTheCuts(int apartMillis) {
+        Rig rig = new Rig(23, OBJECTS);
+        rig.cutDelayNanos = millis(4);
+        CheckingSubscriber first = new CheckingSubscriber(rig, true);
+        CheckingSubscriber second = new CheckingSubscriber(rig);
+        first.watch("rider", nearest(0, 3), false, 0);
+        rig.world.runFor(millis(apartMillis));
+        second.watch("rider", nearest(0, 3), false, 0);
+        assertThat(rig.world.runUntil(() -> first.allFresh() && second.allFresh(), millis(200)))
+                .isTrue();
+    }
+
     @ParameterizedTest(name = "eager {0}")
     @ValueSource(booleans = {false, true})
     void aRareTagsQueryIsNeverStaleAsItsMatchesComeAndGo(boolean eager) {

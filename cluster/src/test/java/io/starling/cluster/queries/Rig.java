@@ -47,6 +47,9 @@ final class Rig {
     boolean cutsReachGateway = true;
     boolean cutsCoverWrites = true;
     boolean shedding;
+    /** Lets the hosts' frames overtake the cuts. */
+    long cutDelayNanos;
+
     GatewayStatus status = GatewayStatus.getDefaultInstance();
 
     private final Map<Long, Region> regions = new LinkedHashMap<>();
@@ -311,9 +314,8 @@ final class Rig {
                     .setShedding(shedding)
                     .setAskedNanos(agent.nanos())
                     .setCoveredNanos(coveredNanos);
-            agent.send(
-                    new Address(GATEWAY, Address.QUERIES),
-                    Envelope.newBuilder().setCut(cut).build());
+            Envelope message = Envelope.newBuilder().setCut(cut).build();
+            world.after(cutDelayNanos, () -> agent.send(new Address(GATEWAY, Address.QUERIES), message));
         }
     }
 

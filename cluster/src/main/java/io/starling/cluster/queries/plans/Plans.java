@@ -81,6 +81,10 @@ public final class Plans implements Hosts.Listener {
             return;
         }
         close(reader);
+        if (equal != null && equal.merge == null && equal.isPlaced()) {
+            // Its members were passed on, and now they must be kept. This publishes, so it comes before the join.
+            publisher.restart(equal);
+        }
         if (equal != null && equal.state != Plan.State.ENDED) {
             join(equal, reader);
             return;
@@ -233,11 +237,7 @@ public final class Plans implements Hosts.Listener {
     private void join(Plan plan, Reader reader) {
         reader.joinsAt = timeline.newest();
         plan.add(reader);
-        if (plan.merge == null && plan.isPlaced()) {
-            publisher.restart(plan); // Its members were passed on, and now they must be kept.
-        } else {
-            publisher.touch(plan);
-        }
+        publisher.touch(plan);
     }
 
     private void onEntry(long snapshot) {

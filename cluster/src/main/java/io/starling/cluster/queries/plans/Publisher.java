@@ -5,6 +5,7 @@ import io.starling.api.v1.Change;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.region.PartIds;
 import io.starling.cluster.region.PartialEntries;
+import io.starling.model.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -123,13 +124,18 @@ final class Publisher {
     }
 
     private void advance(Plan plan) {
+        long published = 0;
         for (long from = dueFrom(plan); from != NEVER; from = dueFrom(plan)) {
+            if (from <= published) {
+                Invariant.check(false, "A plan that is %s is still due at %d after publishing", plan.state, from);
+            }
             long snapshot = plan.commonFrom(from);
             if (snapshot == 0) {
                 await(plan);
                 return;
             }
             publishAt(plan, snapshot);
+            published = snapshot;
         }
     }
 
