@@ -30,6 +30,8 @@ final class CheckedRegion implements PartialSink {
     /** The objects at each snapshot that was settled. */
     final Map<Long, List<Report>> pasts = new HashMap<>();
 
+    int longestChange;
+
     private final Box box;
     private final Set<Integer> written = new HashSet<>();
     private final Set<Long> completed = new HashSet<>();
@@ -163,6 +165,7 @@ final class CheckedRegion implements PartialSink {
         if (complete) {
             completed.add(tag);
         }
+        longestChange = Math.max(longestChange, length);
         Subscriber subscriber = subscribers.get(tag);
         Change change = parse(Arrays.copyOfRange(bytes, at, at + length));
         checkKind(subscriber, change, count, complete);

@@ -9,6 +9,7 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
+import io.starling.index.results.PartialSink;
 import io.starling.index.selections.Grids;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Cases that random regions are too small for, or would only meet by luck. {@link CheckedRegion} checks each settle. */
@@ -109,6 +111,28 @@ class RegionIndexTest {
             region.settle(snapshot + 1);
         }
         assertThat(pieces).isEqualTo(3);
+    }
+
+    @Test
+    void membersWithLongLabelsMakeNoLongChange() {
+        String[] tags =
+                IntStream.range(10, 74).mapToObj(i -> i + "t".repeat(126)).toArray(String[]::new);
+        long standing = region.watch(circle(100), ANYWHERE, true);
+        region.settle(0);
+        for (int key = 0; key < 1_100; key++) {
+            put(key, LON + key, LAT, tags);
+        }
+        long fresh = region.watch(circle(100), ANYWHERE, false);
+        long resumed = region.watch(circle(100), ANYWHERE, false);
+        region.startFrom(resumed, 0);
+
+        do {
+            region.settle(1);
+        } while (region.gatherMore());
+
+        assertThat(List.of(standing, fresh, resumed))
+                .allSatisfy(tag -> assertThat(members(tag)).hasSize(1_100));
+        assertThat(region.longestChange).isLessThan(PartialSink.PIECE_BYTES + 10_000);
     }
 
     @Test

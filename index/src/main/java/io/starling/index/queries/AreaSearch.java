@@ -7,6 +7,7 @@ import io.starling.index.cells.ZoneWalk;
 import io.starling.index.objects.Fleet;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.queries.AreaQuery.Unjudged;
+import io.starling.index.results.PartialSink;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Prefetch;
 import io.starling.model.geo.Place;
@@ -108,12 +109,13 @@ final class AreaSearch {
         return settling.effort.nanos() < mostEffortNanos;
     }
 
+    private boolean hasRoom() {
+        return settling.writer.bytes() < PartialSink.PIECE_BYTES;
+    }
+
     private void gather(AreaQuery query, Unjudged unjudged) {
-        int mostMembers = query.members + PIECE_MEMBERS;
         int slot = unjudged.slots.next(0);
-        for (int judged = 0;
-                slot != Bits.NONE && judged < PIECE_OBJECTS && query.members < mostMembers && hasTime();
-                judged += BATCH) {
+        for (int judged = 0; slot != Bits.NONE && judged < PIECE_OBJECTS && hasRoom() && hasTime(); judged += BATCH) {
             inside.clear();
             doubtful.clear();
             for (int i = 0; i < BATCH && slot != Bits.NONE; i++, slot = unjudged.slots.next(slot)) {
@@ -121,6 +123,7 @@ final class AreaSearch {
                 (unjudged.inside.has(slot) ? inside : doubtful).add(slot);
             }
             judgeAll(query);
+            inside.forEach((int left) -> unjudged.slots.add(left));
             doubtful.forEach((int left) -> unjudged.slots.add(left));
         }
         if (unjudged.slots.next(0) == Bits.NONE) {
@@ -168,13 +171,13 @@ final class AreaSearch {
         doubtful.forEach((int slot) -> seen.remove(slot));
     }
 
-    /** Takes the objects out of the two lists as it judges them. It leaves doubtful ones if the step's time is up. */
+    /** Takes the objects out of the two lists as it judges them. It leaves some if the piece is full or its time is up. */
     private void judgeAll(AreaQuery query) {
         settling.budget.spend((long) Settling.OBJECT_NANOS * (inside.size() + 2L * doubtful.size()));
-        while (!inside.isEmpty()) {
+        while (!inside.isEmpty() && hasRoom()) {
             judgeLast(query, inside, true);
         }
-        while (!doubtful.isEmpty() && hasTime()) {
+        while (!doubtful.isEmpty() && hasRoom() && hasTime()) {
             judgeLast(query, doubtful, false);
         }
     }
@@ -199,7 +202,7 @@ final class AreaSearch {
         }
         int mismatches = 0;
         int mismatchedSet = 0;
-        while (objects.size() > from && (areInside || hasTime())) {
+        while (objects.size() > from && hasRoom() && (areInside || hasTime())) {
             int slot = objects.popInt();
             long place = table.place(slot);
             int reach = query.aheadSeconds > 0 ? 0 : Cover.reach(cover, 0, Place.lon(place), Place.lat(place));

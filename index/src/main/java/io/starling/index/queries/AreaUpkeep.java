@@ -5,6 +5,7 @@ import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
+import io.starling.index.results.PartialSink;
 
 /** Keeps circles and areas current, by judging the old and the new state of each object that changed. */
 final class AreaUpkeep {
@@ -27,7 +28,7 @@ final class AreaUpkeep {
         writer = settling.writer;
     }
 
-    /** Applies the changes that hit it. Returns false if its polygons are too slow for that now, and has said so. */
+    /** Applies the changes that hit it. Returns false if they are too long or its polygons too slow, and has said so. */
     boolean follow(AreaQuery query, Hits hits) {
         ChangeLog log = settling.log;
         AreaQuery.Unjudged unjudged = query.unjudged;
@@ -48,7 +49,8 @@ final class AreaUpkeep {
             if (matches != 0) {
                 apply(query, log, change, matches);
                 effortNanos += USUAL_EFFORT_NANOS;
-                if (settling.effort.nanos() > effortNanos && isOverBudget(effortNanos)) {
+                if (writer.bytes() > PartialSink.CHANGE_BYTES
+                        || (settling.effort.nanos() > effortNanos && isOverBudget(effortNanos))) {
                     settling.sendPutOff(query, before);
                     return false;
                 }

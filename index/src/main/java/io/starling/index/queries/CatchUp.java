@@ -5,6 +5,7 @@ import io.starling.index.cells.Zone;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Past;
+import io.starling.index.results.PartialSink;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
@@ -42,7 +43,7 @@ final class CatchUp {
         log = new ChangeLog(fleet.table);
     }
 
-    /** Sends what has changed. Returns false, and sends nothing, if that is not known or the polygons are too slow. */
+    /** Sends what has changed. Returns false, and sends nothing, if that is not known, too long or too slow. */
     boolean send(AreaQuery query, long since) {
         if (!fleet.remembers(since)) {
             return false;
@@ -51,7 +52,11 @@ final class CatchUp {
         settling.budget.spend((long) Settling.HIT_NANOS * log.size());
         long mostEffortNanos = settling.effort.nanos() + Settling.STEP_NANOS;
         int change = 0;
-        for (; change < log.size() && settling.effort.nanos() < mostEffortNanos; change++) {
+        for (;
+                change < log.size()
+                        && settling.effort.nanos() < mostEffortNanos
+                        && settling.writer.bytes() < PartialSink.CHANGE_BYTES;
+                change++) {
             upkeep.apply(query, log, change);
             mostEffortNanos += USUAL_EFFORT_NANOS;
         }

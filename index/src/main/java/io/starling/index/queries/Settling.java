@@ -13,7 +13,7 @@ final class Settling {
     // The prices of work, in nanoseconds. They were fitted to IndexBenchmark.
     static final int HIT_NANOS = 100;
     static final int MEMBER_NANOS = 80;
-    static final int COPY_NANOS = 20;
+    static final int BYTES_PER_NANO = 4;
     static final int OBJECT_NANOS = 25;
     static final int SEARCH_NANOS = 2_000;
 
@@ -58,7 +58,8 @@ final class Settling {
 
     /** Ends the present change, for each of the query's subscribers. */
     void send(StandingQuery query, int count, double lastMeters) {
-        workedNanos += (long) (MEMBER_NANOS + COPY_NANOS * (query.subscribers() - 1)) * writer.events();
+        workedNanos +=
+                (long) MEMBER_NANOS * writer.events() + (long) writer.bytes() * query.subscribers() / BYTES_PER_NANO;
         writer.end(query.tag, count, lastMeters);
         IntArrayList followers = query.followers;
         for (int i = 0; followers != null && i < followers.size(); i++) {

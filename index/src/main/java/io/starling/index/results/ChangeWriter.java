@@ -16,6 +16,9 @@ public final class ChangeWriter {
 
     private static final int KEPT_WORDS = 1 << 13;
 
+    private static final int LEFT_BYTES = 5;
+    private static final int USUAL_BYTES = 70;
+
     // The kinds of event. A member's is the number of its field in a change.
     private static final int LEFT = Change.LEFT_FIELD_NUMBER;
     private static final int ENTERED = Change.ENTERED_FIELD_NUMBER;
@@ -45,6 +48,7 @@ public final class ChangeWriter {
     private long[] changes = {};
     private int changeWords;
     private int flags;
+    private int bytes;
     private final IntArrayList coldSlots = new IntArrayList();
     private final IntArrayList enteredSlots = new IntArrayList();
 
@@ -84,6 +88,12 @@ public final class ChangeWriter {
     /** Empties the present change. */
     public void cancel() {
         eventWords = endedWords;
+        bytes = 0;
+    }
+
+    /** About how long the present change is, once encoded. */
+    public int bytes() {
+        return bytes;
     }
 
     /** Counts the members that the present change names. */
@@ -100,6 +110,7 @@ public final class ChangeWriter {
         changes[at + EVENTS_END] = eventWords;
         endedWords = eventWords;
         flags = 0;
+        bytes = 0;
     }
 
     /** Gives the change that has just ended to one more query. It is encoded only once. */
@@ -170,6 +181,7 @@ public final class ChangeWriter {
         events[eventWords] = Packed.of(kind, slot);
         events[eventWords + 1] = Double.doubleToRawLongBits(meters);
         eventWords += 2;
+        bytes += kind == LEFT ? LEFT_BYTES : USUAL_BYTES + fleet.labels.encoding(fleet.table.labels(slot)).length;
     }
 
     private int addChange() {

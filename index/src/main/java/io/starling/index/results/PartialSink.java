@@ -2,6 +2,15 @@ package io.starling.index.results;
 
 /** Receives the changes to the results of a region's standing queries. */
 public interface PartialSink {
+    /** A piece of an area's first result ends with the member that takes it past this. */
+    int PIECE_BYTES = 600 << 10;
+
+    /**
+     * Any other change of an area that passes this is not sent, and the area starts afresh in pieces. A nearest query's
+     * change has at most k members, so the limits on labels keep it under 17 MB.
+     */
+    int CHANGE_BYTES = 8 << 20;
+
     /**
      * Reports that one query's result within the region has changed. A query's first change is a reset, unless it
      * started from a result that the subscriber had.
