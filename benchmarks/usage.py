@@ -1,0 +1,61 @@
+"""What processes have used so far, as Linux and the nodes' metrics count it."""
+import collections
+import os
+import pathlib
+import re
+import urllib.request
+
+
+def field(path: pathlib.Path, name: str) -> int:
+    return int(re.search(rf"^{name}:\s*(\d+)", path.read_text(), re.M)[1])
+
+
+def nodes_in(folder: pathlib.Path) -> list[int]:
+    return [int(pid.read_text()) for pid in sorted(folder.glob("node-*/pid"))]
+
+
+def of_threads(pids: list[int]) -> collections.Counter[tuple[str, str]]:
+    """Seconds of CPU and wake-ups, by the kind of thread and the measure."""
+    used: collections.Counter[tuple[str, str]] = collections.Counter()
+    for task in (task for pid in pids for task in pathlib.Path(f"/proc/{pid}/task").iterdir()):
+        try:
+            name, rest = re.match(r"\d+ \((.*)\) (.*)", (task / "stat").read_text()).groups()
+            wakes = field(task / "status", "voluntary_ctxt_switches")
+        except OSError:
+            continue  # The thread has ended.
+        user, system = (int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in rest.split()[11:13])
+        for kind in ("all", re.sub(r"[-#\d ]+", "", name)[:12]):
+            used.update({(kind, "user"): user, (kind, "system"): system, (kind, "wakes"): wakes})
+    return used
+
+
+def print_threads(used: collections.Counter[tuple[str, str]], seconds: float) -> None:
+    """Leaves out the kinds that take under a hundredth."""
+    cores = {kind: (used[kind, "user"] + used[kind, "system"]) / seconds for kind, _ in used}
+    print("threads       user system wakes/s")
+    for kind in sorted(cores, key=cores.get, reverse=True):
+        if cores[kind] > cores["all"] / 100:
+            user, system, wakes = (used[kind, measure] / seconds for measure in ("user", "system", "wakes"))
+            print(f"{kind:12} {user:5.2f} {system:6.2f} {wakes:7.0f}")
+
+
+def resident_mb(pids: list[int]) -> list[int]:
+    return [field(pathlib.Path(f"/proc/{pid}/status"), "VmRSS") >> 10 for pid in pids]
+
+
+def disk_bytes(pids: list[int]) -> int:
+    return sum(field(pathlib.Path(f"/proc/{pid}/io"), "write_bytes") for pid in pids)
+
+
+def loopback_bytes() -> int:
+    return field(pathlib.Path("/proc/net/dev"), r"\s*lo")
+
+
+def metrics(ports: range) -> collections.Counter[str]:
+    """Each series, summed over the nodes on these local ports."""
+    sums: collections.Counter[str] = collections.Counter()
+    for port in ports:
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=10) as reply:
+            for series, value in re.findall(r"^([^#].*) (\S+)$", reply.read().decode(), re.M):
+                sums[series] += float(value)
+    return sums
