@@ -42,6 +42,9 @@ final class Planner {
     private final long startNanos;
     private final boolean restarted;
     private final String self;
+    /** The last step that was committed on one disk alone. */
+    private long soloStep;
+
     private long roundNanos;
     private boolean roundWasLast = true;
 
@@ -67,6 +70,15 @@ final class Planner {
         regions = new Regions(configuration, roll, nowNanos);
         gateways = new Gateways(configuration, roll, nowNanos);
         outage = new Outage(configuration, roll);
+    }
+
+    void onCommitted(CutNews news) {
+        soloStep = news.getChange().hasSolo() && !news.getChange().hasCluster() ? news.getStep() : soloStep;
+    }
+
+    /** Whether the cluster began as one node, and some write may still be on that node's disk alone. */
+    boolean restsOnOneDisk(CutNews news) {
+        return configuration.solo() || news.getStored() < soloStep;
     }
 
     /** Whether each member has been heard from, or found to be silent. */
@@ -115,7 +127,8 @@ final class Planner {
         regions.plan(change, views.relays(), nowNanos);
         outage.review(change, regions.round);
         advice.setRoom(fullness.room()).addAllVoters(voters.wanted(news.getVotersList()));
-        voters.successor(news.getVotersList(), news.getLaggingVotersList()).ifPresent(advice::setSuccessor);
+        voters.successor(news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
+                .ifPresent(advice::setSuccessor);
     }
 
     private NodeMemory memoryOf(NodeRecord member) {

@@ -48,7 +48,7 @@ final class Problems {
                         some(silent));
     }
 
-    List<String> of(ClusterStatusOrBuilder status, List<String> wantedVoters, List<String> ofData) {
+    List<String> of(ClusterStatusOrBuilder status, List<String> wantedVoters, boolean oneDisk, List<String> ofData) {
         if (!configuration.outage().isEmpty()) {
             found.add(configuration.outage());
         }
@@ -57,9 +57,14 @@ final class Problems {
         long thin = status.getShardsList().stream()
                 .filter(shard -> shard.getCopies() < Replicas.COPIES)
                 .count();
-        if (thin > 0 && !configuration.solo()) {
+        boolean alone = configuration.solo() && configuration.recentMembers().size() == 1;
+        if (oneDisk && !alone) {
+            found.add("The cluster began as one node, and some writes are still on that node's disk alone.");
+        }
+        if (thin > 0 && !alone) {
             found.add(thin + " shards have fewer than " + Replicas.COPIES + " up-to-date copies.");
         }
+        addSharedMachine();
         addVoters(wantedVoters, status.getLostCount());
         addSpread("machine", NodeRecord::getMachine);
         addSpread("zone", NodeRecord::getZone);
@@ -67,6 +72,20 @@ final class Problems {
         configuration.members().forEach(this::addHealth);
         status.getNodesList().forEach(this::addLateHosts);
         return found.subList(0, Math.min(found.size(), MOST_PROBLEMS));
+    }
+
+    /** While a shard's copies on other machines are away, two on one machine commit its writes. */
+    private void addSharedMachine() {
+        long shards = configuration.shards().stream()
+                .map(shard -> configuration.membersAmong(shard.getReplicasList()).stream()
+                        .filter(node -> isAnswering(Configuration.name(node))
+                                && !shard.getLeavingList().contains(Configuration.name(node)))
+                        .toList())
+                .filter(copies -> copies.size() > 1 && Spread.count(copies, NodeRecord::getMachine) == 1)
+                .count();
+        if (shards > 0 && Spread.count(configuration.recentMembers(), NodeRecord::getMachine) > 1) {
+            found.add(shards + " shards commit on two copies that share a machine. Losing it would lose writes.");
+        }
     }
 
     private void addVoters(List<String> wanted, int lost) {
@@ -115,15 +134,18 @@ final class Problems {
         roll.of(member).filter(contact -> isAnswering(name)).ifPresent(contact -> addLinks(name, contact));
     }
 
-    /** A link to a node that answers nobody needs no word of its own. */
+    /** Only links in use count: an actor without work reports no more, and a silent node has a line of its own. */
     private void addLinks(String node, Contact contact) {
         contact.beat().getLedger().getUnheardGatewaysList().stream()
+                .filter(gateway -> configuration.keepers().contains(node) && isGateway(gateway))
                 .filter(this::isAnswering)
                 .forEach(gateway -> found.add("The link from gateway " + gateway + " to ledger node " + node
                         + " is bad. Its writes come by way of other copies."));
         contact.beat().getHostsList().stream()
+                .filter(host -> host.getReport().getRegionsCount() > 0)
                 .flatMap(host -> host.getReport().getUnreachableLedgersList().stream())
                 .distinct()
+                .filter(configuration.keepers()::contains)
                 .filter(this::isAnswering)
                 .forEach(ledger -> found.add("The link between ledger node " + ledger + " and region node " + node
                         + " is bad or slow. Its regions are fed by other copies."));
@@ -136,6 +158,11 @@ final class Problems {
                 found.add("Region host " + thread + " of " + node.getName() + " is " + behindMs + " ms behind.");
             }
         }
+    }
+
+    private boolean isGateway(String node) {
+        NodeRecord member = configuration.member(node);
+        return member != null && Configuration.isGateway(member);
     }
 
     private boolean isAnswering(String node) {

@@ -20,6 +20,7 @@ import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ final class Term {
     private final Views views;
     private final ClusterMeters meters;
 
+    /** A drain is answered only once the change that has it is committed. */
+    private final Set<Caller> drainsAsked = new LinkedHashSet<>();
+
+    private final Set<Caller> drainsProposed = new LinkedHashSet<>();
+
     private CutNews news;
     private OptionalLong majorityNanos = OptionalLong.empty();
     private boolean changing;
@@ -48,6 +54,8 @@ final class Term {
     private @Nullable ByteString status;
     private long statusDueNanos;
     private boolean stopped;
+
+    private record Caller(String node, long id) {}
 
     Term(Env env, NodeSettings settings, long id, Elected elected, ClusterMeters meters) {
         this.env = env;
@@ -81,6 +89,9 @@ final class Term {
             changing = false;
             hurried = true;
             statusDueNanos = env.nanos();
+            planner.onCommitted(next);
+            drainsProposed.forEach(this::answerWithStatus);
+            drainsProposed.clear();
         }
     }
 
@@ -107,26 +118,36 @@ final class Term {
         }
     }
 
+    /** A call that gets no answer is made again. */
     private void onCall(String node, AdminCall call) {
+        var caller = new Caller(node, call.getId());
         long now = env.nanos();
-        var answer = AdminAnswer.newBuilder().setId(call.getId());
         if (majorityNanos.isEmpty()) {
-            answer.setRefusal(Problems.ofNoMajority(configuration, roll, recentSize(now), settings.name(), now));
+            String refusal = Problems.ofNoMajority(configuration, roll, recentSize(now), settings.name(), now);
+            answer(caller, AdminAnswer.newBuilder().setRefusal(refusal));
+        } else if (drainsAsked.contains(caller) || drainsProposed.contains(caller)) {
+            return;
+        } else if (call.hasDrain() && planner.membership.drain(call.getDrain())) {
+            drainsAsked.add(caller);
+            hurried = true;
         } else if (news.hasTimeOffsetMicros()) {
-            if (call.hasDrain()) {
-                planner.membership.drain(call.getDrain());
-            }
-            if (status == null || now - statusDueNanos >= 0) {
-                status = new StatusReport(configuration, roll, planner, news, settings.name(), now)
-                        .build()
-                        .toByteString();
-                statusDueNanos = now + Math.max(STATUS_NANOS, REST_PER_STATUS * (env.nanos() - now));
-            }
-            answer.setStatus(status);
-        } else {
-            return; // The caller asks again.
+            answerWithStatus(caller);
         }
-        send(node, MemberMessage.newBuilder().setAnswer(answer));
+    }
+
+    private void answerWithStatus(Caller caller) {
+        long now = env.nanos();
+        if (status == null || now - statusDueNanos >= 0) {
+            status = new StatusReport(configuration, roll, planner, news, settings.name(), now)
+                    .build()
+                    .toByteString();
+            statusDueNanos = now + Math.max(STATUS_NANOS, REST_PER_STATUS * (env.nanos() - now));
+        }
+        answer(caller, AdminAnswer.newBuilder().setStatus(status));
+    }
+
+    private void answer(Caller caller, AdminAnswer.Builder answer) {
+        send(caller.node(), MemberMessage.newBuilder().setAnswer(answer.setId(caller.id())));
     }
 
     private void tick() {
@@ -152,6 +173,11 @@ final class Term {
             changing = !change.equals(Reconfiguration.getDefaultInstance());
             if (changing) {
                 advice.setChange(change).setVersion(configuration.version());
+            }
+            if (!planner.membership.hasDrains()) {
+                // Without a change the node has just gone, which the caller learns when it asks again.
+                drainsProposed.addAll(changing ? drainsAsked : Set.of());
+                drainsAsked.clear();
             }
             if (changing || advice.getVotersCount() > 0) {
                 tell(advice);

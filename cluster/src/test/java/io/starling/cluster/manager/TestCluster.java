@@ -81,12 +81,22 @@ final class TestCluster {
         start(node, 1);
     }
 
+    /** Restarts the node there. */
+    void moveToMachine(int node, String machine) {
+        world.node(name(node)).crash();
+        start(node, 1, machine);
+    }
+
     void start(int node, int hosts) {
+        start(node, hosts, machineOf.apply(node));
+    }
+
+    private void start(int node, int hosts, String machine) {
         var settings = new NodeSettings(
                 name(node),
                 seeds,
                 node < publicNodes ? "api" + node : "",
-                machineOf.apply(node),
+                machine,
                 zoneOf.apply(node),
                 hosts,
                 EnumSet.allOf(NodeSettings.Role.class));
@@ -159,6 +169,12 @@ final class TestCluster {
 
     void drain(int node) {
         ask(name(0), DrainRequest.newBuilder().setNode(name(node)).build());
+    }
+
+    Optional<ClusterStatus> undoDrain(int node) {
+        return ask(
+                name(0),
+                DrainRequest.newBuilder().setNode(name(node)).setUndo(true).build());
     }
 
     /** Says goodbye, as a node does on SIGTERM. */

@@ -41,7 +41,7 @@ public final class World {
     private final Network network = new Network(this);
     private final List<Stop> stops = new ArrayList<>();
     private Predicate<Stop> expected = stop -> false;
-    private long nowNanos;
+    private volatile long nowNanos;
     private long scheduled;
     private long fingerprint;
 

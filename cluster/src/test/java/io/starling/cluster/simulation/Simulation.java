@@ -5,6 +5,7 @@ import static io.starling.cluster.sim.World.millis;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.sim.Network;
+import io.starling.cluster.sim.Watchdog;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Violation.Promise;
@@ -28,6 +29,9 @@ final class Simulation {
 
     /** A large cluster takes as long to simulate as fifteen small ones. */
     private static final int SEEDS_PER_LARGE = 100;
+
+    /** Of CPU time. The longest turn that ends is the oracle's verdict. */
+    private static final Duration LONGEST_TURN = Duration.ofSeconds(20);
 
     private static final long RECOVERY_NANOS = millis(20_000);
 
@@ -94,39 +98,43 @@ final class Simulation {
     /** Throws an {@link AssertionError} whose cause is the first thing that went wrong. */
     Summary run() {
         try {
-            note(cluster.names().size() + " nodes");
-            startClients();
-            if (random.nextInt(8) == 0) {
-                world.runFor(random.nextLong(millis(440), millis(520))); // The founding.
-                faults.strike(faults.anyNode());
-                world.runFor(random.nextLong(millis(300)));
-            }
-            awaitWhole();
-            cluster.onFounded();
-            for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
-                bout();
-            }
-            int extra = random.nextInt(8);
-            if (extra < 2 && cluster.names().size() >= 3) {
-                loseOneNode();
-            } else if (extra == 2) {
-                overload();
-            }
-            loaded = false;
-            proveProgress();
-            riders.forEach(Rider::close);
-            int writes = writers.finish();
-            int answers = history.judge();
-            return new Summary(
-                    world.fingerprint(),
-                    world.nanos() / 1_000_000,
-                    writes,
-                    answers,
-                    moments.count(Moment.Kind.REGIONS),
-                    log.size() - 1);
+            return Watchdog.watch(world, LONGEST_TURN, this::play);
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("Seed " + seed + ": " + failure + "\n  after " + String.join("; ", log), failure);
         }
+    }
+
+    private Summary play() {
+        note(cluster.names().size() + " nodes");
+        startClients();
+        if (random.nextInt(8) == 0) {
+            world.runFor(random.nextLong(millis(440), millis(520))); // The founding.
+            faults.strike(faults.anyNode());
+            world.runFor(random.nextLong(millis(300)));
+        }
+        awaitWhole();
+        cluster.onFounded();
+        for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
+            bout();
+        }
+        int extra = random.nextInt(8);
+        if (extra < 2 && cluster.names().size() >= 3) {
+            loseOneNode();
+        } else if (extra == 2) {
+            overload();
+        }
+        loaded = false;
+        proveProgress();
+        riders.forEach(Rider::close);
+        int writes = writers.finish();
+        int answers = history.judge();
+        return new Summary(
+                world.fingerprint(),
+                world.nanos() / 1_000_000,
+                writes,
+                answers,
+                moments.count(Moment.Kind.REGIONS),
+                log.size() - 1);
     }
 
     private void startClients() {

@@ -36,21 +36,36 @@ public final class Membership {
         health = new Health(configuration, roll, nowNanos);
     }
 
-    /** A brief drain of a node that is fully drained is its word that it stops. */
-    public void drain(DrainRequest request) {
+    /**
+     * Has the next change say so, even if the member is like that already: only its commit shows that no later leader
+     * has said otherwise. A brief drain of a node that is fully drained is its word that it stops.
+     *
+     * @return whether the request names a member
+     */
+    public boolean drain(DrainRequest request) {
+        boolean known = false;
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
             if (!request.getNode().equals(name)
                     && (member.getApi().isEmpty() || !request.getNode().equals(member.getApi()))) {
                 continue;
             }
-            if (request.getBrief() && member.getDrain() == NodeRecord.Drain.FULL) {
+            known = true;
+            if (request.getUndo()) {
+                drains.put(name, NodeRecord.Drain.NONE);
+            } else if (request.getBrief() && drains.getOrDefault(name, member.getDrain()) == NodeRecord.Drain.FULL) {
+                drains.put(name, NodeRecord.Drain.FULL);
                 leavers.add(name);
             } else {
-                NodeRecord.Drain drain = request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL;
-                drains.put(name, request.getUndo() ? NodeRecord.Drain.NONE : drain);
+                drains.put(name, request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL);
             }
         }
+        return known;
+    }
+
+    /** Whether some drain has yet to go into a change. */
+    public boolean hasDrains() {
+        return !drains.isEmpty();
     }
 
     /** The most members that the cluster has had lately, less those that were drained. */
@@ -130,7 +145,7 @@ public final class Membership {
         NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
         NodeRecord.Health now = health.of(member, nowNanos);
         boolean leaving = drain == NodeRecord.Drain.FULL && (member.getLeaving() || leavers.contains(name));
-        if (drain != member.getDrain() || now != member.getHealth() || leaving != member.getLeaving()) {
+        if (drains.containsKey(name) || now != member.getHealth() || leaving != member.getLeaving()) {
             LOG.info("{} is {}, and its drain is {}{}", name, now, drain, leaving ? ". It stops" : "");
             change.addJoined(member.toBuilder().setDrain(drain).setHealth(now).setLeaving(leaving));
         }

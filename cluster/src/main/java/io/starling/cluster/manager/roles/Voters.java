@@ -23,12 +23,16 @@ public final class Voters {
         this.self = self;
     }
 
-    public Optional<String> successor(List<String> voters, List<String> lagging) {
+    /** Only a wanted voter may succeed, since any other would hand the lead straight back. */
+    public Optional<String> successor(List<String> voters, List<String> wanted, List<String> lagging) {
         NodeRecord own = configuration.member(self);
+        if (own == null || Spread.isFit(own)) {
+            return Optional.empty();
+        }
         return configuration.membersAmong(voters).stream()
-                .filter(voter -> own != null && !Spread.isFit(own) && Spread.isFit(voter))
+                .filter(Spread::isFit)
                 .map(Configuration::name)
-                .filter(voter -> !lagging.contains(voter))
+                .filter(voter -> wanted.contains(voter) && !lagging.contains(voter))
                 .findFirst();
     }
 
