@@ -11,5 +11,9 @@ public final class WriteHeaders {
     public static final Metadata.Key<String> PATIENCE_MS =
             Metadata.Key.of("starling-patience-ms", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** {@code true} from a proxy that may have sent the request elsewhere before, so no write is called refused. */
+    public static final Metadata.Key<String> MAY_REPEAT =
+            Metadata.Key.of("starling-may-repeat", Metadata.ASCII_STRING_MARSHALLER);
+
     private WriteHeaders() {}
 }

@@ -17,7 +17,9 @@ public record Arrival(long earliestNanos, Kind kind) {
         /** Live, but the gateway may have left it waiting for longer than its sender's patience. */
         OVERDUE,
         /** Live, but it waited behind its sender's own unread replies or other traffic, which marks nobody stale. */
-        OBSTRUCTED
+        OBSTRUCTED,
+        /** Live, but results were called fresh while it waited at a node that stands by. */
+        DELAYED
     }
 
     public static Arrival live(long earliestNanos) {
@@ -29,6 +31,7 @@ public record Arrival(long earliestNanos, Kind kind) {
         return switch (kind) {
             case LIVE, BULK -> Optional.empty();
             case OVERDUE -> Optional.of("The writes waited too long at this gateway. Send them again, or to another.");
+            case DELAYED -> Optional.of("The writes waited too long at the node that passed them on. Send them again.");
             case OBSTRUCTED ->
                 Optional.of("The writes waited behind unread replies or other traffic on their connection. Send them"
                         + " again, read the replies, and give live writes a connection of their own.");

@@ -5,10 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 
 /** Parses what this node has encoded itself, for callers that want messages. */
-final class Encodings {
+public final class Encodings {
     private Encodings() {}
 
-    static <T> T parse(Parser<T> parser, ByteString encoded) {
+    public static <T> T parse(Parser<T> parser, ByteString encoded) {
         try {
             return parser.parseFrom(encoded);
         } catch (InvalidProtocolBufferException e) {

@@ -3,11 +3,15 @@ package io.starling.server.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Metadata;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.grpc.stub.MetadataUtils;
+import io.starling.api.WriteHeaders;
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Write;
@@ -124,6 +128,22 @@ class BalancerTest {
             assertThat(lines.lines()).noneMatch(line -> line.contains("applied"));
             assertThat(far.writes).hasValue(1);
         }
+    }
+
+    @Test
+    void aWriteThatAProxyMayHaveRepeatedIsNeverCalledRefused() throws Exception {
+        near.outage = Optional.of("cut off");
+        assertThat(node.post("/v1/write", UPDATE).body()).contains("\"refused\"");
+        assertThat(node.post("/v1/write", UPDATE, "Starling-May-Repeat", "true").body())
+                .contains("\"unknown\"", "\"retryAfterMs\":250", "cut off");
+        var headers = new Metadata();
+        headers.put(WriteHeaders.MAY_REPEAT, "true");
+        var call = StarlingGrpc.newBlockingV2Stub(node.grpc())
+                .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .write();
+        call.write(
+                WriteRequest.newBuilder().addWrites(Write.getDefaultInstance()).build());
+        assertThat(call.read().getOutcomesList()).containsExactly(Outcome.UNKNOWN);
     }
 
     @Test

@@ -166,6 +166,41 @@ class HttpWatchTest {
     }
 
     @Test
+    void progressNeverOvertakesALargeResultOrLandsInsideIt() throws Exception {
+        open(",\"moves\":true");
+        send(
+                reset(IntStream.range(0, 700)
+                        .mapToObj(i -> member(i, "car-" + i, 0))
+                        .toArray(Member[]::new)),
+                false);
+        reader.news();
+        var sending = new FutureTask<>(() -> {
+            for (int step = 1; step <= 300; step++) {
+                send(Change.newBuilder().addMoved(member(0, "", step)), false);
+                for (long end = System.nanoTime() + 1_000_000; System.nanoTime() < end; ) {
+                    gateway.frame(WatchFrame.newBuilder()
+                            .setProgress(Progress.newBuilder().setSnapshot(snapshot))
+                            .build()
+                            .toByteString());
+                }
+            }
+            return null;
+        });
+        new Thread(sending).start();
+        for (long told = 1; told < 301; ) {
+            String line = reader.line();
+            long at = Long.parseLong(line.split("(snapshot|progress)\":|,\"stale", 3)[1]);
+            if (line.startsWith("{\"progress")) {
+                assertThat(at).isEqualTo(told);
+            } else {
+                assertThat(line).doesNotContain("progress").endsWith("}]}");
+                told = at;
+            }
+        }
+        sending.get();
+    }
+
+    @Test
     void aSlowReaderGetsTheNewestStateAndHoldsUpNobody() throws Exception {
         open(",\"moves\":true");
         send(

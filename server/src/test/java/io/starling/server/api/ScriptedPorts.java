@@ -21,6 +21,7 @@ import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.model.WriteFields;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -68,6 +69,18 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
+        Optional<String> refusal =
+                outage.or(() -> arrival.kind() == Arrival.Kind.DELAYED ? arrival.refusal() : Optional.empty());
+        if (refusal.isPresent()) {
+            reply.accept(WriteReply.newBuilder()
+                    .addAllOutcomes(Collections.nCopies(request.count(), Outcome.REFUSED))
+                    .addAllSnapshots(Collections.nCopies(request.count(), 0L))
+                    .setRetryAfterMs(250)
+                    .setReason(refusal.get())
+                    .build()
+                    .toByteString());
+            return;
+        }
         var applied = WriteReply.newBuilder().setNumber(request.number());
         var write = new WriteFields();
         request.forEach((index, bytes, from, to) -> applied.addOutcomes(Outcome.APPLIED)

@@ -1,7 +1,6 @@
 package io.starling.server.api.exchange;
 
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -15,9 +14,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.intake.Connection;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The answer to one request. It has a length when it goes out in one piece, and is chunked otherwise. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the exchange.
@@ -27,7 +28,7 @@ public final class Response {
 
     private static final int MOST_UNSENT_BYTES = 2 * LineOutput.PIECE_BYTES;
 
-    private final Channel channel;
+    private final Connection channel;
     private final Budget.Account memory;
     private final Runnable onRoom;
     private final HttpRequest request;
@@ -36,6 +37,7 @@ public final class Response {
     private volatile boolean keepAlive;
     private volatile boolean started;
     private volatile boolean ended;
+    private final AtomicInteger postedWrites = new AtomicInteger();
     private boolean awaitsContinue;
     private long withheldBytes;
     private long unsentBytes;
@@ -48,7 +50,7 @@ public final class Response {
      * @param onRoom runs when there is room again after {@link #hasRoom} has said no
      * @param sent runs once the last byte has left
      */
-    Response(Channel channel, HttpRequest request, Budget.Account memory, Runnable onRoom, Runnable sent) {
+    Response(Connection channel, HttpRequest request, Budget.Account memory, Runnable onRoom, Runnable sent) {
         this.memory = memory;
         this.onRoom = onRoom;
         this.channel = channel;
@@ -81,7 +83,8 @@ public final class Response {
     void inviteBody() {
         if (awaitsContinue) {
             awaitsContinue = false;
-            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            inOrder(() -> channel.writeAndFlush(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE)));
         }
     }
 
@@ -128,8 +131,8 @@ public final class Response {
             sendHead(chunked);
         }
         onQueued(piece.length);
-        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)))
-                .addListener(unused -> onLeft(piece.length));
+        inOrder(() -> channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)))
+                .addListener(unused -> onLeft(piece.length)));
     }
 
     /** Sends the last piece without waiting. The connection's next request waits for it instead. */
@@ -140,9 +143,9 @@ public final class Response {
             sendHead(true);
         }
         onQueued(piece.length);
-        channel.writeAndFlush(new DefaultLastHttpContent(
+        inOrder(() -> channel.writeAndFlush(new DefaultLastHttpContent(
                         isBodiless() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(piece)))
-                .addListener(unused -> sent.run());
+                .addListener(unused -> sent.run()));
     }
 
     /** Until the kernel takes them, the bytes lie outside the heap. */
@@ -189,6 +192,19 @@ public final class Response {
         // A client that was not invited may or may not send its body, so what comes next cannot be told apart.
         keepAlive = keepAlive && delimited && !awaitsContinue;
         headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
-        channel.write(head);
+        inOrder(() -> channel.write(head));
+    }
+
+    /** Netty queues a write from another thread and makes one from the loop at once, which would overtake it. */
+    private void inOrder(Runnable write) {
+        if (channel.eventLoop().inEventLoop() && postedWrites.get() == 0) {
+            write.run();
+            return;
+        }
+        postedWrites.incrementAndGet();
+        channel.post(() -> {
+            write.run();
+            postedWrites.decrementAndGet();
+        });
     }
 }

@@ -120,7 +120,8 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
         HttpUtil.setTransferEncodingChunked(head, true);
         connection.writeAndFlush(head);
         var headers = new Metadata();
-        for (var key : List.of(GrpcService.AUTHORIZATION, WriteHeaders.LIVE, WriteHeaders.PATIENCE_MS)) {
+        for (var key : List.of(
+                GrpcService.AUTHORIZATION, WriteHeaders.LIVE, WriteHeaders.PATIENCE_MS, WriteHeaders.MAY_REPEAT)) {
             request.headers().getAll(key.name()).forEach(value -> headers.put(key, value));
         }
         context.run(() -> listener = method.getServerCallHandler().startCall(this, headers));

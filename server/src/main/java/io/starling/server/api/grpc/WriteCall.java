@@ -1,6 +1,7 @@
 package io.starling.server.api.grpc;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -13,6 +14,7 @@ import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.io.InputStream;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A stream of writes. */
 final class WriteCall extends RepliedCall<Writes> {
@@ -40,11 +43,13 @@ final class WriteCall extends RepliedCall<Writes> {
     private final WritePort writes;
     private final Set<Role> roles;
     private final Writer writer;
+    private final boolean mayRepeat;
 
     WriteCall(Start start, WritePort writes, Set<Role> roles) {
         super(start, MOST_UNANSWERED);
         this.writes = writes;
         this.roles = roles;
+        mayRepeat = Repeats.arePossible(start.headers().get(WriteHeaders.MAY_REPEAT));
         writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
     }
 
@@ -85,7 +90,8 @@ final class WriteCall extends RepliedCall<Writes> {
         if (!roles.contains(Role.ADMIN) && (request.mentions(Write.Op.RESTORE) || request.mentions(Write.Op.FORGET))) {
             fail(Status.PERMISSION_DENIED, "RESTORE and FORGET: " + Authority.denial(roles, Role.ADMIN));
         } else {
-            writes.write(request, arrival(), expectReply(request.count() + REQUEST_WEIGHT));
+            Consumer<ByteString> reply = expectReply(request.count() + REQUEST_WEIGHT);
+            writes.write(request, arrival(), mayRepeat ? sure -> reply.accept(Repeats.withoutRefusals(sure)) : reply);
         }
     }
 

@@ -4,12 +4,15 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.WritePort;
+import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
@@ -18,6 +21,7 @@ import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
 import io.starling.server.api.json.Line;
@@ -176,7 +180,12 @@ final class WriteBody implements Body {
         unanswered.add(batch);
         unansweredLines += batch.lines.size();
         withinBudget = exchange.memory.add((long) LINE_BYTES * batch.lines.size());
-        writes.write(request.build(), oldest, reply -> exchange.run(() -> answered(batch, reply)));
+        boolean mayRepeat = Repeats.arePossible(exchange.request.headers().get(WriteHeaders.MAY_REPEAT.name()));
+        writes.write(Writes.of(request.build()), oldest, encoded -> {
+            WriteReply reply =
+                    Encodings.parse(WriteReply.parser(), mayRepeat ? Repeats.withoutRefusals(encoded) : encoded);
+            exchange.run(() -> answered(batch, reply));
+        });
         request.clear();
     }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads GeoJSON into the union of its polygons. Members may come in any order, and foreign ones are skipped. */
 final class GeoJsonReader {
@@ -19,6 +20,9 @@ final class GeoJsonReader {
     /** One misplaced brace puts these inside the area, where skipping them would widen the result. */
     private static final Set<String> OF_THE_QUERY =
             Set.of("filter", "exclude", "aheadSeconds", "sampleOneIn", "moves", "changes");
+
+    /** Repairing a polygon can leave these beside it. They hold no area. */
+    private static final Set<String> WITHOUT_AREA = Set.of("Point", "MultiPoint", "LineString", "MultiLineString");
 
     private record Position(double lon, double lat) {}
 
@@ -33,7 +37,7 @@ final class GeoJsonReader {
 
     static Area read(JsonInput in) throws IOException {
         GeoJsonReader reader = new GeoJsonReader(in);
-        reader.new GeoObject().read();
+        reader.new GeoObject().readArea();
         return reader.area.build();
     }
 
@@ -42,17 +46,38 @@ final class GeoJsonReader {
         private String type = "";
         private Object coordinates = List.of();
 
-        void read() throws IOException {
+        /** The type of a line or point in it that has no polygon beside it. */
+        private @Nullable String stray;
+
+        void readArea() throws IOException {
+            read();
+            if (stray != null) {
+                throw notAnArea(stray);
+            }
+        }
+
+        private BadInput notAnArea(String found) {
+            return in.bad((found.equals(type) ? "has" : "holds no polygon, only") + " the type " + BadInput.quote(found)
+                    + ", but an area is a Polygon, a MultiPolygon, or a Feature or collection of them");
+        }
+
+        private void read() throws IOException {
+            int polygonsBefore = area.getPolygonsCount();
             int seen = in.object(MEMBERS, this::member, this::foreignMember);
             in.require(MEMBERS, seen, MEMBERS.bit("type"));
+            if (WITHOUT_AREA.contains(type) && (seen & ~MEMBERS.setOf("type", "coordinates")) == 0) {
+                stray = type;
+                return;
+            }
+            if (area.getPolygonsCount() > polygonsBefore) {
+                stray = null;
+            }
             String content = switch (type) {
                 case "Polygon", "MultiPolygon" -> "coordinates";
                 case "Feature" -> "geometry";
                 case "FeatureCollection" -> "features";
                 case "GeometryCollection" -> "geometries";
-                default ->
-                    throw in.bad("has the type " + BadInput.quote(type)
-                            + ", but an area is a Polygon, a MultiPolygon, or a Feature or collection of them");
+                default -> throw notAnArea(type);
             };
             in.require(MEMBERS, seen, MEMBERS.bit(content));
             int misplaced = seen & ~MEMBERS.setOf("type", content);
@@ -72,13 +97,21 @@ final class GeoJsonReader {
                 case "coordinates" -> coordinates = nested();
                 case "geometry" -> {
                     if (in.token() != JsonToken.VALUE_NULL) {
-                        new GeoObject().read();
+                        new GeoObject().readArea();
+                    }
+                }
+                case "geometries" -> {
+                    in.startArray();
+                    while (in.nextElement()) {
+                        GeoObject part = new GeoObject();
+                        part.read();
+                        stray = stray == null ? part.stray : stray;
                     }
                 }
                 default -> {
                     in.startArray();
                     while (in.nextElement()) {
-                        new GeoObject().read();
+                        new GeoObject().readArea();
                     }
                 }
             }

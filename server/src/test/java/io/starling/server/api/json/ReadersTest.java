@@ -104,11 +104,25 @@ class ReadersTest {
                 "{'crs':{'type':'name'},'features':[{'geometry':" + POLYGON
                         + ",'type':'Feature'}],'type':'FeatureCollection'}",
                 "{'type':'GeometryCollection','geometries':[" + POLYGON + "]}",
+                "{'geometries':[{'coordinates':[[1,1],[2,2]],'type':'LineString'}," + POLYGON
+                        + ",{'type':'GeometryCollection','geometries':[{'type':'Point','coordinates':[1,1]}]}],"
+                        + "'type':'GeometryCollection'}",
                 "{'type':'FeatureCollection','features':[{'type':'Feature','geometry':null},{'type':'Feature','geometry':"
                         + POLYGON + "},{'type':'Feature','geometry':{'type':'Polygon','coordinates':[]}}]}"
             })
     void geoJsonIsTakenAsToolsWriteIt(String geoJson) {
         assertThat(within(geoJson)).isEqualTo(within(POLYGON));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type':'GeometryCollection','geometries':[{'type':'Point','coordinates':[1,1]}]}",
+                "{'type':'FeatureCollection','features':[{'type':'Feature','geometry':" + POLYGON
+                        + "},{'type':'Feature','geometry':{'type':'Point','coordinates':[1,1]}}]}"
+            })
+    void aPointThatIsNotLeftOverFromAPolygonIsAnError(String geoJson) {
+        assertThatThrownBy(() -> within(geoJson)).hasMessageContainingAll("'Point'", "an area is a Polygon");
     }
 
     @ParameterizedTest

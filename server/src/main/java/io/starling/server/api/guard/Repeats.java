@@ -1,0 +1,44 @@
+package io.starling.server.api.guard;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.Bytes;
+import io.starling.api.Fields;
+import io.starling.api.WriteHeaders;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteReply;
+import io.starling.cluster.port.Encodings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps {@code refused} true behind a proxy that repeats requests. This node knows only of its own attempt, and an
+ * earlier one at another node may have applied.
+ */
+public final class Repeats {
+    private Repeats() {}
+
+    /** Reads the header {@link WriteHeaders#MAY_REPEAT}. Any doubt counts as yes, since that is the safe answer. */
+    public static boolean arePossible(@Nullable String header) {
+        return header != null && !header.equalsIgnoreCase("false");
+    }
+
+    /** The same encoded {@link WriteReply}, with {@code UNKNOWN} for each {@code REFUSED}. */
+    public static ByteString withoutRefusals(ByteString encoded) {
+        Bytes bytes = Bytes.of(encoded);
+        for (Fields field = new Fields(bytes.array(), bytes.from(), bytes.to()); field.next(); ) {
+            if (field.number() == WriteReply.RETRY_AFTER_MS_FIELD_NUMBER) {
+                return rewritten(encoded);
+            }
+        }
+        return encoded;
+    }
+
+    private static ByteString rewritten(ByteString encoded) {
+        WriteReply.Builder reply = Encodings.parse(WriteReply.parser(), encoded).toBuilder();
+        for (int i = 0; i < reply.getOutcomesCount(); i++) {
+            if (reply.getOutcomes(i) == Outcome.REFUSED) {
+                reply.setOutcomes(i, Outcome.UNKNOWN);
+            }
+        }
+        return reply.build().toByteString();
+    }
+}
