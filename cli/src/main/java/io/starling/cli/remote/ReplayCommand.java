@@ -3,6 +3,7 @@ package io.starling.cli.remote;
 import com.google.common.primitives.Doubles;
 import io.starling.cli.trace.CsvOptions;
 import io.starling.cli.trace.Player;
+import io.starling.cli.trace.Schedule;
 import io.starling.cli.trace.Step;
 import io.starling.cli.trace.Traces;
 import io.starling.model.BadInput;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +35,10 @@ public final class ReplayCommand implements Callable<Integer> {
     @Option(names = "--speed", paramLabel = "X", description = "Play X times as fast; max does not wait at all.")
     String speed = "1";
 
+    @Option(names = "--max-gap", paramLabel = "SECONDS", description = "Shorten longer gaps in the trace to this.")
+    @Nullable
+    Double maxGapSeconds;
+
     @Option(names = "--dry-run", description = "Print the operations as JSON Lines instead. This needs no cluster.")
     boolean dryRun;
 
@@ -48,7 +54,11 @@ public final class ReplayCommand implements Callable<Integer> {
         if (factor == null || !(factor > 0)) {
             throw BadInput.of("--speed takes a number above 0, or max, not %s", BadInput.quote(speed));
         }
+        if (maxGapSeconds != null && !(maxGapSeconds >= 0)) {
+            throw BadInput.of("--max-gap takes seconds from 0, not %s", maxGapSeconds);
+        }
         List<Step> steps = Traces.read(file, csv, skipBadLines, System.err::println);
+        var schedule = new Schedule(steps, factor, maxGapSeconds);
         if (dryRun) {
             try (var json = Output.json()) {
                 for (Step step : steps) {
@@ -58,7 +68,7 @@ public final class ReplayCommand implements Callable<Integer> {
             return 0;
         }
         try (var client = server.connect(factor <= 1)) {
-            System.out.println(new Player(client, factor, Output.progress()).play(steps));
+            System.out.println(new Player(client, schedule, Output.progress()).play());
         }
         return 0;
     }

@@ -16,7 +16,7 @@ public final class CsvOptions {
             names = "--column",
             paramLabel = "WHAT=NAME",
             description =
-                    "The column for id, time, date, lat, lon, speed (m/s), heading or tags, as in --column id=Plate.")
+                    "The column for id, time, date, lat, lon, ns, ew, speed, heading or tags, as in --column id=Plate.")
     Map<Column, String> columns = new EnumMap<>(Column.class);
 
     @Option(
@@ -39,6 +39,13 @@ public final class CsvOptions {
     @Option(names = "--zone", paramLabel = "ZONE", description = "For times without an offset. Default: UTC.")
     @Nullable
     ZoneId zone;
+
+    @Option(
+            names = "--speed-unit",
+            paramLabel = "mps|kmh|mph|knots",
+            description = "Of the speed column. Default: what its name says, or mps. Traccar and ships give knots.")
+    @Nullable
+    SpeedUnit speedUnit;
 
     @Option(names = "--encoding", paramLabel = "NAME", description = "Without a byte order mark. Default: UTF-8.")
     Charset encoding = StandardCharsets.UTF_8;

@@ -1,12 +1,12 @@
 package io.starling.cli.trace;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import io.starling.api.v1.Tags;
 import io.starling.model.BadInput;
 import io.starling.model.WriteRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,11 +29,14 @@ final class CsvTrace {
     private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d++([.,]\\d*+)?|[.,]\\d++)([eE][-+]?\\d++)?");
 
     private static final Set<String> NO_VALUE = Set.of("", "na", "n/a", "#n/a", "nan", "null", "none", "-", "\\n");
-    private static final Pattern OUTER_SPACE = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
 
-    private static final Splitter TAG_LIST =
-            Splitter.on(CharMatcher.anyOf(",;|")).trimResults().omitEmptyStrings();
+    /** Fixed-width exports pad with NUL. */
+    private static final Pattern OUTER_SPACE = Pattern.compile("^\\h++|(?<![\\h\\x00])[\\h\\x00]++$");
 
+    /** What a ship's transponder sends for a heading that it does not know. */
+    private static final double UNKNOWN_HEADING = 511;
+
+    private final long latestMillis = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
     private final Map<String, Tags> tagsByCell = new HashMap<>();
     private final CsvOptions options;
     private final BadLines badLines;
@@ -50,17 +53,18 @@ final class CsvTrace {
         var times = new Times(options);
         eachRow(file, header, (row, line) -> times.survey(time(header, row), line));
         times.conclude();
+        SpeedUnit unit = header.speedUnit(options);
 
         List<Step.Fix> fixes = new ArrayList<>();
         Map<String, String> ids = new HashMap<>();
         eachRow(file, header, (row, line) -> {
             try {
-                fixes.add(fix(header, row, line, times, ids));
+                fixes.add(fix(header, row, line, times, unit, ids));
             } catch (BadInput bad) {
                 badLines.found(line, bad);
             }
         });
-        notes.accept("Read " + fixes.size() + " fixes of " + ids.size() + " objects, with " + header.describe());
+        notes.accept("Read " + fixes.size() + " fixes of " + ids.size() + " objects, with " + header.describe(unit));
         return inOrder(fixes);
     }
 
@@ -85,7 +89,7 @@ final class CsvTrace {
                 && !cell(header, row, Column.LAT).equals(header.names().get(header.place(Column.LAT)));
     }
 
-    private Step.Fix fix(Header header, CSVRecord row, long line, Times times, Map<String, String> ids) {
+    private Step.Fix fix(Header header, CSVRecord row, long line, Times times, SpeedUnit unit, Map<String, String> ids) {
         int width = header.names().size();
         if (!row.stream().skip(width).allMatch(String::isBlank)) {
             throw BadInput.of(
@@ -94,16 +98,23 @@ final class CsvTrace {
         }
         String id = text(header, row, Column.ID);
         long millis = times.millis(time(header, row));
+        if (millis > latestMillis) {
+            throw BadInput.of(
+                    "the time %s is in the future, and as a sequence number would block the later fixes of %s",
+                    BadInput.quote(time(header, row)), BadInput.quote(id));
+        }
+        refuseUnnamedHemispheres(header, row);
+        double heading = number(header, row, Column.HEADING);
         var fix = new Step.Fix(
                 millis,
                 line,
                 ids.getOrDefault(id, id),
                 options.epoch,
                 millis,
-                number(header, row, Column.LON),
-                number(header, row, Column.LAT),
-                number(header, row, Column.SPEED),
-                number(header, row, Column.HEADING),
+                coordinate(header, row, Column.LON, Column.EW, "east", "west"),
+                coordinate(header, row, Column.LAT, Column.NS, "north", "south"),
+                unit.toMetersPerSecond(number(header, row, Column.SPEED)),
+                heading == UNKNOWN_HEADING ? Double.NaN : heading,
                 options.ttlSeconds,
                 header.place(Column.TAGS) < 0
                         ? null
@@ -124,7 +135,68 @@ final class CsvTrace {
     }
 
     private static Tags tags(String cell) {
-        return Tags.newBuilder().addAllValues(TAG_LIST.split(cell)).build();
+        return isNoValue(cell) ? Tags.getDefaultInstance() : TagCells.read(cell);
+    }
+
+    static boolean isNoValue(String text) {
+        return NO_VALUE.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    /** A latitude or longitude, with the sign that its hemisphere's column gives it. */
+    private static double coordinate(
+            Header header, CSVRecord row, Column column, Column hemisphere, String positive, String negative) {
+        double degrees = number(header, row, column);
+        if (header.place(hemisphere) < 0) {
+            return degrees;
+        }
+        String side = cell(header, row, hemisphere);
+        if (abbreviates(side, negative)) {
+            return -Math.abs(degrees);
+        }
+        if (abbreviates(side, positive) && degrees >= 0) {
+            return degrees;
+        }
+        throw BadInput.of(
+                "%s is %s beside the %s %s. Write %s or %s, or leave the column out with --column %s=",
+                BadInput.quote(header.names().get(header.place(hemisphere))),
+                BadInput.quote(side),
+                column.word(),
+                degrees,
+                positive,
+                negative,
+                hemisphere.word());
+    }
+
+    /** Whatever their names, columns with N or S and with E or W must not pass for notes. */
+    private void refuseUnnamedHemispheres(Header header, CSVRecord row) {
+        if (options.columns.containsKey(Column.NS) || options.columns.containsKey(Column.EW)) {
+            return;
+        }
+        int northSouth = placeOfEither(header, row, Column.NS, "north", "south");
+        int eastWest = placeOfEither(header, row, Column.EW, "east", "west");
+        if (northSouth >= 0 && eastWest >= 0 && (header.ignores(northSouth) || header.ignores(eastWest))) {
+            throw BadInput.of(
+                    "%s and %s look like hemispheres. Say so with --column ns=NAME --column ew=NAME, or leave them out"
+                            + " with --column ns= --column ew=",
+                    BadInput.quote(header.names().get(northSouth)),
+                    BadInput.quote(header.names().get(eastWest)));
+        }
+    }
+
+    private static int placeOfEither(Header header, CSVRecord row, Column hemisphere, String one, String other) {
+        if (header.place(hemisphere) >= 0) {
+            return header.place(hemisphere);
+        }
+        for (int place = 0; place < Math.min(row.size(), header.names().size()); place++) {
+            if ((abbreviates(row.get(place), one) || abbreviates(row.get(place), other)) && header.ignores(place)) {
+                return place;
+            }
+        }
+        return -1;
+    }
+
+    private static boolean abbreviates(String text, String word) {
+        return text.equalsIgnoreCase(word) || (text.length() == 1 && word.regionMatches(true, 0, text, 0, 1));
     }
 
     private static List<Step> inOrder(List<Step.Fix> fixes) {
@@ -153,7 +225,7 @@ final class CsvTrace {
         if (NUMBER.matcher(plain).matches()) {
             return Double.parseDouble(plain.replace(',', '.'));
         }
-        if (!column.needed && NO_VALUE.contains(text.toLowerCase(Locale.ROOT))) {
+        if (!column.needed && isNoValue(text)) {
             return Double.NaN;
         }
         throw BadInput.of(

@@ -76,9 +76,22 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
         return places.containsKey(column) ? places.get(column).get(0) : -1;
     }
 
-    String describe() {
+    /** Whether the column at this place has no meaning. */
+    boolean ignores(int place) {
+        return places.values().stream().noneMatch(found -> found.contains(place));
+    }
+
+    SpeedUnit speedUnit(CsvOptions options) {
+        if (options.speedUnit != null) {
+            return options.speedUnit;
+        }
+        int place = place(Column.SPEED);
+        return SpeedUnit.namedBy(place < 0 ? "" : names.get(place)).orElse(SpeedUnit.MPS);
+    }
+
+    String describe(SpeedUnit unit) {
         return places.keySet().stream()
-                .map(column -> column.word() + "=" + BadInput.quote(names.get(place(column))))
+                .map(column -> column.word() + "=" + BadInput.quote(names.get(place(column))) + (column == Column.SPEED ? " in " + unit.symbol : ""))
                 .collect(Collectors.joining(", "));
     }
 
@@ -96,6 +109,14 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
             if (!found.isEmpty()) {
                 places.put(column, found);
             }
+        }
+        if (!places.containsKey(Column.SPEED) && !options.columns.containsKey(Column.SPEED)) {
+            IntStream.range(0, names.size())
+                    .filter(at -> plain.get(at).matches("(speed|sog).*")
+                            && !plain.get(at).contains("limit")
+                            && SpeedUnit.namedBy(plain.get(at)).isPresent())
+                    .findFirst()
+                    .ifPresent(at -> places.put(Column.SPEED, List.of(at)));
         }
         if (places.containsKey(Column.DATE)
                 && !places.containsKey(Column.TIME)

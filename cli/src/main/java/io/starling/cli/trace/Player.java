@@ -27,7 +27,7 @@ public final class Player {
     private record Watched(StandingQuery query, boolean moves) {}
 
     private final StarlingClient client;
-    private final double speed;
+    private final Schedule schedule;
     private final Consumer<String> progress;
     private final Tally tally;
     private final Map<String, Watched> watched = new HashMap<>();
@@ -36,21 +36,22 @@ public final class Player {
     private final long[] dueLines = new long[BATCH_WRITES];
     private final long startNanos = System.nanoTime();
 
-    public Player(StarlingClient client, double speed, Consumer<String> progress) {
+    public Player(StarlingClient client, Schedule schedule, Consumer<String> progress) {
         this.client = client;
-        this.speed = speed;
+        this.schedule = schedule;
         this.progress = progress;
         this.tally = new Tally(client);
     }
 
     /** Returns what came of it, in words. */
-    public String play(List<Step> steps) throws InterruptedException {
+    public String play() throws InterruptedException {
+        List<Step> steps = schedule.steps();
         for (int played = 0; played < steps.size(); played++) {
             Step step = steps.get(played);
-            while (due.size() == BATCH_WRITES || waitMs(step) > 0) {
+            while (due.size() == BATCH_WRITES || waitMs(played) > 0) {
                 sendDue();
                 report(played, steps);
-                Thread.sleep(Math.max(0, Math.min(waitMs(step), LONGEST_SLEEP_MS)));
+                Thread.sleep(Math.max(0, Math.min(waitMs(played), LONGEST_SLEEP_MS)));
             }
             Line operation = step.operation();
             if (operation instanceof Line.Writing writing) {
@@ -89,7 +90,7 @@ public final class Player {
     }
 
     private void report(int played, List<Step> steps) {
-        Duration left = Duration.ofMillis(waitMs(steps.get(steps.size() - 1)));
+        Duration left = Duration.ofMillis(waitMs(steps.size() - 1));
         String toGo = left.toSeconds() <= 0
                 ? ""
                 : String.format(
@@ -101,8 +102,8 @@ public final class Player {
         progress.accept("Played " + played + " of " + steps.size() + " operations" + toGo);
     }
 
-    private long waitMs(Step step) {
-        return (long) Math.ceil(step.atMs() / speed - elapsedMs());
+    private long waitMs(int step) {
+        return (long) Math.ceil(schedule.dueMs(step) - elapsedMs());
     }
 
     private double elapsedMs() {

@@ -92,6 +92,77 @@ class TracesTest {
         assertThat(timeOf(time)).isEqualTo("2024-03-21T16:00:05Z");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "free;in service",
+                "free;in service\0",
+                "{free,\"in service\"}",
+                "{free,in service,NULL}",
+                "['free', 'in service']",
+                "['free' 'in service']",
+                "[\"free\",\"in service\"]",
+                "('free', 'in service',)",
+                "c(\"free\", \"in service\")",
+                "'free','in service'",
+                "free\nin service"
+            })
+    void readsEachSpellingOfAListOfTags(String cell) throws IOException {
+        assertThat(tagsOf(cell)).containsExactly("free", "in service");
+    }
+
+    @Test
+    void tellsEmptyListsAndQuotedSignsFromWhatIsNoList() throws IOException {
+        for (String empty : List.of("[]", "{}", "set()", "NULL", "nan")) {
+            assertThat(tagsOf(empty)).as(empty).isEmpty();
+        }
+        assertThat(tagsOf("[\"a,b\", 'it\\'s', \"type:van\"]")).containsExactly("a,b", "it's", "type:van");
+        for (String bad : List.of("{\"free\": true}", "['free', 'van'", "[['a']]", "[\"caf\\u00e9\"]")) {
+            assertThatThrownBy(() -> tagsOf(bad)).as(bad).hasMessageContainingAll("Line 2", "are no list");
+        }
+    }
+
+    @Test
+    void takesSignsFromColumnsOfHemispheres() throws IOException {
+        String row = "a,1711036805,34.6,S,58.4,w\n";
+        assertThat(dryRun("id,time,lat,N/S,lon,E/W\n" + row, StandardCharsets.UTF_8))
+                .contains("\"lon\":-58.4,\"lat\":-34.6");
+        assertThatThrownBy(() -> read("id,time,lat,N/S,lon,E/W\na,1711036805,-34.6,N,58.4,W", false))
+                .hasMessageContainingAll("Line 2", "'N/S' is 'N' beside the lat -34.6");
+
+        String unnamed = "id,time,lat,h1,lon,h2\n" + row;
+        assertThatThrownBy(() -> read(unnamed, false)).hasMessageContainingAll("'h1' and 'h2'", "--column ns=");
+        options.columns.put(Column.NS, "h1");
+        options.columns.put(Column.EW, "h2");
+        assertThat(dryRun(unnamed, StandardCharsets.UTF_8)).contains("\"lon\":-58.4,\"lat\":-34.6");
+    }
+
+    @Test
+    void convertsSpeedsAndKnowsWhatShipsSendForUnknown() throws IOException {
+        String ships = "MMSI,BaseDateTime,LAT,LON,SOG,Heading\n1,1711036805,1,2,18,511\n2,1711036805,1,2,102.3,90\n";
+        assertThat(dryRun(ships, StandardCharsets.UTF_8).lines())
+                .satisfiesExactly(
+                        first -> assertThat(first).endsWith("\"speed\":9.26}"),
+                        second -> assertThat(second).endsWith("\"lat\":1,\"heading\":90}"));
+        assertThat(dryRun("id,time,lat,lon,Speed (km/h)\na,1711036805,1,2,36", StandardCharsets.UTF_8))
+                .contains("\"speed\":10}");
+        options.speedUnit = SpeedUnit.MPH;
+        assertThat(dryRun("id,time,lat,lon,speed\na,1711036805,1,2,100", StandardCharsets.UTF_8))
+                .contains("\"speed\":44.704}");
+    }
+
+    @Test
+    void doesNotWaitYearsForAStrayRow() throws IOException {
+        List<Step> steps =
+                read(HEADER + "a,2024-03-21 16:00,1,2\nb,2007-01-01 00:00,1,2\na,2024-03-21 16:01,1,2\n", false);
+
+        assertThatThrownBy(() -> new Schedule(steps, 100, null))
+                .hasMessageContainingAll("6,289.7 days between line 3 and line 2", "--max-gap");
+        assertThat(new Schedule(steps, 2, 100.0).dueMs(2)).isEqualTo(80_000);
+        assertThat(new Schedule(steps, Double.POSITIVE_INFINITY, null).dueMs(2)).isZero();
+        assertThatThrownBy(() -> timeOf("2099-01-01 00:00")).hasMessageContainingAll("Line 2", "in the future");
+    }
+
     @Test
     void takesTheUsersWordWhereTheFileIsAmbiguous() throws IOException {
         options.dateOrder = Times.Order.MDY;
@@ -159,6 +230,11 @@ class TracesTest {
         assertThatThrownBy(() -> read(trace, false)).hasMessageStartingWith("Line 4: at must give");
         assertThat(read(trace, true)).extracting(Step::line).containsExactly(3L, 5L, 1L);
         assertThat(notes).singleElement().asString().startsWith("Skipped line 4");
+    }
+
+    private List<String> tagsOf(String cell) throws IOException {
+        String csv = "id,time,lat,lon,tags\na,1711036805,1,2,\"" + cell.replace("\"", "\"\"") + "\"";
+        return ((Step.Fix) read(csv, false).get(0)).tags().getValuesList();
     }
 
     private String timeOf(String time) throws IOException {
