@@ -28,10 +28,10 @@ post query <<JSON
 {"nearest":{"lon":2.35,"lat":48.85,"k":2,"maxMeters":5000},"filter":{"all":["free"]}}
 JSON
 
-# Two rides want the same car. One line says "applied" and the other "conflict".
+# Two rides want the same car. One line says "applied" and the other "conflict". A second mark names the winner.
 write <<JSON
-{"op":"mark","id":"curl-1","add":["claimed"],"if":{"all":["free"],"none":["claimed"]},"key":"ride-a-$now"}
-{"op":"mark","id":"curl-1","add":["claimed"],"if":{"all":["free"],"none":["claimed"]},"key":"ride-b-$now"}
+{"op":"mark","id":"curl-1","add":["claimed","ride:a"],"if":{"all":["free"],"none":["claimed"]},"ttlSeconds":30,"key":"ride-a-$now"}
+{"op":"mark","id":"curl-1","add":["claimed","ride:b"],"if":{"all":["free"],"none":["claimed"]},"ttlSeconds":30,"key":"ride-b-$now"}
 JSON
 
 call "$api/objects/curl-1"
@@ -41,6 +41,8 @@ curl --silent --no-buffer --retry 6 --data-binary @- "$api/watch" <<JSON | grep 
 {"op":"watch","query":"rider","nearest":{"lon":2.35,"lat":48.85,"k":2,"maxMeters":5000},"filter":{"none":["claimed"]}}
 JSON
 
+# Renew, then release. Neither can touch the claim of a later ride.
 write <<JSON
-{"op":"mark","id":"curl-1","drop":["claimed"],"key":"done-$now"}
+{"op":"mark","id":"curl-1","add":["claimed","ride:a"],"if":{"all":["ride:a"]},"ttlSeconds":30,"key":"renew-$now"}
+{"op":"mark","id":"curl-1","drop":["claimed","ride:a"],"if":{"all":["ride:a"]},"key":"done-$now"}
 JSON

@@ -1,5 +1,7 @@
 package example;
 
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
@@ -12,6 +14,7 @@ import io.starling.client.StarlingClient;
 import io.starling.client.WatchListener;
 import io.starling.client.WriteResult;
 import io.starling.client.Writes;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -26,6 +29,7 @@ import java.util.stream.IntStream;
 public final class Dispatcher {
     private static final double LON = -73.9855;
     private static final double LAT = 40.7580;
+    private static final Duration LEASE = Duration.ofSeconds(30);
 
     private final StarlingClient starling;
 
@@ -57,13 +61,19 @@ public final class Dispatcher {
     }
 
     private String ride(String rider) throws InterruptedException {
-        String car = claimNearest(rider);
+        // The second mark names this ride, so that its renewal and release cannot touch the claim of a later one.
+        List<String> marks = List.of("claimed", "ride:" + UUID.randomUUID());
+        String car = claimNearest(rider, marks);
         Thread.sleep(200);
-        write(Writes.release(car, "claimed", UUID.randomUUID().toString()));
+        if (!write(Writes.renew(car, marks, UUID.randomUUID().toString(), LEASE))) {
+            return rider + " lost " + car;
+        }
+        Filter.Builder stillOurs = Filter.newBuilder().addAllAll(marks);
+        write(Writes.mark(car, keyed().addAllDrop(marks).setCondition(stillOurs)));
         return rider + " rode in " + car;
     }
 
-    private String claimNearest(String rider) throws InterruptedException {
+    private String claimNearest(String rider, List<String> marks) throws InterruptedException {
         Query nearestFree = Queries.nearest(LON, LAT, 5, 3000)
                 .setFilter(Queries.having("free").addNone("claimed"))
                 .build();
@@ -73,14 +83,18 @@ public final class Dispatcher {
                 QueryResult result = cars.result();
                 for (Member car : result.stale() ? List.<Member>of() : result.members()) {
                     // Other riders see the same car in results just as exact. Only the claim settles who gets it.
-                    String key = UUID.randomUUID().toString();
-                    if (write(Writes.claim(car.getId(), "claimed", Queries.having("free"), key))) {
+                    Mark.Builder claim = keyed().addAllAdd(marks).setCondition(nearestFree.getFilter());
+                    if (write(Writes.mark(car.getId(), claim).toBuilder().setTtlSeconds(LEASE.toSeconds()).build())) {
                         return car.getId();
                     }
                 }
             }
         }
         throw new IllegalStateException("No car for " + rider);
+    }
+
+    private static Mark.Builder keyed() {
+        return Mark.newBuilder().setKey(UUID.randomUUID().toString());
     }
 
     /** Returns false for a claim that lost. The client has already retried whatever was refused or unknown. */

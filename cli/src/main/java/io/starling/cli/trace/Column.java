@@ -13,8 +13,12 @@ enum Column {
     SPEED(false, "speed speedms speedmps"),
     HEADING(false, "heading bearing course headingdeg"),
     TAGS(false, "tags"),
-    NS(false, "ns nors northsouth nsindicator latns latdir latdirection lathem lathemisphere latitudehemisphere latref latituderef"),
-    EW(false, "ew eorw eastwest ewindicator lonew londir londirection lonhem lonhemisphere longitudehemisphere lonref longituderef");
+    NS(
+            false,
+            "ns nors northsouth nsindicator latns latdir latdirection lathem lathemisphere latitudehemisphere latref latituderef"),
+    EW(
+            false,
+            "ew eorw eastwest ewindicator lonew londir londirection lonhem lonhemisphere longitudehemisphere lonref longituderef");
 
     final boolean needed;
 

@@ -89,7 +89,8 @@ final class CsvTrace {
                 && !cell(header, row, Column.LAT).equals(header.names().get(header.place(Column.LAT)));
     }
 
-    private Step.Fix fix(Header header, CSVRecord row, long line, Times times, SpeedUnit unit, Map<String, String> ids) {
+    private Step.Fix fix(
+            Header header, CSVRecord row, long line, Times times, SpeedUnit unit, Map<String, String> ids) {
         int width = header.names().size();
         if (!row.stream().skip(width).allMatch(String::isBlank)) {
             throw BadInput.of(

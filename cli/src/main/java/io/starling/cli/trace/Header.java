@@ -91,7 +91,8 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
 
     String describe(SpeedUnit unit) {
         return places.keySet().stream()
-                .map(column -> column.word() + "=" + BadInput.quote(names.get(place(column))) + (column == Column.SPEED ? " in " + unit.symbol : ""))
+                .map(column -> column.word() + "=" + BadInput.quote(names.get(place(column)))
+                        + (column == Column.SPEED ? " in " + unit.symbol : ""))
                 .collect(Collectors.joining(", "));
     }
 
