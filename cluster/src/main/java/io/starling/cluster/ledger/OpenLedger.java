@@ -134,6 +134,10 @@ final class OpenLedger {
             log.onHead(head);
             cutter.onHead(from, cluster, head.getNumber() > before + 1);
             copies.trim(backlog, mostBacklogBytes);
+        } else if (message.getSteps().getStepsList().contains(head)) {
+            // A cutter that waits for this disk makes no newer step.
+            heardStep = true;
+            cutter.onHead(from, cluster, false);
         }
     }
 

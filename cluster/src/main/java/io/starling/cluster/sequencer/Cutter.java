@@ -173,6 +173,11 @@ final class Cutter {
         if (state.number() - stored > MOST_UNSTORED_STEPS
                 && committedAny
                 && manager.change().isEmpty()) {
+            // A ledger node that returns reports only to a cutter from which it has had the newest step.
+            sendStep();
+            publishedNanos = nowNanos;
+            wantedNanos = null;
+            wakeIn(idleNanos());
             return;
         }
         long snapshot = clock.next(state.snapshot(), nowNanos);
@@ -222,12 +227,16 @@ final class Cutter {
                     CutMessage.newBuilder().setIncarnation(gateway.getPeer().getIncarnation());
             env.send(new Address(node, Address.WRITES), wrap(message.setTurn(turn)));
         }
-        Envelope step = stepsFrom(state.number());
-        state.configuration().keepers().forEach(node -> env.send(new Address(node, Address.LEDGER), step));
+        sendStep();
         writers.onPublished(now);
         manager.onPublished(now - publishedNanos);
         publishedNanos = now;
         committedAny = true;
+    }
+
+    private void sendStep() {
+        Envelope step = stepsFrom(state.number());
+        state.configuration().keepers().forEach(node -> env.send(new Address(node, Address.LEDGER), step));
     }
 
     private Envelope stepsFrom(long first) {
