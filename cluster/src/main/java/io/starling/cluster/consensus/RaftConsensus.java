@@ -4,6 +4,7 @@ import static io.starling.model.Invariant.check;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Claim;
 import io.starling.cluster.wire.ConsensusMessage;
@@ -87,6 +88,11 @@ public final class RaftConsensus implements Consensus {
             warnings.once("This node is the only seed and its folder is empty, so it waits for its cluster to call."
                     + " To make a new cluster instead, start it once with --found.");
         }
+    }
+
+    /** The voters that a sequencer's folder names, if its node has a seat. Changes nothing on the disk. */
+    public static List<String> votersOn(Disk disk) {
+        return Rosters.voterNames(RaftFile.rosterOn(disk));
     }
 
     @Override

@@ -42,10 +42,29 @@ final class RaftFile {
     private long end;
 
     RaftFile(Disk disk) {
+        this(disk, disk.list().contains(NAME) ? disk.open(NAME) : null);
+        if (file != null) {
+            file.truncate(end);
+            file.sync();
+        }
+    }
+
+    private RaftFile(Disk disk, Disk.@Nullable File existing) {
         this.disk = disk;
-        if (disk.list().contains(NAME)) {
-            file = disk.open(NAME);
-            load(file);
+        file = existing;
+        if (existing != null) {
+            load(existing);
+        }
+    }
+
+    /** The newest roster of a node that has a seat, and else an empty one. It only reads. */
+    static Roster rosterOn(Disk disk) {
+        if (!disk.list().contains(NAME)) {
+            return Roster.getDefaultInstance();
+        }
+        try (Disk.File existing = disk.open(NAME)) {
+            var read = new RaftFile(disk, existing);
+            return read.identity.getSeat() == 0 ? Roster.getDefaultInstance() : read.roster;
         }
     }
 
@@ -72,8 +91,6 @@ final class RaftFile {
                 "The sequencer's log is corrupt at byte %d, and no other voter has a copy. %s",
                 end,
                 REMEDY);
-        existing.truncate(end);
-        existing.sync();
     }
 
     /** A power cut can tear only the last record, since each is synced before the next is written. */

@@ -63,7 +63,8 @@ class LongAbsenceTest {
 
     private Outcome write() {
         var request = WriteRequest.newBuilder()
-                .addWrites(Write.newBuilder().setId("car").setSeq(++seq).setLon(13).setLat(52));
+                .addWrites(
+                        Write.newBuilder().setId("car").setSeq(++seq).setLon(13).setLat(52));
         List<Outcome> outcomes = new ArrayList<>();
         gateway.ports().orElseThrow().writes().write(request.build(), reply -> outcomes.add(reply.getOutcomes(0)));
         world.runUntil(() -> !outcomes.isEmpty(), millis(10_000));

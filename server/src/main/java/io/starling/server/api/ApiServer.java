@@ -15,6 +15,7 @@ import io.starling.server.api.intake.Loops;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
@@ -109,6 +110,11 @@ public final class ApiServer implements AutoCloseable {
 
     public InetSocketAddress address() {
         return (InetSocketAddress) server.getListenSockets().get(0);
+    }
+
+    /** The event loops, for the node's watchdog. */
+    public Iterable<? extends Executor> loops() {
+        return loops;
     }
 
     /** Frees the port and hangs up on every caller. Must not be called on an event loop. */

@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 
 /** A node's folder: locked against a second process, marked with its owner, and divided among the actors. */
 public final class DataFolder implements AutoCloseable {
-    private static final int FORMAT = 2;
-    private static final List<String> READABLE_FORMATS = List.of("1", "2");
+    private static final int FORMAT = 3;
+    private static final List<String> READABLE_FORMATS = List.of("1", "2", "3");
     private static final String IDENTITY_FILE = "identity";
     private static final Pattern FORMAT_LINE = Pattern.compile("format=(\\d+)\n");
     private static final Pattern OWNER_LINES = Pattern.compile("cluster=(\\p{Graph}+)\nnode=(\\p{Graph}+)\n");
@@ -28,10 +28,12 @@ public final class DataFolder implements AutoCloseable {
 
     private final Path folder;
     private final FileChannel lock;
+    private final String identity;
 
-    private DataFolder(Path folder, FileChannel lock) {
+    private DataFolder(Path folder, FileChannel lock, String identity) {
         this.folder = folder;
         this.lock = lock;
+        this.identity = identity;
     }
 
     /** Opens the folder, and claims it for this node if it is new. */
@@ -42,19 +44,26 @@ public final class DataFolder implements AutoCloseable {
             awaitLock(lock, folder);
             Path file = folder.resolve(IDENTITY_FILE);
             String identity = "format=" + FORMAT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
-            boolean known = Files.exists(file);
-            if (known) {
+            if (Files.exists(file)) {
                 checkIdentity(folder, cluster, node);
-            }
-            // An earlier release would misread what this one adds to the log.
-            if (!known || !Files.readString(file, ISO_8859_1).equals(identity)) {
+            } else {
                 top.replace(IDENTITY_FILE, identity.getBytes(ISO_8859_1));
             }
-            return new DataFolder(folder, lock);
+            return new DataFolder(folder, lock, identity);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
         }
+    }
+
+    /** Whether an earlier release can still open the folder. No actor may write to it before {@link #adoptFormat}. */
+    public boolean isOfEarlierFormat() throws IOException {
+        return !Files.readString(folder.resolve(IDENTITY_FILE), ISO_8859_1).equals(identity);
+    }
+
+    /** Closes the folder to earlier releases, which would misread what this one adds. */
+    public void adoptFormat() {
+        new FileDisk(folder).replace(IDENTITY_FILE, identity.getBytes(ISO_8859_1));
     }
 
     public Disk diskOf(String actor) {

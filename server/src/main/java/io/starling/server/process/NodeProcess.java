@@ -1,5 +1,6 @@
 package io.starling.server.process;
 
+import io.starling.cluster.consensus.RaftConsensus;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
@@ -11,6 +12,7 @@ import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.Security;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -48,9 +50,14 @@ public final class NodeProcess {
         platform = new ThreadPlatform(transport, config.cores(), folder::diskOf, metersOf, NodeProcess::halt);
         // The port comes first, so that a second process with a running node's name fails before it says anything.
         platform.listen(config.listeners().nodes());
+        if (folder.isOfEarlierFormat()) {
+            List<String> voters = RaftConsensus.votersOn(folder.diskOf("sequencer"));
+            new UpgradeGate(settings.name(), settings.seeds(), voters, transport.versions()).await();
+            folder.adoptFormat();
+        }
         node = Node.start(settings, platform);
         if (publicPorts.isPresent()) {
-            publicPorts.get().listen(node.ports());
+            publicPorts.get().listen(node.ports(), platform.watchdog());
         }
         LOG.info(
                 "Node {} of the cluster '{}' started {} TLS, with {} region hosts and the seeds {}. {}",

@@ -9,6 +9,7 @@ import io.starling.server.metrics.MetricsPort;
 import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
+import io.starling.server.runtime.Watchdog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -41,11 +42,12 @@ final class PublicPorts {
         return metrics.metersOf(actor);
     }
 
-    void listen(Optional<Ports> ports) throws IOException {
+    void listen(Optional<Ports> ports, Watchdog watchdog) throws IOException {
         if (ports.isPresent()) {
             InetSocketAddress address = listeners.api().orElseThrow();
             try {
                 api = ApiServer.start(ports.get(), address, access, tls, apiThreads, metrics::text);
+                api.loops().forEach(watchdog::watchLoop);
             } catch (IOException e) {
                 throw Sockets.cannotListen(address, e);
             }

@@ -1,6 +1,5 @@
 package io.starling.server.runtime;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
@@ -18,8 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleConsumer;
@@ -31,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** One actor's place on its loop. Every call into the actor passes through here, so that no failure goes unseen. */
 @SuppressWarnings("FutureReturnValueIgnored") // Their tasks report their own failures.
 final class ActorEnv implements Env {
-    private static final long LANE_IDLE_SECONDS = 30;
     private static final long GAUGE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ThreadPlatform platform;
@@ -219,17 +215,10 @@ final class ActorEnv implements Env {
         return NoteFiles.ofUser();
     }
 
-    /** The lane has a thread only while it has had work lately. Its queue is bounded by the actor, which awaits its jobs. */
     @Override
     public Lane newLane(String laneName) {
-        var thread = new ThreadPoolExecutor(
-                1,
-                1,
-                LANE_IDLE_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory(laneName, true));
-        thread.allowCoreThreadTimeOut(true);
+        var thread = new ThreadLane(laneName);
+        platform.watchdog().watchLane(thread::worker);
         return (job, then) -> thread.execute(() -> guard(() -> {
             job.run();
             execute(then);

@@ -1,5 +1,6 @@
 package io.starling.server.runtime;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
@@ -12,6 +13,8 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -30,6 +33,9 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     private final ProcessUsage process = new ProcessUsage();
     private final Map<String, ActorLoop> loops = new ConcurrentHashMap<>();
     private final Map<Integer, ActorEnv> actors = new ConcurrentHashMap<>();
+    private final Watchdog watchdog = new Watchdog(this::fail);
+    private final ScheduledExecutorService watchdogThread =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("watchdog", true));
     private volatile boolean stopped;
 
     /** The two functions and {@code onFailure} are given the actor's name. After a failure no actor runs again. */
@@ -44,6 +50,13 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
         this.diskOf = diskOf;
         this.metersOf = metersOf;
         this.onFailure = onFailure;
+        long periodMillis = Watchdog.PERIOD.toMillis();
+        watchdogThread.scheduleWithFixedDelay(watchdog::look, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Reports a stuck thread as a failure. It watches the actors, and may be given the process's other loops. */
+    public Watchdog watchdog() {
+        return watchdog;
     }
 
     /** Lets other nodes reach the actors. */
@@ -83,6 +96,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Override
     public void close() {
         stopped = true;
+        watchdogThread.shutdown();
         // The listener goes first, since it hands connections to the other loops.
         loopOf(Address.AGENT).shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         loops.values().forEach(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
@@ -90,7 +104,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     }
 
     private ActorLoop loopOf(int slot) {
-        return loops.computeIfAbsent(Slots.thread(slot, cores), ActorLoop::new);
+        return loops.computeIfAbsent(Slots.thread(slot, cores), name -> {
+            var loop = new ActorLoop(name);
+            watchdog.watchLoop(loop);
+            return loop;
+        });
     }
 
     @Nullable

@@ -3,6 +3,7 @@ package io.starling.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -46,11 +47,17 @@ final class Doorway extends ByteToMessageDecoder {
         Channel channel = context.channel();
         Preface preface = Preface.read(in);
         Endpoint endpoint = transport.endpoint(preface.slot());
+        if (preface.slot() == Preface.INQUIRY) {
+            channel.writeAndFlush(new Preface(Preface.VERSION, transport.tls != null, Preface.INQUIRY).encode())
+                    .addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        transport.versions.onCall(Transport.hostOf(channel), preface.version());
         if (preface.version() != Preface.VERSION) {
             transport.turnAway(
                     channel,
                     "it speaks wire version " + preface.version() + " and this node " + Preface.VERSION
-                            + ". Run the same release on both");
+                            + ". These releases cannot share a cluster: stop all nodes, and start them on one release");
         } else if (preface.tls() != (transport.tls != null)) {
             transport.turnAway(channel, "only one of the two nodes uses TLS. Give --tls to all nodes or to none");
         } else if (endpoint == null) {

@@ -25,6 +25,7 @@ public final class Transport {
     final String node;
     final @Nullable Tls tls;
     final Complaints complaints = new Complaints();
+    final WireVersions versions = new WireVersions();
     final LongAdder messagesSent = new LongAdder();
 
     /** Each link has one look-up under way at most, which bounds the threads. */
@@ -58,6 +59,10 @@ public final class Transport {
         return node;
     }
 
+    public WireVersions versions() {
+        return versions;
+    }
+
     public long messagesSent() {
         return messagesSent.sum();
     }
@@ -68,8 +73,11 @@ public final class Transport {
     }
 
     void turnAway(Channel channel, String reason) {
-        String host = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "a peer";
-        complaints.log("Turned away " + host + ": " + reason + ".");
+        complaints.log("Turned away " + hostOf(channel) + ": " + reason + ".");
         channel.close();
+    }
+
+    static String hostOf(Channel channel) {
+        return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "a peer";
     }
 }

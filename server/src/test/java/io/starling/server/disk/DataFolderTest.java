@@ -69,16 +69,21 @@ class DataFolderTest {
     }
 
     @Test
-    void anEarlierFormatOpensAndIsThenClosedToItsRelease() throws IOException {
+    void anEarlierFormatStaysUntilTheNewOneIsAdopted() throws IOException {
         Path identity = Files.writeString(folder.resolve("identity"), "format=1\ncluster=ours\nnode=a:1\n");
-        DataFolder.open(folder, "ours", "a:1").close();
-        assertThat(identity).hasContent("format=2\ncluster=ours\nnode=a:1\n");
+        try (var data = DataFolder.open(folder, "ours", "a:1")) {
+            assertThat(data.isOfEarlierFormat()).isTrue();
+            assertThat(identity).content().startsWith("format=1\n");
+            data.adoptFormat();
+            assertThat(data.isOfEarlierFormat()).isFalse();
+        }
+        assertThat(identity).hasContent("format=3\ncluster=ours\nnode=a:1\n");
     }
 
     @Test
     void aLaterFormatAndACorruptIdentityAreToldApart() throws IOException {
-        Files.writeString(folder.resolve("identity"), "format=3\nanything");
-        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("has format 3");
+        Files.writeString(folder.resolve("identity"), "format=4\nanything");
+        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("has format 4");
         Files.write(folder.resolve("identity"), new byte[] {0, -1, 3});
         assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("is corrupt");
     }

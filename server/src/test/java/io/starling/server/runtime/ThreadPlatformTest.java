@@ -30,7 +30,7 @@ class ThreadPlatformTest {
     }
 
     @Test
-    void localMessagesArriveInOrderWithoutACopy() throws Exception {
+    void localMessagesArriveInOrderWithoutASocket() throws Exception {
         Probe agent = node.spawn(Address.AGENT);
         Probe ledger = node.spawn(Address.LEDGER);
         List<Envelope> sent = new ArrayList<>();
@@ -39,7 +39,7 @@ class ThreadPlatformTest {
             agent.send(ledger.env.self(), sent.get(i));
         }
         for (Envelope expected : sent) {
-            assertThat(ledger.next().message()).isSameAs(expected);
+            assertThat(ledger.next().message()).isEqualTo(expected);
         }
         assertThat(node.platform.usage().messagesSent()).isZero();
     }

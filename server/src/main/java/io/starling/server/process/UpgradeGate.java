@@ -1,0 +1,83 @@
+package io.starling.server.process;
+
+import io.starling.server.transport.WireVersions;
+import io.starling.server.transport.WireVersions.Answer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds back a node whose folder is of an earlier format, until its cluster runs this release. The conversion cannot be
+ * undone, so a node that made it alone could neither join nor go back.
+ */
+final class UpgradeGate {
+    private static final Logger LOG = LoggerFactory.getLogger(UpgradeGate.class);
+
+    /** A running cluster calls a node that it misses several times in this period. */
+    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final int PERIODS_PER_LINE = 60;
+
+    private final String self;
+    private final WireVersions versions;
+    private final Set<String> asked = new TreeSet<>();
+
+    /** The cluster cannot serve without a majority of these, so waiting for one costs nothing. */
+    private final List<String> deciding;
+
+    /** @param voters as the node's folder has them, or none if it was no voter */
+    UpgradeGate(String self, List<String> seeds, List<String> voters, WireVersions versions) {
+        this.self = self;
+        this.versions = versions;
+        deciding = voters.isEmpty() ? seeds : voters;
+        asked.addAll(seeds);
+        asked.addAll(voters);
+        asked.remove(self);
+    }
+
+    /** Blocks until the folder may be converted. */
+    void await() {
+        String said = "";
+        for (int period = 0; ; period++) {
+            LockSupport.parkNanos(PERIOD_NANOS);
+            Optional<String> obstacle = obstacle();
+            if (obstacle.isEmpty()) {
+                return;
+            } else if (!obstacle.get().equals(said) || period % PERIODS_PER_LINE == 0) {
+                said = obstacle.get();
+                LOG.warn(
+                        "This node waits, and has not changed its folder, which an earlier release wrote: {}. To upgrade,"
+                                + " stop all nodes and start them on this release. To go back, start this node on the"
+                                + " earlier release.",
+                        said);
+            }
+        }
+    }
+
+    Optional<String> obstacle() {
+        Map<String, Answer> answers = new TreeMap<>(Map.of(self, Answer.SAME));
+        asked.forEach(node -> answers.put(node, WireVersions.ask(node)));
+        List<String> others =
+                asked.stream().filter(node -> answers.get(node) == Answer.OTHER).toList();
+        Optional<String> caller = versions.takeOtherCaller();
+        if (!others.isEmpty() || caller.isPresent()) {
+            return Optional.of(
+                    "another release runs on " + (others.isEmpty() ? caller.orElseThrow() : String.join(", ", others)));
+        }
+        List<String> silent = deciding.stream()
+                .filter(node -> answers.get(node) == Answer.NONE)
+                .toList();
+        // Only a node that has passed its own gate has actors.
+        return silent.isEmpty() || 2 * silent.size() < deciding.size() || versions.wasCalledBySame()
+                ? Optional.empty()
+                : Optional.of("it cannot tell which release its cluster runs, with no answer from "
+                        + String.join(", ", silent));
+    }
+}

@@ -1,0 +1,118 @@
+package io.starling.server.runtime;
+
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a thread that has stopped making progress, which the other threads of its node would hide from the cluster.
+ *
+ * <p>It counts its own looks and reads no clock. So a process that was frozen or collecting, for however long, has
+ * missed one look.
+ */
+public final class Watchdog {
+    static final Duration PERIOD = Duration.ofSeconds(4);
+
+    private static final int LOOKS_AT_LOOP = 4;
+
+    /** A disk may be very slow and still be of use. */
+    private static final int LOOKS_AT_LANE = 30;
+
+    private final List<Watch> watches = new CopyOnWriteArrayList<>();
+    private final BiConsumer<String, Throwable> onStuck;
+
+    /** {@code onStuck} is given the thread's name, and a failure with that thread's stack. */
+    Watchdog(BiConsumer<String, Throwable> onStuck) {
+        this.onStuck = onStuck;
+    }
+
+    /** An event loop is stuck if it does not get to a task that it was given. */
+    public void watchLoop(Executor loop) {
+        var probe = new Probe(loop);
+        probe.send();
+        watches.add(new Watch(() -> probe.thread, probe::send, LOOKS_AT_LOOP));
+    }
+
+    /**
+     * A lane's job may take minutes, so a lane is stuck only if it uses no CPU at all, as when a disk never answers.
+     *
+     * @param worker the thread while it is in a job, and else null
+     */
+    void watchLane(Supplier<@Nullable Thread> worker) {
+        LongSupplier cpuNanos = () -> {
+            Thread thread = worker.get();
+            long used =
+                    thread == null ? -1 : ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
+            return used < 0 ? System.nanoTime() : used;
+        };
+        watches.add(new Watch(worker, cpuNanos, LOOKS_AT_LANE));
+    }
+
+    /** To be called once in each {@link #PERIOD}, by a thread that does nothing else. */
+    void look() {
+        for (Watch watch : watches) {
+            long progress = watch.progress.getAsLong();
+            watch.idleLooks = progress == watch.seen ? watch.idleLooks + 1 : 0;
+            watch.seen = progress;
+            Thread thread = watch.thread.get();
+            if (watch.idleLooks >= watch.mostLooks && thread != null) {
+                var failure = new IllegalStateException("it has been stuck for "
+                        + PERIOD.multipliedBy(watch.idleLooks).toSeconds() + " s, at the place below");
+                failure.setStackTrace(thread.getStackTrace());
+                onStuck.accept("thread " + thread.getName(), failure);
+            }
+        }
+    }
+
+    private static final class Watch {
+        final Supplier<@Nullable Thread> thread;
+
+        /** A number that changes for as long as all is well. */
+        final LongSupplier progress;
+
+        final int mostLooks;
+        long seen = -1;
+        int idleLooks;
+
+        Watch(Supplier<@Nullable Thread> thread, LongSupplier progress, int mostLooks) {
+            this.thread = thread;
+            this.progress = progress;
+            this.mostLooks = mostLooks;
+        }
+    }
+
+    private static final class Probe {
+        private final Executor loop;
+        private volatile @Nullable Thread thread;
+        private volatile long answered;
+        private long sent;
+
+        Probe(Executor loop) {
+            this.loop = loop;
+        }
+
+        /** Gives the loop a task unless one still waits, and returns how many it has run. */
+        long send() {
+            long before = answered;
+            if (before == sent) {
+                long number = ++sent;
+                try {
+                    loop.execute(() -> {
+                        thread = Thread.currentThread();
+                        answered = number;
+                    });
+                } catch (RejectedExecutionException e) {
+                    answered = number; // The node is stopping.
+                }
+            }
+            return before;
+        }
+    }
+}
