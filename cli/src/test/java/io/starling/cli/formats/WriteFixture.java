@@ -82,7 +82,7 @@ public final class WriteFixture {
         writes.add(Writes.remove(prefix + "-removed", 2).build());
         writes.add(Writes.update(prefix + "-jet", 1, 1, 2).setSpeed(90).build());
         writes.add(Writes.update(prefix + "-late", 1, 1, 2)
-                .setFixTime(1_000_000_000_000L)
+                .setFixTime(System.currentTimeMillis() - 3_600_000)
                 .build());
         writes.add(Writes.claim(prefix + "-jet", "claimed", Queries.having(), "brief", Duration.ofNanos(1000)));
         writes.add(Writes.update(prefix + "-walker", 1, 1, 2).build());
@@ -96,6 +96,8 @@ public final class WriteFixture {
         writes.add(Writes.release(prefix + "-van", "claimed", "winner"));
         writes.add(Writes.claim(prefix + "-expired", "claimed", Queries.having("free"), "ride"));
         writes.add(Writes.claim(prefix + "-removed", "claimed", Queries.having(), "ride"));
+        writes.add(Writes.mark(prefix + "-expired", Mark.newBuilder().addAdd("held").setKey("hold")));
+        writes.add(Writes.renew(prefix + "-expired", List.of("held"), "renewal", Duration.ofNanos(1000)));
         for (int seq = 1; seq <= 3; seq++) {
             String id = prefix + "-restored-" + seq;
             writes.add(Writes.update(id, 2, 3, 4).build());
@@ -122,7 +124,7 @@ public final class WriteFixture {
     }
 
     private static boolean isCheckpoint(Path file) {
-        return file.getFileName().toString().matches("shard-\\d+");
+        return file.getFileName().toString().matches("table-\\d+");
     }
 
     /** Unlike {@link Files#walk}, this does not fail on a file that the running node deletes meanwhile. */
