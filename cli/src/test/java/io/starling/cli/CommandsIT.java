@@ -43,7 +43,7 @@ class CommandsIT extends EndToEnd {
                 {"at":5,"op":"mark","id":"van","add":["held"],"ttlSeconds":3600,"key":"hold"}
                 {"at":6,"op":"update","id":"late","seq":1,"lon":5,"lat":6,"fixTime":1000000000000.5}
                 """);
-        starling.run("replay trace --timeout 60 --server " + source);
+        starling.run("replay trace --speed 2 --timeout 60 --server " + source);
         List<WriteResults> rounds = backUpUnderLoad(source);
         starling.run("down --dir cluster");
 

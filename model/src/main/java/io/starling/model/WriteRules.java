@@ -5,11 +5,16 @@ import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import java.time.Duration;
 import java.util.List;
 
 /** What makes a write valid, whichever interface it came through. Each check throws {@link BadInput}. */
 public final class WriteRules {
     private static final int HALF_TURN_E7 = 1_800_000_000;
+
+    private static final long TEN_YEARS_MILLIS = Duration.ofDays(3653).toMillis();
+    /** GPS receivers count weeks in ten bits. */
+    private static final long GPS_ERA_MILLIS = Duration.ofDays(7 * 1024).toMillis();
 
     private WriteRules() {}
 
@@ -54,6 +59,34 @@ public final class WriteRules {
             }
             default -> throw BadInput.of("op %d is not known to this server", write.getOpValue());
         }
+    }
+
+    /** For a live report. One from long ago would hide its object without a word, and one from far ahead pass for fresh. */
+    public static void checkLiveFixTime(long millis, long nowMillis) {
+        if (!isNear(millis, nowMillis)) {
+            throw BadInput.of(
+                    "fixTime must be in milliseconds since 1970 and within ten years of the cluster's time, %d, but is %d; %s",
+                    nowMillis, millis, likelyCause(millis, nowMillis));
+        }
+    }
+
+    private static String likelyCause(long millis, long nowMillis) {
+        if (millis == 0) {
+            return "leave it out if unknown";
+        } else if (isNear(millis / 1000, nowMillis)) {
+            return "is that in microseconds?";
+        } else if (isNear(millis / 1_000_000, nowMillis)) {
+            return "is that in nanoseconds?";
+        } else if (millis < nowMillis && isNear(millis * 1000, nowMillis)) {
+            return "is that in seconds?";
+        } else if (millis < nowMillis && Math.abs(millis + GPS_ERA_MILLIS - nowMillis) < TEN_YEARS_MILLIS / 10) {
+            return "has the receiver's GPS week rolled over?";
+        }
+        return "send old reports as writes that are not live";
+    }
+
+    private static boolean isNear(long millis, long nowMillis) {
+        return Math.abs(millis - nowMillis) <= TEN_YEARS_MILLIS;
     }
 
     public static void checkId(String id) {

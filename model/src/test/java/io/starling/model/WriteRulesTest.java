@@ -50,4 +50,21 @@ class WriteRulesTest {
                 .isInstanceOf(BadInput.class)
                 .hasMessageContaining(error);
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, leave it out",
+        "1799097673, seconds",
+        "1174377601000, GPS week",
+        "1793692800000000, microseconds",
+        "1793692800000000000, nanoseconds",
+        "1000000000000, not live"
+    })
+    void aLiveFixTimeFarFromNowNamesItsLikelyCause(long fixTime, String cause) {
+        long nowMillis = 1_799_097_673_000L;
+        WriteRules.checkLiveFixTime(nowMillis - 86_400_000, nowMillis);
+
+        assertThatThrownBy(() -> WriteRules.checkLiveFixTime(fixTime, nowMillis))
+                .hasMessageContaining(cause);
+    }
 }

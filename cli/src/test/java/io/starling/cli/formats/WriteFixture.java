@@ -96,7 +96,8 @@ public final class WriteFixture {
         writes.add(Writes.release(prefix + "-van", "claimed", "winner"));
         writes.add(Writes.claim(prefix + "-expired", "claimed", Queries.having("free"), "ride"));
         writes.add(Writes.claim(prefix + "-removed", "claimed", Queries.having(), "ride"));
-        writes.add(Writes.mark(prefix + "-expired", Mark.newBuilder().addAdd("held").setKey("hold")));
+        writes.add(Writes.mark(
+                prefix + "-expired", Mark.newBuilder().addAdd("held").setKey("hold")));
         writes.add(Writes.renew(prefix + "-expired", List.of("held"), "renewal", Duration.ofNanos(1000)));
         for (int seq = 1; seq <= 3; seq++) {
             String id = prefix + "-restored-" + seq;

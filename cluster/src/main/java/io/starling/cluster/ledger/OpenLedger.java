@@ -229,7 +229,10 @@ final class OpenLedger {
     }
 
     private void report() {
-        var report = LedgerReport.newBuilder().setBusy(env.busy()).addAllUnheardGateways(intake.unheardGateways());
+        var report = LedgerReport.newBuilder().setBusy(env.busy());
+        if (copies.count() > 0) { // Else this is its last report, which must not blame a link for good.
+            report.addAllUnheardGateways(intake.unheardGateways());
+        }
         for (Copy copy : copies) {
             var state = CopyReport.newBuilder()
                     .setShard(copy.shard)

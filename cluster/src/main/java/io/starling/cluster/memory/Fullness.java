@@ -1,15 +1,15 @@
 package io.starling.cluster.memory;
 
-import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import java.util.List;
 
 /**
  * How full the cluster is, which its fullest node decides.
  *
  * @param share of that node's budget. From 1 on, new ids are refused.
- * @param room what gateways give their rows, or {@link Room#ANY} while no copy has reported
+ * @param room what gateways give their rows, or {@link GrowthLimit#ANY} while no copy has reported
  * @param problems for the status
  */
 public record Fullness(double share, int room, List<String> problems) {
-    public static final Fullness UNKNOWN = new Fullness(0, Room.ANY, List.of());
+    public static final Fullness UNKNOWN = new Fullness(0, GrowthLimit.ANY, List.of());
 }

@@ -1,7 +1,7 @@
 package io.starling.cluster.memory;
 
 import io.starling.cluster.env.Shards;
-import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.TableSize;
 import java.util.Arrays;
@@ -56,7 +56,7 @@ public final class MemoryGauge {
                 ceiling = Math.min(ceiling, Math.min(weight, weightAt(node.snapshot())) + freeBytes / Shards.COUNT);
             }
         }
-        int room = Room.of((long) ceiling, share < 1);
+        int room = GrowthLimit.of((long) ceiling, share < 1);
         if (share >= WARNING_SHARE) {
             return new Fullness(share, room, List.of(describe(fullest, share)));
         }

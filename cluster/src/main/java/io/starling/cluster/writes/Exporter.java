@@ -30,7 +30,7 @@ final class Exporter {
     private static final long ABANDONED_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final Env env;
-    private final Keepers keepers;
+    private final ShardMap shardMap;
     private final ReadBarrier barrier;
     private final long startNanos;
     private final Map<String, List<Integer>> shardsByNode = new TreeMap<>();
@@ -50,9 +50,9 @@ final class Exporter {
     private @Nullable Reply<ExportPart> reader;
     private @Nullable String failure;
 
-    Exporter(Env env, Keepers keepers, ReadBarrier barrier) {
+    Exporter(Env env, ShardMap shardMap, ReadBarrier barrier) {
         this.env = env;
-        this.keepers = keepers;
+        this.shardMap = shardMap;
         this.barrier = barrier;
         this.startNanos = env.nanos();
         this.activeNanos = startNanos;
@@ -122,7 +122,7 @@ final class Exporter {
         shardsByNode.clear();
         held.clear();
         for (int each = 0; each < Shards.COUNT; each++) {
-            var node = keepers.reader(each, attempts);
+            var node = shardMap.reader(each, attempts);
             if (node.isEmpty()) {
                 return;
             }

@@ -20,7 +20,7 @@ final class LedgerReads {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Env env;
-    private final Keepers keepers;
+    private final ShardMap shardMap;
     private final Lease lease;
     private final ReadBarrier barrier;
     private final Lookups lookups;
@@ -29,12 +29,12 @@ final class LedgerReads {
     private long snapshot;
     private boolean ticking;
 
-    LedgerReads(Env env, Keepers keepers, Lease lease) {
+    LedgerReads(Env env, ShardMap shardMap, Lease lease) {
         this.env = env;
-        this.keepers = keepers;
+        this.shardMap = shardMap;
         this.lease = lease;
         barrier = new ReadBarrier(env);
-        lookups = new Lookups(env, keepers, barrier);
+        lookups = new Lookups(env, shardMap, barrier);
     }
 
     /** Any thread may call it. */
@@ -62,7 +62,7 @@ final class LedgerReads {
 
             private Exporter started() {
                 if (exporter == null) {
-                    exporter = new Exporter(env, keepers, barrier);
+                    exporter = new Exporter(env, shardMap, barrier);
                     exporters.add(exporter);
                     keepTicking();
                 }

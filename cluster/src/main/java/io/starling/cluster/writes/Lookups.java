@@ -21,7 +21,7 @@ final class Lookups {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Env env;
-    private final Keepers keepers;
+    private final ShardMap shardMap;
     private final ReadBarrier barrier;
     private final Map<Long, Open> byToken = new LinkedHashMap<>();
 
@@ -43,9 +43,9 @@ final class Lookups {
         }
     }
 
-    Lookups(Env env, Keepers keepers, ReadBarrier barrier) {
+    Lookups(Env env, ShardMap shardMap, ReadBarrier barrier) {
         this.env = env;
-        this.keepers = keepers;
+        this.shardMap = shardMap;
         this.barrier = barrier;
     }
 
@@ -105,7 +105,7 @@ final class Lookups {
     private void ask(long token, Open open, long nowNanos) {
         open.askedNanos = nowNanos;
         var lookup = Lookup.newBuilder().setToken(token).setId(open.id).setFloor(open.floor);
-        keepers.reader(Ids.shard(open.id.toByteArray()), open.asks++)
+        shardMap.reader(Ids.shard(open.id.toByteArray()), open.asks++)
                 .ifPresent(node ->
                         Mail.toLedger(env, node, LedgerMessage.newBuilder().setLookup(lookup)));
     }

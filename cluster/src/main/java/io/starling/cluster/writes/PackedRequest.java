@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.env.Shards;
-import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
@@ -48,7 +48,7 @@ final class PackedRequest {
         admittedNanos = nowNanos;
         int count = request.count();
         outcomes = new EncodedReply(request);
-        packer.pack(request, outcomes);
+        packer.pack(request, isLive(), outcomes);
         RowWriter writer = packer.rows;
         byte[] shards = packer.shards;
         int[] ends = packer.ends;
@@ -116,7 +116,7 @@ final class PackedRequest {
                     .setSeq(result.getSeq())
                     .setError(result.getError()));
         } else if (result.getOutcome() == Outcome.REFUSED) {
-            outcomes.setFailure(Room.REFUSAL, Room.RETRY_AFTER_MS);
+            outcomes.setFailure(GrowthLimit.REFUSAL, GrowthLimit.RETRY_AFTER_MS);
         }
     }
 

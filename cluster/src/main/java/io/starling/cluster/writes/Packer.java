@@ -2,7 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
-import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
@@ -24,11 +24,13 @@ final class Packer {
     static final class Pool {
         private final BlockingDeque<Packer> idle = new LinkedBlockingDeque<>(KEPT_PACKERS);
 
-        private volatile int room = Room.ANY;
+        private volatile int room = GrowthLimit.ANY;
+        private volatile long snapshot;
 
         /** A new leader knows of no room at first, and the last one then stays. */
-        void allow(int newRoom) {
-            if (newRoom != Room.ANY) {
+        void onCut(long newSnapshot, int newRoom) {
+            snapshot = newSnapshot;
+            if (newRoom != GrowthLimit.ANY) {
                 room = newRoom;
             }
         }
@@ -36,6 +38,7 @@ final class Packer {
         Packer take() {
             Packer packer = Objects.requireNonNullElseGet(idle.pollFirst(), Packer::new);
             packer.rows.allow(room);
+            packer.snapshot = snapshot;
             return packer;
         }
 
@@ -53,9 +56,10 @@ final class Packer {
     int[] ends = new int[1];
 
     private final WriteFields write = new WriteFields();
+    private long snapshot;
 
     /** Notes the invalid writes in the reply. */
-    void pack(Writes request, EncodedReply reply) {
+    void pack(Writes request, boolean live, EncodedReply reply) {
         if (shards.length < request.count()) {
             shards = new byte[request.count()];
             ends = new int[request.count() + 1];
@@ -64,6 +68,9 @@ final class Packer {
         request.forEach((index, bytes, from, to) -> {
             try {
                 WriteRules.check(write.read(bytes, from, to));
+                if (live && write.hasFixTime()) {
+                    WriteRules.checkLiveFixTime(write.getFixTime(), snapshot / 1000);
+                }
                 shards[index] = (byte) rows.add(write);
             } catch (BadInput bad) {
                 shards[index] = INVALID;

@@ -33,11 +33,11 @@ public final class WriteRouter implements Actor, WritePort {
 
     private final Env env;
     private final Lease lease = new Lease();
-    private final Keepers keepers = new Keepers();
-    private final Coverage coverage = new Coverage();
+    private final ShardMap shardMap = new ShardMap();
+    private final SnapshotTimes times = new SnapshotTimes();
     private final RecentShare rate = new RecentShare(5 * TICK_NANOS);
-    private final Inbox inbox;
-    private final Writer writer;
+    private final RequestQueue inbox;
+    private final GatewayLog writer;
     private final Rhythm rhythm;
     private final LedgerReads reads;
 
@@ -54,10 +54,10 @@ public final class WriteRouter implements Actor, WritePort {
         this.env = env;
         intake = env::nanos;
         tickNanos = env.nanos();
-        inbox = new Inbox(env, lease, this::onArrivals);
-        writer = new Writer(env, keepers, coverage);
+        inbox = new RequestQueue(env, lease, this::onArrivals);
+        writer = new GatewayLog(env, shardMap, times);
         rhythm = new Rhythm(env, this::beat);
-        reads = new LedgerReads(env, keepers, lease);
+        reads = new LedgerReads(env, shardMap, lease);
     }
 
     @Override
@@ -100,7 +100,7 @@ public final class WriteRouter implements Actor, WritePort {
     private void onView(View view) {
         cluster = view.getCluster();
         lease.onView(view);
-        if (keepers.onShards(view.getShardsList())) {
+        if (shardMap.onShards(view.getShardsList())) {
             writer.resend(true);
         }
     }
@@ -113,11 +113,11 @@ public final class WriteRouter implements Actor, WritePort {
             return;
         }
         step = turn.getNumber();
-        Cut cut = coverage.onTurn(turn, env.nanos());
+        Cut cut = times.onTurn(turn, env.nanos());
         env.send(local(Address.QUERIES), Envelope.newBuilder().setCut(cut).build());
         writer.onRecord(turn.getWriter());
         writer.resend(false);
-        inbox.allow(turn.getRoom());
+        inbox.prepare(turn);
         lease.onCut(cut);
         inbox.onTurn(turn);
         reads.onCut(cut);
@@ -162,7 +162,7 @@ public final class WriteRouter implements Actor, WritePort {
         long now = env.nanos();
         var beat = Beat.newBuilder()
                 .setSentNanos(now)
-                .setHeard(coverage.newest())
+                .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setWatched(watched)
                 .setRefusing(inbox.keepsRefusing(now));

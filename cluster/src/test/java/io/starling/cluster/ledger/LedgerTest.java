@@ -12,9 +12,11 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
@@ -175,6 +177,28 @@ class LedgerTest {
         assertThat(cluster.<GetReply>call(reply -> cluster.router.get("van", reply))
                         .hasObject())
                 .isFalse();
+    }
+
+    @Test
+    void onlyALiveReportNeedsAFixTimeNearTheClusters() {
+        var cluster = new LedgerCluster(3);
+        Write update = Write.newBuilder()
+                .setId("car")
+                .setSeq(1)
+                .setLon(1)
+                .setLat(2)
+                .setFixTime(0)
+                .setTtlSeconds(60)
+                .build();
+        assertThat(cluster.write(update).getOutcomesList()).containsExactly(Outcome.INVALID);
+
+        List<WriteReply> replies = new ArrayList<>();
+        cluster.router.write(
+                WriteRequest.newBuilder().addWrites(update).build(),
+                new Arrival(cluster.router.nanos(), Arrival.Kind.BULK),
+                replies::add);
+        cluster.run(200);
+        assertThat(replies.get(0).getOutcomesList()).containsExactly(Outcome.APPLIED);
     }
 
     @Test

@@ -2,7 +2,7 @@ package io.starling.cluster.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.RegionReport;
@@ -23,10 +23,10 @@ class MemoryGaugeTest {
         assertThat(gauge.review(List.of(ledger(256, 0))).problems()).isEmpty();
         Fullness filling = gauge.review(List.of(ledger(320, 0)));
         assertThat(filling.problems()).singleElement().asString().contains("80%", "memory", "will be refused");
-        assertThat(Room.allowsNewIds(filling.room())).isTrue();
+        assertThat(GrowthLimit.allowsNewIds(filling.room())).isTrue();
         Fullness full = gauge.review(List.of(ledger(416, 0)));
-        assertThat(Room.allowsNewIds(full.room())).isFalse();
-        assertThat(64 * Room.ceilingBytes(full.room()) / MB).isEqualTo(560);
+        assertThat(GrowthLimit.allowsNewIds(full.room())).isFalse();
+        assertThat(64 * GrowthLimit.ceilingBytes(full.room()) / MB).isEqualTo(560);
     }
 
     @Test
@@ -43,7 +43,8 @@ class MemoryGaugeTest {
         List<NodeMemory> nodes =
                 new ArrayList<>(List.of(ledger(64, 640), new NodeMemory("g", 0, MB, List.of(), List.of())));
         IntStream.range(0, 100).forEach(i -> nodes.add(host("h" + i, 10)));
-        assertThat(64 * Room.ceilingBytes(gauge.review(nodes).room()) / MB).isEqualTo(560);
+        assertThat(64 * GrowthLimit.ceilingBytes(gauge.review(nodes).room()) / MB)
+                .isEqualTo(560);
         nodes.add(host("crowded", 200));
         assertThat(gauge.review(nodes).problems()).singleElement().asString().contains("crowded", "are refused");
     }
@@ -54,7 +55,7 @@ class MemoryGaugeTest {
             NodeMemory ledger = ledger(weightMb, 0);
             var roomy = new NodeMemory("ledger", 0, 100_000 * MB, ledger.copies(), List.of());
             int room = gauge.review(List.of(roomy, host("late", 0))).room();
-            assertThat(64 * Room.ceilingBytes(room) / MB).isEqualTo(64 + 560);
+            assertThat(64 * GrowthLimit.ceilingBytes(room) / MB).isEqualTo(64 + 560);
         }
     }
 

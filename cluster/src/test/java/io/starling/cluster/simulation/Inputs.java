@@ -94,8 +94,8 @@ final class Inputs {
             write.setTags(Tags.newBuilder().addAllValues(some(random.nextInt(20) == 0 ? List.of("rare") : TAGS)));
         }
         // The oracle learns when a plain report applied from its age, so such a one has no fix time.
-        if ((write.hasTags() || write.hasTtlSeconds()) && random.nextBoolean()) {
-            write.setFixTime(Math.max(0, nowMicros / 1000 + random.nextInt(-500, 100)));
+        if ((write.hasTags() || write.hasTtlSeconds()) && random.nextBoolean() && nowMicros != 0) {
+            write.setFixTime(nowMicros / 1000 + random.nextInt(-500, 100));
         }
         return write.build();
     }

@@ -183,7 +183,7 @@ final class Timeline {
         Write write = event.write;
         if (write.getOp() == Write.Op.MARK) {
             Mark mark = write.getMark();
-            boolean needsPresence = mark.hasCondition() && mark.getAddCount() > 0;
+            boolean needsPresence = mark.hasCondition() && !state.marks().containsAll(mark.getAddList());
             boolean due = state.matches(mark.getCondition())
                     && (!needsPresence
                             || state.present(event.snapshot)

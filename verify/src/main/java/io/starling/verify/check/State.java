@@ -78,7 +78,9 @@ record State(
     /** Whether the mark must apply at this snapshot. */
     boolean admits(Mark mark, long snapshot) {
         return at(snapshot).matches(mark.getCondition())
-                && (!mark.hasCondition() || mark.getAddCount() == 0 || mustExistAt(snapshot));
+                && (!mark.hasCondition()
+                        || at(snapshot).marks().containsAll(mark.getAddList())
+                        || mustExistAt(snapshot));
     }
 
     boolean mustExistAt(long snapshot) {

@@ -5,7 +5,11 @@ import java.util.Locale;
 
 /** The names of the files in the ledger's folder, and the version of what they hold. */
 public final class LedgerFiles {
-    public static final int FORMAT = 2;
+    public static final int FORMAT = 3;
+
+    /** Its files are laid out alike, and its rows say which rules they follow. */
+    private static final int EARLIEST_FORMAT = 2;
+
     public static final String UNFINISHED_CHECKPOINT = "checkpoint.new";
 
     private static final String SEGMENT_PREFIX = "batches-";
@@ -29,8 +33,8 @@ public final class LedgerFiles {
 
     public static void checkFormat(String name, int format) {
         Invariant.check(
-                format == FORMAT,
-                "The ledger's file %s has format %d, but this version reads format %d. Run the version that wrote it.",
+                format >= EARLIEST_FORMAT && format <= FORMAT,
+                "The ledger's file %s has format %d, but this version reads up to format %d. Run the version that wrote it.",
                 name,
                 format,
                 FORMAT);

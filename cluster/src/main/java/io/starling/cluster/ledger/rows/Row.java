@@ -15,7 +15,7 @@ import java.nio.ByteOrder;
  * One packed write, as read from an array. An instance is refilled for each row.
  *
  * <pre>
- * row:     flags (the op in the low two bits), the id's length, the id, more flags and the {@link Room} in two bytes, body
+ * row:     flags (the op in the low two bits), the id's length, the id, more flags and the {@link GrowthLimit} in two bytes, body
  * update:  seq, epoch?, lon, lat, speed?, heading?, ttl?, fix time?, payload? (the tags, as a LabelRecord)
  * remove:  seq, epoch?
  * mark:    ttl?, payload (a Mark, with sorted lists)
@@ -34,10 +34,13 @@ public final class Row {
     static final int EPOCH = 4;
     static final int SPEED = 8;
     static final int HEADING = 16;
+    /** On a mark, which has no speed. */
+    static final int SINCE_FORMAT_3 = SPEED;
+
     static final int TTL = 32;
     static final int PAYLOAD = 64;
     static final int MORE = 128;
-    static final int FIX_TIME = 1 << (Byte.SIZE + Room.BITS);
+    static final int FIX_TIME = 1 << (Byte.SIZE + GrowthLimit.BITS);
     static final int FORGET = FIX_TIME << 1;
     private static final int OP_MASK = 3;
     private static final int HALF_TURN_E7 = 1_800_000_000;
@@ -48,6 +51,9 @@ public final class Row {
 
     /** It is of format 1, and so means what it meant in the release that logged it. */
     public boolean old;
+
+    /** A mark of format 2 adds nothing to an absent object if it has a condition, not even what that has already. */
+    public boolean mayRenewAbsent;
 
     public int room;
     public int idOffset;
@@ -83,7 +89,8 @@ public final class Row {
             flags |= Byte.toUnsignedInt(in.oneByte()) << 8 | Byte.toUnsignedInt(in.oneByte()) << 16;
         }
         op = (flags & FORGET) == 0 ? flags & OP_MASK : Write.Op.FORGET_VALUE;
-        room = flags >> Byte.SIZE & ((1 << Room.BITS) - 1);
+        room = flags >> Byte.SIZE & ((1 << GrowthLimit.BITS) - 1);
+        mayRenewAbsent = (flags & SINCE_FORMAT_3) != 0;
         epoch = 0;
         seq = 0;
         if (op == Write.Op.UPDATE_VALUE || op == Write.Op.REMOVE_VALUE) {

@@ -26,7 +26,7 @@ public final class RowWriter {
     private static final int USUAL_ROW_BYTES = 64;
     private static final int TAG_FIELD = Member.TAGS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-    private int room = Room.ANY;
+    private int room = GrowthLimit.ANY;
     private byte[] bytes;
     private int size;
 
@@ -48,7 +48,7 @@ public final class RowWriter {
         size = 0;
     }
 
-    /** Gives the rows that follow this {@link Room}. */
+    /** Gives the rows that follow this {@link GrowthLimit}. */
     public void allow(int newRoom) {
         room = newRoom;
     }
@@ -93,7 +93,7 @@ public final class RowWriter {
         return switch (op) {
             case Write.Op.UPDATE_VALUE -> op | putOrder(write) | putReport(write);
             case Write.Op.REMOVE_VALUE -> op | putOrder(write);
-            case Write.Op.MARK_VALUE -> op | putTtl(write) | putPayload(sorted(write.getMark()));
+            case Write.Op.MARK_VALUE -> op | Row.SINCE_FORMAT_3 | putTtl(write) | putPayload(sorted(write.getMark()));
             case Write.Op.RESTORE_VALUE -> op | putPayload(write.getStored());
             default -> Write.Op.RESTORE_VALUE | Row.FORGET | putPayload(write.getForget());
         };

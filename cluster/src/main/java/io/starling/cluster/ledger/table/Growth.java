@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 
 /**
@@ -30,7 +30,7 @@ final class Growth {
     }
 
     static boolean allowsId(Row row) {
-        return Room.allowsNewIds(row.room);
+        return GrowthLimit.allowsNewIds(row.room);
     }
 
     /** For a row that leaves its id with these labels, and adds a key of this weight. */
@@ -54,7 +54,7 @@ final class Growth {
     }
 
     private static boolean fits(Table table, Row row, long added, boolean mayOverdraw) {
-        long ceiling = Room.ceilingBytes(row.room);
+        long ceiling = GrowthLimit.ceilingBytes(row.room);
         return added <= 0 || table.weight() + added - (mayOverdraw ? ceiling / OVERDRAFT_PARTS : 0) <= ceiling;
     }
 }

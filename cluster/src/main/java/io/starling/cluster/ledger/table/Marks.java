@@ -21,20 +21,20 @@ final class Marks {
 
     void mark(Table table, int found, Row row, byte[] bytes) {
         Mark mark = row.payload(bytes, Mark.parser());
-        byte[] name = Claims.name(bytes, row.idOffset, row.idLength, mark.getKeyBytes());
+        byte[] name = MarkKeys.name(bytes, row.idOffset, row.idLength, mark.getKeyBytes());
         long operation = row.old
-                ? Claims.ANY_OPERATION
+                ? MarkKeys.ANY_OPERATION
                 : Ids.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
-        Claims.Claim claim = table.claims.find(name, table.snapshot);
+        MarkKeys.Claim claim = table.keys.find(name, table.snapshot);
         if (claim == null) {
             Outcome outcome = markOnce(table, found, row, bytes, mark, Growth.weightOfKey(name.length));
             if (outcome == Outcome.REFUSED) {
                 outcomes.refuse();
                 return;
             }
-            claim = new Claims.Claim(table.snapshot, outcome, operation);
-            table.claims.add(name, claim);
-        } else if (!row.old && claim.operation() != operation && !passesForRetry(table, found, mark, claim)) {
+            claim = new MarkKeys.Claim(table.snapshot, outcome, operation);
+            table.keys.add(name, claim);
+        } else if (!row.old && claim.operation() != operation && claim.operation() != MarkKeys.ANY_OPERATION) {
             outcomes.invalid("key was used for a different mark on this object in the last ten minutes;"
                     + " give each operation a key of its own");
             return;
@@ -46,20 +46,13 @@ final class Marks {
         }
     }
 
-    /** A key of format 1 does not tell its operation. Its outcome is given unless that would claim what is not so. */
-    private static boolean passesForRetry(Table table, int found, Mark mark, Claims.Claim claim) {
-        var held = new LabelDraft(table.labels(found)).marks.keySet();
-        return claim.operation() == Claims.ANY_OPERATION
-                && (claim.outcome() != Outcome.APPLIED
-                        || (held.containsAll(mark.getAddList())
-                                && mark.getDropList().stream().noneMatch(held::contains)));
-    }
-
-    /** The condition sees the labels of an absent object too, so that it can be released. */
+    /** The condition sees the labels of an absent object too, so that its claim can be renewed or released. */
     private Outcome markOnce(Table table, int found, Row row, byte[] bytes, Mark mark, int keyWeight) {
         boolean present = table.isPresent(found);
         var labels = new LabelDraft(table.labels(found));
-        boolean claimsTheAbsent = mark.hasCondition() && mark.getAddCount() > 0 && !present && !row.old;
+        boolean addsNothing =
+                row.mayRenewAbsent ? labels.marks.keySet().containsAll(mark.getAddList()) : mark.getAddCount() == 0;
+        boolean claimsTheAbsent = mark.hasCondition() && !addsNothing && !present && !row.old;
         if (claimsTheAbsent || !labels.matches(mark.getCondition())) {
             return Growth.allowsKey(table, row, keyWeight) ? Outcome.CONFLICT : Outcome.REFUSED;
         }

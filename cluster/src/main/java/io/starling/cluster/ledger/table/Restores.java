@@ -85,13 +85,13 @@ final class Restores {
 
     private void restoreKey(Table table, Row row, byte[] bytes, MarkKey key) {
         Malformed.unless(key.getOutcome() != Outcome.UNRECOGNIZED, "a key's outcome is out of range");
-        byte[] name = Claims.name(bytes, row.idOffset, row.idLength, key.getKeyBytes());
-        Claims.Claim known = table.claims.find(name, table.snapshot);
+        byte[] name = MarkKeys.name(bytes, row.idOffset, row.idLength, key.getKeyBytes());
+        MarkKeys.Claim known = table.keys.find(name, table.snapshot);
         long snapshot = Math.min(key.getSnapshot(), table.snapshot);
         if (known != null) {
             outcomes.give(Outcome.DUPLICATE, known.snapshot());
         } else if (Growth.allowsKey(table, row, Growth.weightOfKey(name.length))) {
-            table.claims.add(name, new Claims.Claim(snapshot, key.getOutcome(), key.getOperation()));
+            table.keys.add(name, new MarkKeys.Claim(snapshot, key.getOutcome(), key.getOperation()));
         } else {
             outcomes.refuse();
         }

@@ -24,7 +24,7 @@ public final class Table implements ShardWatcher.Contents {
     final Pages pages = new Pages();
     final IdIndex index;
     final LabelSets labelSets;
-    final Claims claims;
+    final MarkKeys keys;
     final BitSet freeSlots = new BitSet();
     int slots;
     int ids;
@@ -39,7 +39,7 @@ public final class Table implements ShardWatcher.Contents {
         this.shard = shard;
         this.index = new IdIndex(pages, hashSeed);
         this.labelSets = new LabelSets(hashSeed);
-        this.claims = new Claims(hashSeed);
+        this.keys = new MarkKeys(hashSeed);
     }
 
     /** The number of the log's entries that have been applied. */
@@ -58,13 +58,13 @@ public final class Table implements ShardWatcher.Contents {
 
     /** Roughly what an image holds. */
     public long bytes() {
-        return usedPageBytes() + labelSets.heldBytes() + claims.bytes();
+        return usedPageBytes() + labelSets.heldBytes() + keys.bytes();
     }
 
     public TableSize size() {
         long spare = pages.bytes() - usedPageBytes();
         return TableSize.newBuilder()
-                .setHeld(bytes() + spare + index.bytes() + claims.indexBytes() + markExpiry.bytes())
+                .setHeld(bytes() + spare + index.bytes() + keys.indexBytes() + markExpiry.bytes())
                 .setSpare(spare)
                 .setIndexed((long) ids * IndexBytes.OBJECT + labelSets.indexedBytes())
                 .setWeight(weight())
@@ -87,7 +87,7 @@ public final class Table implements ShardWatcher.Contents {
      * comes out the same whichever earlier snapshots it was told of, but the watcher is exact only at those.
      */
     public void reach(long committed, @Nullable ShardWatcher watcher) {
-        claims.free(committed);
+        keys.free(committed);
         if (markExpiry.expire(this, committed, watcher)) {
             snapshot = committed;
         }
@@ -139,7 +139,7 @@ public final class Table implements ShardWatcher.Contents {
 
     /** What a row's room limits. See {@link Growth}. */
     long weight() {
-        return (long) ids * Growth.ID_WEIGHT + labelSets.weight() + claims.weight();
+        return (long) ids * Growth.ID_WEIGHT + labelSets.weight() + keys.weight();
     }
 
     /** Gives the row's id the lowest free slot, if none was found for it. */

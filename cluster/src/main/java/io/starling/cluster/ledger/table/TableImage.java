@@ -18,7 +18,7 @@ public final class TableImage {
     private final ImageHead head;
     private final Pages pages;
     private final byte[][] labels;
-    private final List<ByteString> claims;
+    private final List<ByteString> keys;
 
     TableImage(Table table, @Nullable TableImage spent) {
         head = ImageHead.newBuilder()
@@ -29,7 +29,7 @@ public final class TableImage {
                 .build();
         pages = table.pages.copy(spent == null ? new Pages() : spent.pages);
         labels = table.labelSets.all();
-        claims = table.claims.runs();
+        keys = table.keys.runs();
     }
 
     public int slots() {
@@ -47,12 +47,12 @@ public final class TableImage {
     }
 
     public int keyRuns() {
-        return claims.size();
+        return keys.size();
     }
 
     /** One run of the keys of marks, without those that have expired by this snapshot. */
     public List<StoredObject> keys(int run, long snapshot) {
-        return Claims.export(claims.get(run), snapshot);
+        return MarkKeys.export(keys.get(run), snapshot);
     }
 
     public List<ImagePart> parts() {
@@ -67,8 +67,8 @@ public final class TableImage {
         for (int page = 0; page < pages.pageCount(); page++) {
             parts.add(ImagePart.newBuilder().setPage(pages.image(page)).build());
         }
-        claims.forEach(run ->
-                parts.add(ImagePart.newBuilder().setClaims(Claims.decode(run)).build()));
+        keys.forEach(run ->
+                parts.add(ImagePart.newBuilder().setClaims(MarkKeys.decode(run)).build()));
         parts.add(
                 0,
                 ImagePart.newBuilder()
@@ -93,7 +93,7 @@ public final class TableImage {
             if (part.hasPage()) {
                 table.pages.load(part.getPage());
             }
-            part.getClaims().getClaimsList().forEach(table.claims::load);
+            part.getClaims().getClaimsList().forEach(table.keys::load);
         }
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();

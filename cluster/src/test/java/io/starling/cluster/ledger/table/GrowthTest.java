@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
-import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.RowResult;
 import io.starling.model.IndexBytes;
 import java.util.ArrayList;
@@ -31,10 +31,11 @@ class GrowthTest {
         new SplittableRandom(1)
                 .doubles(10_000, 0, 41)
                 .mapToLong(power -> (long) Math.pow(2, power))
-                .forEach(bytes -> assertThat(Room.ceilingBytes(Room.of(bytes, bytes % 2 == 0)))
+                .forEach(bytes -> assertThat(GrowthLimit.ceilingBytes(GrowthLimit.of(bytes, bytes % 2 == 0)))
                         .isBetween(bytes, bytes + 1024 + bytes / 256));
-        assertThat(Room.ceilingBytes(Room.of(-5, true))).isEqualTo(1024);
-        assertThat(Room.allowsNewIds(Room.of(Long.MAX_VALUE, true))).isTrue();
+        assertThat(GrowthLimit.ceilingBytes(GrowthLimit.of(-5, true))).isEqualTo(1024);
+        assertThat(GrowthLimit.allowsNewIds(GrowthLimit.of(Long.MAX_VALUE, true)))
+                .isTrue();
     }
 
     /** A replay must refuse what the first run refused. */
@@ -49,7 +50,7 @@ class GrowthTest {
     @Test
     void withoutRoomForIdsTheFleetStillChangesItsTagsAndIsClaimed() {
         table.write(CAR + "seq:1");
-        table.room = Room.of(1 << 20, false);
+        table.room = GrowthLimit.of(1 << 20, false);
         assertThat(table.write(
                         "id:'new' seq:1 lon:1 lat:2",
                         "id:'new' op:REMOVE seq:1",
@@ -66,7 +67,7 @@ class GrowthTest {
         String claim = "id:'car' op:MARK mark{add:'claimed' key:'k'}";
         table.write(CAR + "seq:1 tags{values:'own'}", claim, "id:'0' seq:1 lon:1 lat:2 tags{values:'busy'}");
         table.write(trips(1, 100));
-        table.room = Room.of(table.table.weight() - 1024, true);
+        table.room = GrowthLimit.of(table.table.weight() - 1024, true);
         assertThat(table.write(
                         "id:'new' seq:1 lon:1 lat:2",
                         "id:'1' seq:2 lon:1 lat:2 tags{values:'unheard of'}",
@@ -88,7 +89,7 @@ class GrowthTest {
         var random = new SplittableRandom(seed);
         var inputs = new RandomWrites(random);
         var twin = new TestTable();
-        table.room = Room.of(100_000, true);
+        table.room = GrowthLimit.of(100_000, true);
         twin.room = table.room;
         List<RowResult> all = new ArrayList<>();
         for (int step = 0; step < 300; step++) {

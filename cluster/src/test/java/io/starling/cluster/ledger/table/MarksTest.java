@@ -38,10 +38,24 @@ class MarksTest {
     }
 
     @Test
-    void aKeyOfFormatOneNeverSaysThatWhatIsNotSoWasDone() {
+    void aKeyOfFormatOneGivesItsFirstOutcomeWhateverTheOperation() {
         table.write(
                 RESTORE, "id:'car' op:RESTORE stored{key{key:'ride' outcome:APPLIED snapshot:" + table.snapshot + "}}");
-        assertThat(table.write(CLAIM, MARK + "mark{drop:'claimed' key:'ride'}")).containsExactly(APPLIED, INVALID);
+        assertThat(table.write(
+                        MARK + "mark{drop:'claimed' key:'done'}", CLAIM, MARK + "mark{drop:'banned' key:'ride'}"))
+                .containsOnly(APPLIED);
+        assertThat(marks()).containsExactly("banned");
+    }
+
+    @Test
+    void aDriverInATunnelKeepsARenewedClaimAndGetsNoNewOne() {
+        String renewal = MARK + "ttl_seconds:10 mark{condition{all:'claimed'} add:'claimed' key:";
+        table.write(REPORT + "1 ttl_seconds:1", CLAIM + " ttl_seconds:5");
+        table.snapshot += 4 * SECOND;
+
+        assertThat(table.write(renewal + "'1'}", renewal + "'2' add:'more'}")).containsExactly(APPLIED, CONFLICT);
+        table.snapshot += 4 * SECOND;
+        assertThat(table.write(REPORT + 2, CLAIM.replace("ride", "rival"))).containsExactly(APPLIED, CONFLICT);
     }
 
     @Test

@@ -98,7 +98,9 @@ final class PlainTable {
         List<String> labels = Stream.concat(before.getTagsList().stream(), before.getMarksList().stream())
                 .toList();
         Filter filter = mark.getCondition();
-        if ((mark.hasCondition() && mark.getAddCount() > 0 && !isPresent(before, snapshot))
+        if ((mark.hasCondition()
+                        && !before.getMarksList().containsAll(mark.getAddList())
+                        && !isPresent(before, snapshot))
                 || !labels.containsAll(filter.getAllList())
                 || filter.getNoneList().stream().anyMatch(labels::contains)
                 || (filter.getAnyCount() > 0 && filter.getAnyList().stream().noneMatch(labels::contains))) {

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Ids;
-import io.starling.cluster.ledger.rows.Room;
 import io.starling.cluster.wire.RowResult;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
@@ -111,7 +111,7 @@ class TableTest {
         IntStream.range(0, 600).forEach(i -> one.write("id:'busy' seq:1 lon:1 lat:2"));
         assertThat(one.table.ids()).isEqualTo(102);
         assertThat(one.table.labelSets.distinct()).isEqualTo(101);
-        assertThat(one.table.claims.weight()).isZero();
+        assertThat(one.table.keys.weight()).isZero();
         var again = one.write(reports);
         for (int i = 0; i < reports.length; i++) {
             assertThat(again.get(i)).isEqualTo(i % 10 == 0 || i == 1 ? DUPLICATE : APPLIED);
@@ -137,8 +137,8 @@ class TableTest {
         for (int step = 1; step < 2000; step++) {
             one.snapshot += SECOND;
             twin.snapshot = one.snapshot;
-            byte[] bytes =
-                    TestTable.pack(inputs.entry(step, one.snapshot), Room.ANY).toByteArray();
+            byte[] bytes = TestTable.pack(inputs.entry(step, one.snapshot), GrowthLimit.ANY)
+                    .toByteArray();
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             List<ByteString> entry = List.of(ByteString.copyFrom(bytes, 0, bytes.length - random.nextInt(3)));
             assertThat(exceptionsOf(one, entry)).isEqualTo(exceptionsOf(twin, entry));
@@ -159,7 +159,7 @@ class TableTest {
             for (int i = random.nextInt(step % 5 == 0 ? 300 : 10); i >= 0; i--) {
                 ByteString whole = step % 10 == 0 && i > 3
                         ? ByteString.EMPTY
-                        : TestTable.pack(inputs.entry(step * 10, one.snapshot), Room.ANY);
+                        : TestTable.pack(inputs.entry(step * 10, one.snapshot), GrowthLimit.ANY);
                 entries.add(random.nextInt(8) == 0 ? whole.substring(0, whole.size() / 2) : whole);
             }
             assertThat(exceptionsOf(one, entries))

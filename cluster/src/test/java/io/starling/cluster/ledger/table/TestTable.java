@@ -8,7 +8,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
-import io.starling.cluster.ledger.rows.Room;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.wire.RowResult;
 import io.starling.model.WriteRules;
@@ -25,7 +25,7 @@ final class TestTable implements ShardWatcher {
     final List<String> heard = new ArrayList<>();
     Table table = new Table(0, 1);
     long snapshot = 1_800_000_000 * SECOND;
-    int room = Room.ANY;
+    int room = GrowthLimit.ANY;
 
     private final Applier applier = new Applier(this);
 

@@ -9,7 +9,7 @@ import java.util.Iterator;
  * Converts between snapshots and times on this node's clock, so that no promise rests on clocks agreeing. A snapshot was
  * made after the beat that it echoes was sent, and before it was heard of.
  */
-final class Coverage {
+final class SnapshotTimes {
     private static final int MOST_KEPT = 500;
 
     private final ArrayDeque<Moment> heard = new ArrayDeque<>();

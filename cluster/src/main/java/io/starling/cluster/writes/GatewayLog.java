@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  * This gateway's own log. It numbers its batches and sends each to every copy, and the cuts say how many are committed.
  * A batch never changes, so it may be sent any number of times.
  */
-final class Writer {
+final class GatewayLog {
     private static final int MOST_UNCOMMITTED = 64;
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(120);
     private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
     private final Env env;
-    private final Keepers keepers;
-    private final Coverage coverage;
+    private final ShardMap shardMap;
+    private final SnapshotTimes times;
     private final ArrayDeque<PackedRequest> waiting = new ArrayDeque<>();
     private final ArrayDeque<OpenBatch> open = new ArrayDeque<>();
 
@@ -40,10 +40,10 @@ final class Writer {
     /** Results have been called fresh without waiting for what reached this machine before this time. */
     private long floorNanos;
 
-    Writer(Env env, Keepers keepers, Coverage coverage) {
+    GatewayLog(Env env, ShardMap shardMap, SnapshotTimes times) {
         this.env = env;
-        this.keepers = keepers;
-        this.coverage = coverage;
+        this.shardMap = shardMap;
+        this.times = times;
     }
 
     boolean isIdle() {
@@ -66,7 +66,7 @@ final class Writer {
         }
         if (log == null || log.getId() != record.getId()) {
             sent = 0;
-            floorNanos = coverage.madeBy(record.getFloor());
+            floorNanos = times.madeBy(record.getFloor());
         }
         log = record;
         if (record.getSealed()) {
@@ -132,7 +132,7 @@ final class Writer {
         beat.setWriter(log == null ? 0 : log.getId())
                 .setEnded(ended)
                 .setSent(sent)
-                .setPacked(coverage.madeBefore(packedNanos));
+                .setPacked(times.madeBefore(packedNanos));
     }
 
     void expire() {
@@ -176,7 +176,7 @@ final class Writer {
     private void post(OpenBatch batch) {
         batch.sentNanos = env.nanos();
         batch.sends++;
-        keepers.shardsByNode()
+        shardMap.shardsByNode()
                 .forEach((node, shards) -> Mail.toLedger(
                         env,
                         node,

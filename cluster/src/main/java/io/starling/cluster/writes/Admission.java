@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
  * <p>A write is under way until the ledger has answered it and most ledger nodes and region hosts have got past it, so one
  * limit guards them all.
  */
-final class Door {
+final class Admission {
     private static final long MOST_BYTES = 64 << 20;
     /** A request costs about as much as this many rows, besides its own. */
     private static final int ROWS_PER_REQUEST = 10;
@@ -21,7 +21,7 @@ final class Door {
     /** The rows that applied at one snapshot, and when the newest of them was let in. */
     private record Answered(long snapshot, long rows, long admittedNanos) {}
 
-    Door(long nowNanos) {
+    Admission(long nowNanos) {
         limit = new RowLimit(nowNanos);
     }
 

@@ -6,7 +6,7 @@ package io.starling.cluster.ledger.rows;
  * <p>Each row carries its own, so every copy decides alike. The ceiling is absolute, so it holds however many rows
  * arrive before a gateway hears of a lower one.
  */
-public final class Room {
+public final class GrowthLimit {
     /** No ceiling, and new ids are welcome. */
     public static final int ANY = 0;
 
@@ -25,7 +25,7 @@ public final class Room {
     private static final int FRACTION_BITS = 8;
     private static final int MOST_CODE = NO_NEW_IDS - 1;
 
-    private Room() {}
+    private GrowthLimit() {}
 
     /** The ceiling is rounded up, by 1 KiB or 0.4% at most. */
     public static int of(long ceilingBytes, boolean newIds) {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * and the operation's hash in eight bytes each, the outcome, the name's length and the name.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every page is allocated here.
-final class Claims implements IdIndex.Names {
-    /** In place of the hash, which format 1 lacks. */
+final class MarkKeys implements IdIndex.Names {
+    /** In place of the hash, which format 1 lacks. Every mark with such a key counts as a retry, as it did there. */
     static final long ANY_OPERATION = 0;
 
     /** Ten real minutes, even while snapshot time runs 5% fast to meet the clocks. */
@@ -48,7 +48,7 @@ final class Claims implements IdIndex.Names {
 
     record Claim(long snapshot, Outcome outcome, long operation) {}
 
-    Claims(long hashSeed) {
+    MarkKeys(long hashSeed) {
         index = new IdIndex(this, hashSeed);
     }
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** Which nodes keep which shards, by the newest view. */
-final class Keepers {
+final class ShardMap {
     private List<Shard> shards = List.of();
     private Map<String, Long> shardsByNode = Map.of();
 

@@ -17,13 +17,13 @@ import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
 /** Admits and packs requests on their callers' threads, and keeps them for the actor, which it seldom has to wake. */
-final class Inbox implements PackedRequest.Listener {
+final class RequestQueue implements PackedRequest.Listener {
     private static final int UNAVAILABLE_RETRY_MS = 250;
 
     private final Env env;
     private final Lease lease;
     private final Runnable onArrivals;
-    private final Door door;
+    private final Admission admission;
     private final Refusals refusals = new Refusals();
     private final Packer.Pool packers = new Packer.Pool();
     private final Queue<PackedRequest> arrived = new ConcurrentLinkedQueue<>();
@@ -41,10 +41,10 @@ final class Inbox implements PackedRequest.Listener {
     private final DoubleConsumer openRows;
 
     /** {@code onArrivals} runs on the actor's thread. */
-    Inbox(Env env, Lease lease, Runnable onArrivals) {
+    RequestQueue(Env env, Lease lease, Runnable onArrivals) {
         this.env = env;
         this.lease = lease;
-        door = new Door(env.nanos());
+        admission = new Admission(env.nanos());
         this.onArrivals = onArrivals;
         answered = env.meters().counter("writes_total", "Writes that were let in and answered.");
         refused = env.meters().counter("writes_refused_total", "Writes refused at the door.");
@@ -68,7 +68,7 @@ final class Inbox implements PackedRequest.Listener {
         }
         if (outage.isPresent()
                 || arrival.refusal().isPresent()
-                || !door.admit(count, arrival.kind() == Arrival.Kind.LIVE)) {
+                || !admission.admit(count, arrival.kind() == Arrival.Kind.LIVE)) {
             refused.accept(count);
             if ((arrival.kind() == Arrival.Kind.LIVE || arrival.kind() == Arrival.Kind.OVERDUE) && lease.hasServed()) {
                 refusals.onRefused(now);
@@ -84,7 +84,7 @@ final class Inbox implements PackedRequest.Listener {
         Packer packer = packers.take();
         var packed = new PackedRequest(request, arrival, now, packer, this, reply);
         packers.give(packer);
-        door.onPacked(packed.bytes());
+        admission.onPacked(packed.bytes());
         if (packed.bytes() == 0) {
             packed.reply(0); // None of its writes is valid.
             return;
@@ -111,7 +111,7 @@ final class Inbox implements PackedRequest.Listener {
         return refusals.keepComing(nowNanos);
     }
 
-    void drainTo(Writer writer) {
+    void drainTo(GatewayLog writer) {
         announced.set(false);
         for (PackedRequest request = arrived.poll(); request != null; request = arrived.poll()) {
             bytes.addAndGet(-request.bytes());
@@ -119,8 +119,9 @@ final class Inbox implements PackedRequest.Listener {
         }
     }
 
-    void allow(int room) {
-        packers.allow(room);
+    /** Comes before the lease has had the cut, and so before any request is let in. */
+    void prepare(Turn turn) {
+        packers.onCut(turn.getSnapshot(), turn.getRoom());
     }
 
     /** Comes after the lease has had the cut. */
@@ -129,14 +130,14 @@ final class Inbox implements PackedRequest.Listener {
             unavailable = false;
             refusals.end();
         }
-        door.onAbsorbed(turn.getAbsorbed(), env.nanos());
-        openRows.accept((double) door.rows());
+        admission.onAbsorbed(turn.getAbsorbed(), env.nanos());
+        openRows.accept((double) admission.rows());
     }
 
     @Override
     public void onAnswered(PackedRequest request, long snapshot) {
         long now = env.nanos();
-        door.onReplied(request.writes(), request.bytes(), request.admittedNanos, snapshot);
+        admission.onReplied(request.writes(), request.bytes(), request.admittedNanos, snapshot);
         answered.accept(request.writes());
         ackSeconds.accept((now - request.admittedNanos) / 1e9);
         if (snapshot != 0) {

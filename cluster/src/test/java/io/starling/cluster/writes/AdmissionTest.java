@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
-class DoorTest {
+class AdmissionTest {
     private static final long MILLI = 1_000_000;
     private static final int ROWS = 500;
 
-    private final Door door = new Door(0);
+    private final Admission admission = new Admission(0);
     private final Refusals refusals = new Refusals();
     private final ArrayDeque<Long> queue = new ArrayDeque<>();
     private long nowNanos;
@@ -36,9 +36,9 @@ class DoorTest {
                 reportedSnapshot = regionLagNanos() > 100 * MILLI ? feed.element() - 1 : 0;
             }
             nowNanos += MILLI;
-            door.onAbsorbed(reportedSnapshot == 0 ? nowNanos : reportedSnapshot, nowNanos);
+            admission.onAbsorbed(reportedSnapshot == 0 ? nowNanos : reportedSnapshot, nowNanos);
             for (int j = 0; j < offered; j++) {
-                if (door.admit(ROWS, true)) {
+                if (admission.admit(ROWS, true)) {
                     queue.add(nowNanos);
                 } else {
                     refused++;
@@ -48,7 +48,7 @@ class DoorTest {
             for (int j = 0; j < capacity && !queue.isEmpty(); j++, served++) {
                 long admittedNanos = queue.remove();
                 lastWaitNanos = nowNanos - admittedNanos;
-                door.onReplied(ROWS, 0, admittedNanos, nowNanos);
+                admission.onReplied(ROWS, 0, admittedNanos, nowNanos);
                 refusals.onApplied();
                 feed.add(nowNanos);
             }
