@@ -40,6 +40,7 @@ public final class ChangeList {
     private int[] firstEntries = new int[8];
 
     private boolean[] resets = new boolean[8];
+    private int[] counts = new int[8];
     private int size;
 
     /** Forgets the changes. The next ones lie in this array. */
@@ -58,7 +59,9 @@ public final class ChangeList {
         if (size + 1 == firstEntries.length) {
             firstEntries = Arrays.copyOf(firstEntries, 2 * size);
             resets = Arrays.copyOf(resets, 2 * size);
+            counts = Arrays.copyOf(counts, 2 * size);
         }
+        counts[size] = ChangeReader.NO_COUNT;
         resets[size] = false;
         firstEntries[++size] = entryCount;
     }
@@ -81,6 +84,7 @@ public final class ChangeList {
                 case MOVED -> addMember(MOVED);
             }
         }
+        counts[size - 1] = Math.max(counts[size - 1], change.count());
     }
 
     /** Whether a change applies to an empty result. */
@@ -101,6 +105,11 @@ public final class ChangeList {
     /** Reads into the processor's cache what applying each change to its result, by index, will touch. */
     public void prefetch(Members[] results) {
         prefetcher.fetch(results, this);
+    }
+
+    /** As {@link ChangeReader#count}. */
+    int count(int index) {
+        return counts[index];
     }
 
     int firstEntry(int index) {

@@ -13,6 +13,8 @@ public final class ChangeReader {
     /** An id is at most 64 bytes, so its tag and its length take a byte each. */
     public static final int ID_HEADER_BYTES = 2;
 
+    public static final int NO_COUNT = -1;
+
     public enum Step {
         RESET,
         LEFT,
@@ -32,8 +34,10 @@ public final class ChangeReader {
     private int idStart;
     private int idEnd;
     private double meters;
+    private int count;
 
     public void open(byte[] source, int from, int to) {
+        count = NO_COUNT;
         change.open(source, from, to);
         packedKeys.open(source, from, from);
     }
@@ -57,6 +61,11 @@ public final class ChangeReader {
 
     public int key() {
         return key;
+    }
+
+    /** Once all has been read: the result of a query that counts, or else {@link #NO_COUNT}. */
+    public int count() {
+        return count;
     }
 
     public byte[] bytes() {
@@ -103,6 +112,10 @@ public final class ChangeReader {
             }
             case Change.ENTERED_FIELD_NUMBER -> readMember(Step.ENTERED);
             case Change.MOVED_FIELD_NUMBER -> readMember(Step.MOVED);
+            case Change.COUNT_FIELD_NUMBER -> {
+                count = (int) change.value();
+                return false;
+            }
             default -> {
                 return false;
             }

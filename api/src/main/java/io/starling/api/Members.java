@@ -38,6 +38,7 @@ public final class Members {
     }
 
     private int size;
+    private int count = ChangeReader.NO_COUNT;
     private byte[] only = EMPTY;
 
     /**
@@ -65,6 +66,7 @@ public final class Members {
         int end = changes.firstEntry(index + 1);
         if (changes.isReset(index)) {
             reset(changes, first, end);
+            count = changes.count(index);
         }
         if (gone != null) {
             gone = null;
@@ -89,7 +91,7 @@ public final class Members {
 
     /** Whether a reset names just these members, and unless only ids count, with the same fields. */
     public boolean equalsReset(ChangeList changes, int index, boolean idsOnly) {
-        if (changes.entryCount(index) != size) {
+        if (changes.entryCount(index) != size || changes.count(index) != count) {
             return false;
         }
         for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
@@ -104,8 +106,13 @@ public final class Members {
         return true;
     }
 
+    /** Whether it is the result of a query that counts, which has a size and lists nobody. */
+    public boolean isCount() {
+        return count != ChangeReader.NO_COUNT;
+    }
+
     public int size() {
-        return size;
+        return isCount() ? count : size;
     }
 
     /** Returns a copy in {@link #RANK} order. */
@@ -145,6 +152,7 @@ public final class Members {
     public Members copy() {
         var copy = new Members();
         copy.size = size;
+        copy.count = count;
         copy.apart = apart == null ? null : new HashMap<>(apart);
         if (directory.length == 1) {
             copy.only = Block.isShared(only) ? only : only.clone();
@@ -162,7 +170,7 @@ public final class Members {
 
     /** Sizes the blocks for what enters. A small result keeps its block if that will do. */
     private void reset(ChangeList changes, int first, int end) {
-        int count = end - first;
+        int entering = end - first;
         int idWidth = 0;
         int restWidth = 0;
         for (int entry = first; entry < Math.min(end, first + Block.MOST_SLOTS); entry++) {
@@ -173,16 +181,16 @@ public final class Members {
         if (apart != null) {
             apart = null;
         }
-        if (count > Block.MOST_SLOTS) {
-            int depth = Integer.SIZE - Integer.numberOfLeadingZeros((count - 1) / MOST_PLANNED);
+        if (entering > Block.MOST_SLOTS) {
+            int depth = Integer.SIZE - Integer.numberOfLeadingZeros((entering - 1) / MOST_PLANNED);
             directory = new byte[1 << depth][];
             for (int place = 0; place < directory.length; place++) {
-                directory[place] = Block.create(roomFor(count >> depth), idWidth, restWidth, depth);
+                directory[place] = Block.create(roomFor(entering >> depth), idWidth, restWidth, depth);
             }
             only = EMPTY;
-        } else if (Block.isShared(only) || count > Block.capacity(only) || isTooLarge(only, count)) {
+        } else if (Block.isShared(only) || entering > Block.capacity(only) || isTooLarge(only, entering)) {
             directory = NO_DIRECTORY;
-            only = count == 0 ? EMPTY : Block.create(roomFor(count), idWidth, restWidth, 0);
+            only = entering == 0 ? EMPTY : Block.create(roomFor(entering), idWidth, restWidth, 0);
         } else {
             Block.clear(only);
         }

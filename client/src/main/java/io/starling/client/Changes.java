@@ -76,7 +76,10 @@ public final class Changes {
 
     /** Whether the result is the same as before, as it may be after {@link StandingQuery#replace}. */
     public boolean isEmpty() {
-        return entered().isEmpty() && moved().isEmpty() && left().isEmpty();
+        return entered().isEmpty()
+                && moved().isEmpty()
+                && left().isEmpty()
+                && (before == null || before.size() == after.size());
     }
 
     public List<Member> entered() {

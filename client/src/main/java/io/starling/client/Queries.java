@@ -3,6 +3,7 @@ package io.starling.client;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.IdList;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
@@ -35,6 +36,11 @@ public final class Queries {
         var ring = Ring.newBuilder().addAllLonLat(Arrays.stream(lonLat).boxed().toList());
         return Query.newBuilder()
                 .setWithin(Area.newBuilder().addPolygons(Polygon.newBuilder().addRings(ring)));
+    }
+
+    /** These objects, wherever they are, with their moves. */
+    public static Query.Builder ids(String... ids) {
+        return Query.newBuilder().setIds(IdList.newBuilder().addAllValues(List.of(ids)));
     }
 
     /** Starts a filter for objects that have each of these tags or marks. */

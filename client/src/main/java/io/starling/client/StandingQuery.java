@@ -45,7 +45,7 @@ public final class StandingQuery implements AutoCloseable {
     /** What the caller last asked for, as an encoded {@link Watch}. It is read under that lock too. */
     byte[] request;
 
-    boolean askedNearest;
+    boolean askedArea;
     boolean inInbox;
 
     StandingQuery(Watcher watcher, String name, Query query, boolean moves, WatchListener listener) {
@@ -54,7 +54,7 @@ public final class StandingQuery implements AutoCloseable {
         this.moves = moves;
         this.listener = listener;
         this.request = encode(1, query);
-        this.askedNearest = query.hasNearest();
+        this.askedArea = isArea(query);
     }
 
     public String name() {
@@ -68,7 +68,7 @@ public final class StandingQuery implements AutoCloseable {
      */
     public synchronized long replace(Query query) {
         long version = askedVersion + 1;
-        watcher.replace(this, version, encode(version, query), query.hasNearest());
+        watcher.replace(this, version, encode(version, query), isArea(query));
         return version;
     }
 
@@ -90,7 +90,7 @@ public final class StandingQuery implements AutoCloseable {
             stale = isStale();
             copy = members.copy();
         }
-        return new QueryResult(version, snapshot, stale, copy.ranked());
+        return new QueryResult(version, snapshot, stale, copy.ranked(), copy.size());
     }
 
     /** The number of members. */
@@ -137,6 +137,10 @@ public final class StandingQuery implements AutoCloseable {
     /** Takes the oldest snapshot that is fresh. */
     boolean isStaleBelow(long floor) {
         return isMarked() || through() < floor;
+    }
+
+    private static boolean isArea(Query query) {
+        return query.hasCircle() || query.hasWithin();
     }
 
     private byte[] encode(long version, Query query) {

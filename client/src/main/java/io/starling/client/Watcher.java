@@ -90,7 +90,7 @@ final class Watcher {
         }
     }
 
-    void replace(StandingQuery query, long version, byte[] request, boolean nearest) {
+    void replace(StandingQuery query, long version, byte[] request, boolean area) {
         synchronized (inbox) {
             // In place if it fits, as after a move: a young array in an old query lengthens the collector's next pause.
             if (request.length == query.request.length) {
@@ -99,7 +99,7 @@ final class Watcher {
                 query.request = request;
             }
             query.askedVersion = version;
-            query.askedNearest = nearest;
+            query.askedArea = area;
             changed(query);
         }
     }
@@ -107,7 +107,7 @@ final class Watcher {
     /** Appends the query's newest definition. An area whose result is held goes on from that. */
     WatchStream.Sent addWatch(StandingQuery query, WatchOps target) {
         synchronized (inbox) {
-            boolean area = !query.askedNearest;
+            boolean area = query.askedArea;
             boolean based = area && query.shownVersion == query.askedVersion;
             target.addWatch(query.request, based ? query.exactAt : 0);
             return new WatchStream.Sent(

@@ -54,7 +54,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
                 .hasSize(1);
         home = streamOf(first).watches.isEmpty() ? second : first;
         spare = home == first ? second : first;
-        assertThat(query.result()).isEqualTo(new QueryResult(0, 0, true, List.of()));
+        assertThat(query.result()).isEqualTo(new QueryResult(0, 0, true, List.of(), 0));
         streamOf(home).send(accepted(1, snapshot, reset("a", "b")));
         expect("+[a, b] ~[] -[] first");
         pass(400);

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.IdList;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
@@ -25,7 +26,8 @@ public final class QueryRules {
             case NEAREST -> checkNearest(query.getNearest());
             case CIRCLE -> checkCircle(query.getCircle());
             case WITHIN -> checkArea(query.getWithin());
-            case SHAPE_NOT_SET -> throw new BadInput("a query needs one of nearest, circle and within");
+            case IDS -> checkIds(query.getIds());
+            case SHAPE_NOT_SET -> throw new BadInput("a query needs one of nearest, circle, within and ids");
         }
         checkFilter(query.getFilter());
         checkTexts("exclude", query.getExcludeList(), Limits.EXCLUDES, Limits.ID_BYTES);
@@ -33,8 +35,14 @@ public final class QueryRules {
         if (!(ahead >= 0 && ahead <= Limits.AHEAD_SECONDS)) {
             throw BadInput.of("aheadSeconds must be from 0 to %d, but is %s", Limits.AHEAD_SECONDS, ahead);
         }
-        if (query.hasNearest() && Integer.compareUnsigned(query.getSampleOneIn(), 1) > 0) {
-            throw new BadInput("sampleOneIn is for circle and within, not for nearest");
+        if (query.hasNearest() || query.hasIds()) {
+            String shape = query.hasIds() ? "ids" : "nearest";
+            if (Integer.compareUnsigned(query.getSampleOneIn(), 1) > 0) {
+                throw BadInput.of("sampleOneIn is for circle and within, not for %s", shape);
+            }
+            if (query.getCount()) {
+                throw BadInput.of("count is for circle and within, not for %s", shape);
+            }
         }
         if (query.getSampleOneIn() < 0) {
             throw BadInput.of("sampleOneIn must be at most %d", Integer.MAX_VALUE);
@@ -122,6 +130,14 @@ public final class QueryRules {
                     "nearest.k must be from 1 to %d, but is %d", Limits.K, Integer.toUnsignedLong(nearest.getK()));
         }
         checkMeters("nearest.maxMeters", nearest.getMaxMeters());
+    }
+
+    private static void checkIds(IdList ids) {
+        checkKnown("ids", ids);
+        if (ids.getValuesCount() == 0) {
+            throw new BadInput("ids is empty");
+        }
+        checkTexts("ids", ids.getValuesList(), Limits.IDS, Limits.ID_BYTES);
     }
 
     private static void checkCircle(Circle circle) {

@@ -85,6 +85,7 @@ final class OpenLedger {
             case IMAGE_ASK -> imageServer.onAsk(from, message.getImageAsk());
             case IMAGE_CHUNK -> imageFetcher.onChunk(message.getImageChunk());
             case LOOKUP -> reads.onLookup(from, message.getLookup());
+            case FOLLOW_ORDERS -> reads.follows.onOrders(from, message.getFollowOrders());
             case EXPORT_ASK -> reads.onExportAsk(from, message.getExportAsk());
             default -> {}
         }

@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 
-/** Answers lookups and exports. They read committed state only, so any copy that is far enough may answer. */
+/** Answers lookups, exports and queries by id. They read committed state only, so any copy that is far enough may answer. */
 final class Reads {
     private static final int MOST_WAITING_LOOKUPS = 10_000;
     private static final long LOOKUP_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -33,6 +33,7 @@ final class Reads {
 
     private final Env env;
     private final Copies copies;
+    final FollowServer follows;
     private final List<WaitingLookup> lookups = new ArrayList<>();
     private final Map<Long, Export> exports = new LinkedHashMap<>();
 
@@ -57,6 +58,7 @@ final class Reads {
     Reads(Env env, Copies copies) {
         this.env = env;
         this.copies = copies;
+        follows = new FollowServer(env, copies);
     }
 
     void onLookup(Address from, Lookup lookup) {
@@ -68,6 +70,7 @@ final class Reads {
     /** Answers the lookups whose copies have caught up. */
     void flush() {
         lookups.removeIf(waiting -> answer(waiting.from(), waiting.lookup()));
+        follows.flush();
     }
 
     void tick() {

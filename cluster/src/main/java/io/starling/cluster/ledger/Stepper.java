@@ -139,6 +139,7 @@ final class Stepper {
                         (batch, exceptions) -> applied.add(
                                 new Outcomes.Applied(batch, copy.shard, snapshot, List.copyOf(exceptions))));
                 copy.table.reach(snapshot, watcher);
+                copy.table.followed.onStepTaken(snapshot);
                 watcher.reached(copy.shard, snapshot);
             }
         }

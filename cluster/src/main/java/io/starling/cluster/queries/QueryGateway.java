@@ -12,6 +12,7 @@ import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.follows.Follows;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.oneshots.OneShots;
@@ -49,6 +50,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private final ReadBarrier barrier;
     private final Mailbox mailbox;
     private final Hosts hosts;
+    private final Follows follows;
     private final Plans plans;
     private final Streams streams;
     private final OneShots oneShots;
@@ -78,7 +80,8 @@ public final class QueryGateway implements Actor, QueryPort {
         barrier = new ReadBarrier(env);
         mailbox = new Mailbox(env);
         hosts = new Hosts(env, timeline);
-        plans = new Plans(env, hosts, timeline);
+        follows = new Follows(env, timeline);
+        plans = new Plans(env, hosts, follows, timeline);
         streams = new Streams(env, mailbox, timeline, barrier, plans, heapBytes);
         oneShots = new OneShots(env, timeline, barrier, plans, heapBytes);
         strain = new Strain(env.nanos());
@@ -115,6 +118,10 @@ public final class QueryGateway implements Actor, QueryPort {
             case VIEW -> onView(message.getView());
             case CUT -> onCut(message.getCut());
             case REGION -> onHostMessage(from, message.getRegion());
+            case LEDGER -> {
+                follows.onReport(from.node(), message.getLedger().getFollowReport());
+                news = true;
+            }
             default -> {}
         }
     }
@@ -130,6 +137,7 @@ public final class QueryGateway implements Actor, QueryPort {
             plans.onCut();
             oneShots.onCut();
             streams.onCut();
+            follows.onCut();
         }
         boolean unfinished = streams.turn();
         unfinished |= plans.placeSome();
@@ -153,6 +161,7 @@ public final class QueryGateway implements Actor, QueryPort {
         timeline.lease.onView(view);
         draining = view.getDraining();
         hosts.onView(view, plans);
+        follows.onView(view);
     }
 
     private void onCut(Cut cut) {
@@ -213,6 +222,7 @@ public final class QueryGateway implements Actor, QueryPort {
         ordersDue |= now - cutNanos > 2 * REPORT_NANOS; // Sessions outlast a pause in the cuts.
         streams.endHopeless();
         oneShots.tick();
+        follows.keepSessions();
         plans.tick(Strain.spareAt(strain.load()));
         GatewayStatus.Builder status = GatewayStatus.newBuilder().setBusy(env.busy());
         hosts.describe(status);

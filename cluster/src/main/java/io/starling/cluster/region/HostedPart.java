@@ -66,6 +66,9 @@ final class HostedPart {
         int handle = install.getPolygons().isEmpty()
                 ? index.watch(query.build(), Double.POSITIVE_INFINITY, install.getMoves(), tag)
                 : index.watch(query.build(), Polygons.fromBytes(install.getPolygons()), install.getMoves(), tag);
+        if (query.getCount()) {
+            index.countOnly(handle);
+        }
         if (install.getSince() != 0) {
             index.startFrom(handle, install.getSince());
         }

@@ -9,6 +9,7 @@ import io.starling.api.v1.Ring;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -47,6 +48,7 @@ final class Inputs {
     private Site crowded;
     private int crowdReach = REACH;
     private int keys;
+    private int queries;
 
     Inputs(SplittableRandom random) {
         this.random = random;
@@ -132,6 +134,14 @@ final class Inputs {
                     query.getNearestBuilder().setMaxMeters(meters());
                 }
             }
+        }
+        // Drawn from the query itself, so that every seed keeps its other draws.
+        var extra = new SplittableRandom(Arrays.hashCode(query.build().toByteArray()) + queries++);
+        if (extra.nextInt(8) == 0) {
+            extra.ints(extra.nextInt(1, 6), 0, ids.size())
+                    .forEach(index -> query.getIdsBuilder().addValues(ids.get(index)));
+        } else if (!query.hasNearest()) {
+            query.setCount(extra.nextInt(4) == 0);
         }
         if (random.nextInt(3) == 0) {
             query.setFilter(filter());

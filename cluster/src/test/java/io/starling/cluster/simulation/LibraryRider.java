@@ -75,8 +75,9 @@ final class LibraryRider {
                 history.covers(what, snapshot, world.nanos() - History.FRESH_NANOS);
             }
             Query asked = versions.get((int) result.version() - 1);
-            boolean idsOnly = !moves && !asked.hasNearest();
-            history.answered(oracle -> oracle.checkResult(what, asked, result.snapshot(), result.members(), idsOnly));
+            boolean idsOnly = !moves && !asked.hasNearest() && !asked.hasIds();
+            history.answered(oracle ->
+                    oracle.checkResult(what, asked, result.snapshot(), result.members(), result.count(), idsOnly));
         }
 
         boolean isFresh() {
@@ -134,8 +135,8 @@ final class LibraryRider {
         var unused = client.query(query)
                 .thenAccept(answer -> world.after(0, () -> {
                     history.requireAtLeast(what, answer.getSnapshot(), least);
-                    history.answered(oracle ->
-                            oracle.checkResult(what, query, answer.getSnapshot(), answer.getMembersList(), false));
+                    history.answered(oracle -> oracle.checkResult(
+                            what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));
                 }));
     }
 

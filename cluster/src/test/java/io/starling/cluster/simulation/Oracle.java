@@ -35,8 +35,9 @@ final class Oracle {
     }
 
     /** With {@code idsOnly}, members may show older reports, as in a standing area without {@code moves}. */
-    void checkResult(String what, Query query, long snapshot, List<Member> members, boolean idsOnly) {
-        String fault = new Scan(query, snapshot, members, idsOnly).fault();
+    void checkResult(String what, Query query, long snapshot, List<Member> members, int count, boolean idsOnly) {
+        Scan scan = new Scan(query, snapshot, members, idsOnly);
+        String fault = query.getCount() ? scan.countFault(count) : scan.fault();
         if (fault != null) {
             throw new Violation(
                     Promise.EXACT,
@@ -160,6 +161,20 @@ final class Oracle {
             return null;
         }
 
+        @Nullable
+        String countFault(int count) {
+            int least = 0;
+            int most = 0;
+            for (Map.Entry<String, Timeline> object : objects.entrySet()) {
+                List<State> states = object.getValue().at(snapshot);
+                least += isMissed(object.getKey(), states, null) ? 1 : 0;
+                most += states.stream().anyMatch(state -> fit(state, object.getKey()) != Fit.OUT) ? 1 : 0;
+            }
+            return members.isEmpty() && count >= least && count <= most
+                    ? null
+                    : "a count of " + count + ", not from " + least + " to " + most;
+        }
+
         private boolean isMissed(String id, List<State> states, @Nullable Member kth) {
             for (State state : states) {
                 if (fit(state, id) != Fit.IN || (kth != null && !ranksBefore(state, id, kth))) {
@@ -172,6 +187,7 @@ final class Oracle {
         private boolean describes(State state, Member member) {
             return shows(state, member)
                     && (query.hasWithin()
+                            || query.hasIds()
                             || Math.abs(centre.metersTo(where(state)) - member.getMeters()) <= SLACK_METERS);
         }
 
@@ -190,7 +206,9 @@ final class Oracle {
                 return Fit.OUT;
             }
             Spot spot = where(state);
-            if (query.hasWithin()) {
+            if (query.hasIds()) {
+                return query.getIds().getValuesList().contains(id) ? Fit.IN : Fit.OUT;
+            } else if (query.hasWithin()) {
                 return travels(state) ? fitRoughly(spot) : spot.inside(query.getWithin(), 0, 0) ? Fit.IN : Fit.OUT;
             } else if (radiusMeters == Double.MAX_VALUE || (!travels(state) && spot.samePlace(centre))) {
                 return Fit.IN;

@@ -40,8 +40,8 @@ final class Readers {
                 if (!answer.getStale()) {
                     history.covers(what, answer.getSnapshot(), askedNanos - History.FRESH_NANOS);
                 }
-                history.answered(oracle ->
-                        oracle.checkResult(what, query, answer.getSnapshot(), answer.getMembersList(), false));
+                history.answered(oracle -> oracle.checkResult(
+                        what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));
                 onAnswer.run();
             }));
         });

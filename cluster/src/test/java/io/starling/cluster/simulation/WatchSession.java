@@ -35,6 +35,7 @@ final class WatchSession implements QueryPort.Subscriber {
         final Members members = new Members();
         List<Member> whole = List.of();
         long snapshot;
+        int wholeCount;
         long judgedSnapshot;
         boolean answered;
         boolean assembling;
@@ -58,8 +59,12 @@ final class WatchSession implements QueryPort.Subscriber {
                 judgedSnapshot = snapshot;
                 long at = snapshot;
                 List<Member> result = whole;
-                boolean idsOnly = !watch.getMoves() && !watch.getQuery().hasNearest();
-                history.answered(oracle -> oracle.checkResult(how + name(), watch.getQuery(), at, result, idsOnly));
+                boolean idsOnly = !watch.getMoves()
+                        && !watch.getQuery().hasNearest()
+                        && !watch.getQuery().hasIds();
+                int count = wholeCount;
+                history.answered(
+                        oracle -> oracle.checkResult(how + name(), watch.getQuery(), at, result, count, idsOnly));
             }
         }
     }
@@ -200,6 +205,7 @@ final class WatchSession implements QueryPort.Subscriber {
             held.judgedSnapshot = 0;
             held.answered = true;
             held.whole = held.members.ranked();
+            held.wholeCount = held.members.size();
             held.judge("");
         }
     }

@@ -21,7 +21,7 @@ public final class Motion {
 
     private Motion() {}
 
-    static long of(ObjectState report) {
+    public static long of(ObjectState report) {
         return Packed.of(report.speedMicros, report.headingE7);
     }
 

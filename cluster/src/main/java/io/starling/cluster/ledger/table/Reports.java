@@ -65,6 +65,7 @@ final class Reports {
         int oldLonE7 = record.lonE7();
         int oldLatE7 = record.latE7();
         record.place(row, applied, expires);
+        table.followed.onWritten(slot);
         if (watcher == null) {
             return;
         }
@@ -79,6 +80,7 @@ final class Reports {
         ObjectRecord record = table.pages.record(slot);
         boolean wasPlaced = record.state() == ObjectRecord.PLACED;
         record.unplace(row, applied);
+        table.followed.onWritten(slot);
         if (wasPlaced && watcher != null) {
             watcher.removed(table.key(slot), record.lonE7(), record.latE7());
         }

@@ -20,6 +20,8 @@ public final class Table implements ShardWatcher.Contents {
     /** One write to forget looks at this many slots, which takes well under a millisecond. */
     private static final int PART_SLOTS = 8 * Pages.PAGE_SLOTS;
 
+    public final FollowedIds followed = new FollowedIds(this);
+
     final int shard;
     final Pages pages = new Pages();
     final IdIndex index;
@@ -156,6 +158,7 @@ public final class Table implements ShardWatcher.Contents {
         pages.occupy(slot, bytes, row.idOffset, row.idLength);
         index.add(slot);
         ids++;
+        followed.onNewId(slot);
         return slot;
     }
 
@@ -177,6 +180,7 @@ public final class Table implements ShardWatcher.Contents {
         record.setLabels(labelSets.hold(after));
         labelSets.release(number);
         markExpiry.onChange(slot, before, after);
+        followed.onWritten(slot);
         return !after.showsTheSameAs(before);
     }
 

@@ -38,7 +38,7 @@ public final class Reported {
         return snapshots.getLong(index >= 0 ? index : -index - 1);
     }
 
-    void add(long snapshot) {
+    public void add(long snapshot) {
         if (snapshot > newest) {
             if (snapshots.size() == KEPT) {
                 snapshots.removeElements(0, KEPT / 2);

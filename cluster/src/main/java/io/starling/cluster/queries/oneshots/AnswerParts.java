@@ -6,6 +6,7 @@ import io.starling.api.ChangeReader;
 import io.starling.api.v1.Answer;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.queries.plans.ProtoBuffer;
+import io.starling.cluster.queries.plans.Search;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -57,10 +58,15 @@ final class AnswerParts implements Answers {
     private final long heldBytes;
 
     /** The first change is a reset. */
-    AnswerParts(List<byte[]> changes, boolean ranked, long snapshot, boolean stale) {
+    AnswerParts(List<byte[]> changes, Search search, long snapshot, boolean stale) {
         this.changes = changes;
-        this.ranked = ranked;
-        head = Answer.newBuilder().setSnapshot(snapshot).setStale(stale).build().toByteString();
+        ranked = search.isNearest();
+        var answer = Answer.newBuilder().setSnapshot(snapshot).setStale(stale);
+        if (search.counts()) {
+            read(changes.get(0));
+            answer.setCount(reader.count());
+        }
+        head = answer.build().toByteString();
         heldBytes = changes.stream().mapToLong(change -> change.length).sum();
     }
 

@@ -107,7 +107,7 @@ public final class OneShots implements Audience {
                 long now = env.nanos();
                 seconds.accept((now - shot.arrivedNanos) / 1e9);
                 boolean stale = timeline.isStale(shot.snapshot, now);
-                shot.reply.done(new AnswerParts(shot.changes, shot.search.isNearest(), shot.snapshot, stale));
+                shot.reply.done(new AnswerParts(shot.changes, shot.search, shot.snapshot, stale));
             }
         }
         while (room.isOverdrawn() && !pending.isEmpty()) {

@@ -188,6 +188,8 @@ final class Placer {
         boolean resumes = search.isNearest()
                 ? plan.hasMergedParts() && boxes.size() > 1
                 : plan.exactAt != 0 && timeline.lagNanos(plan.exactAt, env.nanos()) < LONGEST_RESUME_NANOS;
+        // A part that resumes counts only the difference.
+        resumes &= !search.counts;
         if (!resumes) {
             startOver(plan, boxes);
         }

@@ -78,6 +78,9 @@ final class Plan {
     /** How many times in a row it has found too few members to tell how far to look. */
     int blindTries;
 
+    /** For an area that counts: what its reader was last told, or -1. */
+    int toldCount = -1;
+
     /** The largest piece of its first result so far, or 0. */
     int pieceBytes;
 

@@ -3,6 +3,7 @@ package io.starling.cluster.queries.plans;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.queries.follows.Follows;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
@@ -39,11 +40,13 @@ public final class Plans implements Hosts.Listener {
     private final Migration migration;
     private final Resting resting;
     private final DearPlans dear;
+    private final IdQueries idQueries;
     private final PartialEntries.Reader entry = new PartialEntries.Reader();
     private final List<Notice> notices = new ArrayList<>();
     private long serial;
 
-    public Plans(Env env, Hosts hosts, Timeline timeline) {
+    public Plans(Env env, Hosts hosts, Follows follows, Timeline timeline) {
+        idQueries = new IdQueries(follows);
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;
@@ -81,6 +84,10 @@ public final class Plans implements Hosts.Listener {
             return;
         }
         close(reader);
+        if (search.byIds != null) {
+            idQueries.open(reader, search, search.byIds, room, timeline.newest());
+            return;
+        }
         if (equal != null && equal.merge == null && equal.isPlaced()) {
             // Its members were passed on, and now they must be kept. This publishes, so it comes before the join.
             publisher.restart(equal);
@@ -103,6 +110,7 @@ public final class Plans implements Hosts.Listener {
     }
 
     public void close(Reader reader) {
+        idQueries.close(reader);
         Plan plan = reader.plan;
         if (plan != null) {
             plan.interrupt(reader);
@@ -195,6 +203,7 @@ public final class Plans implements Hosts.Listener {
     /** After this, every live reader has all changes up to the newest snapshot that its hosts have in common. */
     public void publish() {
         publisher.publishTouched();
+        idQueries.publish();
     }
 
     /** The gateway is short of time. */

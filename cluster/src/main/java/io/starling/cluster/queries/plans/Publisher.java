@@ -206,13 +206,30 @@ final class Publisher {
         if (!whole) {
             placer.pause(plan, snapshot);
         }
-        if (!plan.search.isNearest()) {
+        if (plan.search.counts) {
+            concludeCount(plan, snapshot, whole);
+        } else if (!plan.search.isNearest()) {
             deliver(plan, snapshot, bytes, offset, length, !whole);
         } else if (whole) {
             concludeNearest(plan, snapshot, bytes, offset, length);
         } else if (plan.state == Plan.State.LIVE) {
             plan.enter(Plan.State.STARTING); // A region has had to put off a search.
         }
+    }
+
+    /** Each object is in one part at most, so the parts' counts add up. */
+    private void concludeCount(Plan plan, long snapshot, boolean whole) {
+        int count = 0;
+        for (Part part : plan.parts) {
+            count += part.count;
+        }
+        change.clear(KEPT_CHANGE_BYTES);
+        if (whole && count != plan.toldCount) {
+            plan.toldCount = count;
+            change.append(
+                    Change.newBuilder().setReset(true).setCount(count).build().toByteString());
+        }
+        deliver(plan, snapshot, change.array(), 0, change.size(), !whole);
     }
 
     private void concludeNearest(Plan plan, long snapshot, byte[] bytes, int offset, int length) {
@@ -257,7 +274,7 @@ final class Publisher {
         }
         if (plan.readers.isEmpty()) {
             placer.end(plan);
-        } else if (!more && plan.passesThrough()) {
+        } else if (!more && plan.passesThrough() && !plan.search.counts) {
             double mostMeters = plan.search.isNearest() ? Reach.tightAbove(plan) : Double.POSITIVE_INFINITY;
             int leastCount = mostMeters == Double.POSITIVE_INFINITY ? 0 : plan.search.k;
             table.openShortcut(plan.parts[0], plan.readers.get(0), leastCount, mostMeters);

@@ -1,6 +1,6 @@
 package io.starling.cluster.queries.plans;
 
-import io.starling.cluster.queries.hosts.HostLink;
+import io.starling.cluster.queries.hosts.Reported;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +16,9 @@ public abstract class Reader {
 
     @Nullable
     Plan plan;
+
+    /** In place of a plan, for a query by id. */
+    IdQueries.@Nullable IdQuery byIds;
 
     /** Its place among the plan's readers. */
     int position;
@@ -51,20 +54,25 @@ public abstract class Reader {
     protected abstract void onLeftBehind(long since);
 
     /** The hosts are the same at {@link #onInterrupted} as they were at {@link #onLive}. One may occur twice. */
-    protected final void forEachHost(Consumer<HostLink> action) {
-        if (plan != null) {
+    protected final void forEachHost(Consumer<Reported> action) {
+        if (byIds != null) {
+            action.accept(byIds.published());
+        } else if (plan != null) {
             for (Part part : plan.parts) {
-                action.accept(part.route.link);
+                action.accept(part.route.link.reported);
             }
         }
     }
 
     public final boolean hasPlan() {
-        return plan != null;
+        return plan != null || byIds != null;
     }
 
     /** Its share of what its plan takes in memory. */
     public final long bytes() {
+        if (byIds != null) {
+            return byIds.chargedBytes;
+        }
         return plan == null ? 0 : plan.chargedBytes / plan.readers.size();
     }
 }

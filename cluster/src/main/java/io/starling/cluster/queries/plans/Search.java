@@ -20,6 +20,11 @@ public final class Search {
     /** A host holds a query parsed, and an area with an index of its edges. */
     private static final int PART_BYTES_PER_ENCODED_BYTE = 3;
 
+    /** For each followed id, at the gateway and at the ledger. */
+    private static final int FOLLOWED_BYTES = 900;
+
+    private static final Footprint NOWHERE = new Footprint.Disc(0, 0, 0, 0, false);
+
     /** The query as hosts get it: without its place if it is a nearest one, and without {@link #largeArea}. */
     final ByteString encoded;
 
@@ -27,13 +32,19 @@ public final class Search {
     final @Nullable Polygons largeArea;
     final double aheadSeconds;
     final boolean moves;
+    final boolean counts;
+
+    /** The whole query, if it is one by id. That has no plan, and its footprint means nothing. */
+    final @Nullable Query byIds;
 
     /** How many members a nearest query wants, or 0 for a circle or an area. */
     final int k;
 
     private Search(Query query, boolean moves) {
         this.moves = moves || query.hasNearest();
-        footprint = Footprint.of(query);
+        counts = query.getCount();
+        byIds = query.hasIds() ? query : null;
+        footprint = query.hasIds() ? NOWHERE : Footprint.of(query);
         aheadSeconds = query.getAheadSeconds();
         k = query.getNearest().getK();
         boolean large = query.getWithin().getSerializedSize() > MOST_WHOLE_AREA_BYTES;
@@ -56,6 +67,10 @@ public final class Search {
         return k > 0;
     }
 
+    public boolean counts() {
+        return counts;
+    }
+
     /** The work that starting it brings, in watches of an ordinary size. */
     public int weight() {
         return 1 + k / 16 + (int) (heapBytes() / 4096);
@@ -65,6 +80,7 @@ public final class Search {
     public long heapBytes() {
         return SEARCH_BYTES
                 + encoded.size()
+                + (byIds == null ? 0 : (long) FOLLOWED_BYTES * byIds.getIds().getValuesCount())
                 + (footprint instanceof Footprint.Area area ? area.polygons().bytes() : 0);
     }
 

@@ -1,6 +1,6 @@
 package io.starling.cluster.queries.streams;
 
-import io.starling.cluster.queries.hosts.HostLink;
+import io.starling.cluster.queries.hosts.Reported;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.Collection;
@@ -17,7 +17,7 @@ final class Coverage {
 
     /** The stream's live queries at one host. */
     static final class Tie {
-        final HostLink link;
+        final Reported reported;
         final BitSet numbers = new BitSet(0);
 
         /** None of them has been live since an earlier snapshot. */
@@ -28,16 +28,16 @@ final class Coverage {
 
         private int count;
 
-        private Tie(HostLink link) {
-            this.link = link;
+        private Tie(Reported reported) {
+            this.reported = reported;
         }
 
         long newest() {
-            return link.reported.newest();
+            return reported.newest();
         }
 
         boolean covers(long snapshot) {
-            return snapshot < from || link.reported.has(snapshot);
+            return snapshot < from || reported.has(snapshot);
         }
     }
 
@@ -66,7 +66,7 @@ final class Coverage {
         }
     }
 
-    private final Map<HostLink, Tie> ties = new LinkedHashMap<>(2);
+    private final Map<Reported, Tie> ties = new LinkedHashMap<>(2);
     private final Int2ObjectLinkedOpenHashMap<Gap> gaps = new Int2ObjectLinkedOpenHashMap<>(0);
 
     Collection<Tie> ties() {
@@ -77,8 +77,8 @@ final class Coverage {
         return gaps.values();
     }
 
-    void tie(int number, HostLink link, long snapshot) {
-        Tie tie = ties.computeIfAbsent(link, Tie::new);
+    void tie(int number, Reported reported, long snapshot) {
+        Tie tie = ties.computeIfAbsent(reported, Tie::new);
         tie.from = tie.count == 0 ? snapshot : Math.min(tie.from, snapshot);
         if (!tie.numbers.get(number)) {
             tie.numbers.set(number);
@@ -86,12 +86,12 @@ final class Coverage {
         }
     }
 
-    void untie(int number, HostLink link) {
-        Tie tie = ties.get(link);
+    void untie(int number, Reported reported) {
+        Tie tie = ties.get(reported);
         if (tie != null && tie.numbers.get(number)) {
             tie.numbers.clear(number);
             if (--tie.count == 0) {
-                ties.remove(link);
+                ties.remove(reported);
             }
         }
     }

@@ -90,7 +90,7 @@ final class Eager implements Progression {
         outlet.results.forEachSnapshot(reached::add);
         for (Coverage.Tie tie : coverage.ties()) {
             long newest = tie.newest();
-            for (long each = newest; each > tie.told && each >= tie.from; each = tie.link.reported.before(each)) {
+            for (long each = newest; each > tie.told && each >= tie.from; each = tie.reported.before(each)) {
                 if (each == newest || Snapshots.isAnchor(each)) {
                     reached.add(each);
                 }

@@ -143,7 +143,7 @@ final class InOrder implements Progression {
         }
         long top = last == null ? lead : last.newest();
         List<Coverage.Gap> gaps = top > snapshot ? awaitedGaps(patient, top, queries, nowNanos) : List.of();
-        for (long next = top; next > snapshot; next = last == null ? 0 : last.link.reported.before(next)) {
+        for (long next = top; next > snapshot; next = last == null ? 0 : last.reported.before(next)) {
             if (allCover(next, ties, gaps)) {
                 return next;
             }

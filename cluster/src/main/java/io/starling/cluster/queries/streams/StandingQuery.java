@@ -56,13 +56,13 @@ final class StandingQuery extends Reader {
     @Override
     protected void onLive(long snapshot) {
         answered = true;
-        forEachHost(link -> stream.coverage.tie(number, link, snapshot));
+        forEachHost(host -> stream.coverage.tie(number, host, snapshot));
         stream.coverage.closeGap(number, snapshot);
     }
 
     @Override
     protected void onInterrupted(long exactAt) {
-        forEachHost(link -> stream.coverage.untie(number, link));
+        forEachHost(host -> stream.coverage.untie(number, host));
         stream.coverage.openGap(number, exactAt);
     }
 

@@ -1,0 +1,47 @@
+package io.starling.cluster.queries.follows;
+
+import io.starling.api.v1.Member;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One object that a gateway follows, as of the last snapshot that {@link Follows} has published. */
+public final class Followed {
+    /** No callback may call {@link Follows}. */
+    public interface Listener {
+        /** Its first state has come, or a new one. */
+        void onSighting(Followed object, @Nullable Member before);
+
+        /** Its state holds no further than the last published snapshot, and a first one will come again. */
+        void onLost();
+    }
+
+    final String id;
+    final int shard;
+    final Set<Listener> listeners = new LinkedHashSet<>(2);
+
+    /** It gets another in each session. */
+    int key;
+
+    boolean known;
+
+    @Nullable
+    FollowSession session;
+
+    @Nullable
+    Member member;
+
+    Followed(String id, int shard) {
+        this.id = id;
+        this.shard = shard;
+    }
+
+    public boolean isKnown() {
+        return known;
+    }
+
+    /** Null if it is absent. */
+    public @Nullable Member member() {
+        return member;
+    }
+}
