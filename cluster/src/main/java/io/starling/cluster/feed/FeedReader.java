@@ -1,47 +1,26 @@
 package io.starling.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.env.Snapshots;
-import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.FeedAmendment;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
-import io.starling.cluster.wire.FeedProgress;
-import io.starling.cluster.wire.FeedRegion;
-import io.starling.cluster.wire.FeedRows;
-import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Subscribes one host's regions at every shard, and moves them from snapshot to snapshot together.
- *
- * <p>There is one remedy for a shard that has left a node, a lost message and silence alike: a new session, which says what the host
- * has. The ledger node goes on from there, but passes over the snapshots that were on their way. So other regions
- * or more shards only amend a session.
- */
+/** Moves one host's regions from snapshot to snapshot together, as the rows of all shards come in. */
 public final class FeedReader {
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
     private static final long REVIEW_NANOS = MILLISECONDS.toNanos(125);
-    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(700);
-    private static final long KEEP_NANOS = SECONDS.toNanos(1);
     private static final long MAX_QUEUED_BYTES = 128L << 20;
-    private static final int MAX_KNOWN_SNAPSHOTS = 10_000;
 
     /** About two milliseconds of loading, between which the ready regions go on. */
     private static final int CONTENTS_BYTES_PER_STEP = 200_000;
@@ -54,84 +33,57 @@ public final class FeedReader {
 
     private final Env env;
     private final LongConsumer onSnapshot;
-    private final Sources sources = new Sources();
-    private final Map<Long, RegionQueue> regions = new TreeMap<>();
-    private final Map<String, Session> sessions = new TreeMap<>();
-    private final long[] through = new long[Shards.COUNT];
-    private final NavigableSet<Long> known = new TreeSet<>();
+    private final Long2ObjectMap<RegionFeed> regions = new Long2ObjectLinkedOpenHashMap<>();
+    private final Inflow inflow;
+    private final SnapshotSet known = new SnapshotSet();
     private long position;
 
     /** The regions cannot be made exact for the snapshots between their position and this one. */
     private long skipTo;
 
-    private long lastSession;
-    private boolean regionsChanged;
     private boolean reviewing;
 
     /** Calls {@code onSnapshot}, with rising values, whenever every ready region holds exactly that snapshot. */
     public FeedReader(Env env, LongConsumer onSnapshot) {
         this.env = env;
         this.onSnapshot = onSnapshot;
+        inflow = new Inflow(
+                env, regions, shard -> loseAll("no copy of shard " + shard + " has the changes that they need"));
     }
 
     public void onView(View view) {
-        sources.onShards(view.getShardsList());
-        reconcile();
+        inflow.onShards(view.getShardsList());
     }
 
+    /** The message's bytes are not needed afterwards. */
     public void onMessage(Address from, FeedMessage message) {
         if (!message.hasData() || regions.isEmpty()) {
             return;
         }
         FeedData data = message.getData();
         // Even a message of an old session names true snapshots, and no other may name them again.
-        data.getSnapshotsList().forEach(this::learn);
-        Session session = sessions.get(from.node());
-        if (session == null
-                || message.getIncarnation() != env.incarnation()
-                || message.getSession() != session.number) {
-            return;
+        for (int i = 0; i < data.getSnapshotsCount(); i++) {
+            learn(data.getSnapshots(i));
         }
-        if (data.getNumber() != ++session.received) {
-            subscribe(from.node(), session.shards);
-            return;
-        }
-        long now = env.nanos();
-        if (data.getAmendment() == session.amendment) {
-            session.agreedNanos = now;
-        }
-        if (data.getSkipTo() > skipTo) {
-            skipTo = data.getSkipTo();
-            known.headSet(skipTo).clear();
-        }
-        for (FeedRows rows : data.getRowsList()) {
-            RegionQueue region = regions.get(rows.getRegion());
-            if (region != null) {
-                region.add(rows);
+        if (inflow.onData(from.node(), message)) {
+            if (data.getSkipTo() > skipTo) {
+                skipTo = data.getSkipTo();
+                known.removeBefore(skipTo);
             }
-        }
-        for (FeedProgress progress : data.getThroughList()) {
-            Masks.forEach(progress.getShards(), shard -> {
-                through[shard] = progress.getSnapshot();
-                sources.onProgress(shard);
-            });
-            learn(progress.getSnapshot());
-        }
-        if (data.getGone() != 0) {
-            session.shards &= ~data.getGone();
-            Masks.forEach(data.getGone(), this::onGone);
-            reconcile();
+            for (int i = 0; i < data.getThroughCount(); i++) {
+                learn(data.getThrough(i).getSnapshot());
+            }
         }
     }
 
     /** The ledger nodes that this host keeps having to turn from. */
     public List<String> unreachable() {
-        return regions.isEmpty() ? List.of() : sources.unreachable();
+        return regions.isEmpty() ? List.of() : inflow.unreachable();
     }
 
     public void open(long region, Box box, RegionSink sink) {
-        regions.put(region, new RegionQueue(box, sink));
-        regionsChanged = true;
+        regions.put(region, new RegionFeed(box, sink));
+        inflow.onRegionsChanged();
         if (!reviewing) {
             reviewing = true;
             env.schedule(REVIEW_NANOS, this::review);
@@ -139,43 +91,38 @@ public final class FeedReader {
     }
 
     public void close(long region) {
-        regionsChanged |= regions.remove(region) != null;
+        if (regions.remove(region) != null) {
+            inflow.onRegionsChanged();
+        }
     }
 
     /** Applies what has arrived. Between calls, every ready region holds exactly the last announced snapshot. */
     public void advance() {
-        if (regionsChanged) {
-            reconcile();
-        }
-        long complete = Long.MAX_VALUE;
-        for (long snapshot : through) {
-            complete = Math.min(complete, snapshot);
-        }
         long queuedBytes = queuedBytes();
-        NavigableSet<Long> due = known.headSet(complete, true);
-        boolean merge = due.size() >= BACKLOG_TO_MERGE;
-        while (!due.isEmpty()) {
-            long snapshot = due.first();
-            due.remove(snapshot);
-            if (!merge || due.isEmpty() || Snapshots.isAnchor(snapshot)) {
+        int due = known.countThrough(inflow.complete());
+        for (int left = due - 1; left >= 0; left--) {
+            long snapshot = known.removeFirst();
+            if (due < BACKLOG_TO_MERGE || left == 0 || Snapshots.isAnchor(snapshot)) {
                 moveTo(snapshot);
             }
         }
-        if (!regions.isEmpty() && sources.review(through, env.nanos())) {
-            reconcile();
-        }
-        long contentsBytes = CONTENTS_BYTES_PER_STEP + CONTENTS_BYTES_PER_CHANGE_BYTE * (queuedBytes - queuedBytes());
-        for (RegionQueue region : regions.values()) {
+        inflow.review(load(CONTENTS_BYTES_PER_STEP + CONTENTS_BYTES_PER_CHANGE_BYTE * (queuedBytes - queuedBytes())));
+    }
+
+    /** Returns whether all contents that have come are applied. */
+    private boolean load(long contentsBytes) {
+        for (RegionFeed region : regions.values()) {
             if (!region.ready && !region.load(position, contentsBytes)) {
                 env.execute(() -> {}); // The host calls again when it is next idle.
-                return;
+                return false;
             }
         }
+        return true;
     }
 
     private long queuedBytes() {
         long bytes = 0;
-        for (RegionQueue region : regions.values()) {
+        for (RegionFeed region : regions.values()) {
             bytes += region.bytes();
         }
         return bytes;
@@ -183,9 +130,9 @@ public final class FeedReader {
 
     private void moveTo(long snapshot) {
         position = snapshot;
-        for (RegionQueue region : regions.values()) {
+        for (RegionFeed region : regions.values()) {
             if (region.filledBy(snapshot)) {
-                region.applyThrough(snapshot, 0);
+                region.applyThrough(snapshot, Long.MAX_VALUE);
                 if (!region.ready) {
                     region.ready = true;
                     region.sink.ready();
@@ -197,131 +144,29 @@ public final class FeedReader {
     }
 
     private void learn(long snapshot) {
-        if (snapshot > position && snapshot >= skipTo && known.add(snapshot) && known.size() > MAX_KNOWN_SNAPSHOTS) {
-            known.pollFirst();
-        }
-    }
-
-    private void onGone(int shard) {
-        if (!regions.isEmpty() && !sources.turnFromGone(shard, env.nanos())) {
-            loseAll("no copy of shard " + shard + " has the changes that they need");
+        if (snapshot > position && snapshot >= skipTo) {
+            known.add(snapshot);
         }
     }
 
     private void loseAll(String cause) {
-        List<RegionQueue> lost = List.copyOf(regions.values());
+        List<RegionFeed> lost = List.copyOf(regions.values());
         if (!lost.isEmpty()) {
             LOG.warn("The {} regions of host {} will be rebuilt: {}", lost.size(), env.self(), cause);
             regions.clear();
-            reconcile();
+            inflow.onRegionsChanged();
             lost.forEach(region -> region.sink.lost());
         }
     }
 
     private void review() {
         reviewing = !regions.isEmpty();
-        if (!reviewing) {
-            return;
-        }
-        env.schedule(REVIEW_NANOS, this::review);
-        long now = env.nanos();
-        new TreeMap<>(sessions).forEach((node, session) -> keepUp(node, session, now));
-        if (queuedBytes() > MAX_QUEUED_BYTES) {
-            loseAll("over " + (MAX_QUEUED_BYTES >> 20) + " MB of changes were waiting");
-        }
-    }
-
-    private void keepUp(String node, Session session, long nowNanos) {
-        if (nowNanos - session.agreedNanos > SILENCE_NANOS) {
-            if (session.shards == Masks.ALL) {
-                sources.turn(Masks.ALL, nowNanos); // There is no other source to compare it with.
+        if (reviewing) {
+            env.schedule(REVIEW_NANOS, this::review);
+            inflow.renewSilent();
+            if (queuedBytes() > MAX_QUEUED_BYTES) {
+                loseAll("over " + (MAX_QUEUED_BYTES >> 20) + " MB of changes were waiting");
             }
-            subscribe(node, session.shards);
-            reconcile();
-        } else if (nowNanos - session.keptNanos > KEEP_NANOS) {
-            session.keptNanos = nowNanos;
-            send(node, FeedMessage.newBuilder().setSession(session.number).setKeep(true));
-        }
-    }
-
-    /** Makes the sessions match the regions and the sources. */
-    private void reconcile() {
-        Map<String, Long> wanted = regions.isEmpty() ? Map.of() : sources.shardsByNode();
-        for (String node : List.copyOf(sessions.keySet())) {
-            if (!wanted.containsKey(node)) {
-                subscribe(node, 0);
-                sessions.remove(node);
-            }
-        }
-        wanted.forEach((node, shards) -> {
-            Session session = sessions.get(node);
-            if (session != null && session.shards == shards && !regionsChanged) {
-                return;
-            }
-            if (session != null && session.canGrowTo(shards)) {
-                amend(node, session, shards);
-            } else {
-                subscribe(node, shards);
-            }
-        });
-        regionsChanged = false;
-    }
-
-    private void subscribe(String node, long shards) {
-        Session session = new Session(++lastSession, shards, env.nanos());
-        sessions.put(node, session);
-        sources.onAsked(shards, env.nanos());
-        send(node, FeedMessage.newBuilder().setSession(session.number).setSubscribe(wanted(shards)));
-    }
-
-    private void amend(String node, Session session, long shards) {
-        session.shards = shards;
-        session.everShards |= shards;
-        var amendment =
-                FeedAmendment.newBuilder().setNumber(++session.amendment).setWanted(wanted(shards));
-        send(node, FeedMessage.newBuilder().setSession(session.number).setAmendment(amendment));
-    }
-
-    private FeedSubscribe.Builder wanted(long shards) {
-        FeedSubscribe.Builder wanted =
-                FeedSubscribe.newBuilder().addAllSince(Progress.of(shards, shard -> through[shard]));
-        regions.forEach((id, region) -> wanted.addRegions(FeedRegion.newBuilder()
-                .setId(id)
-                .setBounds(Boxes.toWire(region.box))
-                .setLoaded(region.loaded)));
-        return wanted;
-    }
-
-    private void send(String node, FeedMessage.Builder message) {
-        message.setIncarnation(env.incarnation());
-        env.send(
-                new Address(node, Address.LEDGER),
-                Envelope.newBuilder().setFeed(message).build());
-    }
-
-    private static final class Session {
-        final long number;
-        long shards;
-        long everShards;
-        long received;
-        long amendment;
-
-        /** When the node last spoke and knew of all amendments. */
-        long agreedNanos;
-
-        long keptNanos;
-
-        Session(long number, long shards, long nowNanos) {
-            this.number = number;
-            this.shards = shards;
-            everShards = shards;
-            agreedNanos = nowNanos;
-            keptNanos = nowNanos;
-        }
-
-        /** Rows do not name their shard, so none can be taken out of a session while its rows may be on their way. */
-        boolean canGrowTo(long wanted) {
-            return (wanted & everShards) == shards;
         }
     }
 }

@@ -118,6 +118,11 @@ final class History {
         return (ring[at(number)] & flag) != 0;
     }
 
+    /** Whether the object was present before, and has kept its labels. */
+    boolean isOnlyMove(long number) {
+        return (ring[at(number)] & (WAS_PRESENT | LABELS_CHANGED)) == WAS_PRESENT;
+    }
+
     int oldLonE7(long number) {
         return ring[at(number) + 1];
     }

@@ -3,20 +3,19 @@ package io.starling.cluster.feed;
 import io.starling.cluster.wire.FeedProgress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 
 /** Says in few words how far some shards are. */
 final class Progress {
     private Progress() {}
 
     /** Groups the shards by their snapshot. Mostly they all have the same one. */
-    static List<FeedProgress> of(long shards, IntToLongFunction snapshotOfShard) {
+    static List<FeedProgress> of(long shards, long[] snapshotByShard) {
         List<FeedProgress> groups = new ArrayList<>(1);
         for (long rest = shards; rest != 0; ) {
-            long snapshot = snapshotOfShard.applyAsLong(Long.numberOfTrailingZeros(rest));
+            long snapshot = snapshotByShard[Long.numberOfTrailingZeros(rest)];
             long same = 0;
             for (long others = rest; others != 0; others &= others - 1) {
-                if (snapshotOfShard.applyAsLong(Long.numberOfTrailingZeros(others)) == snapshot) {
+                if (snapshotByShard[Long.numberOfTrailingZeros(others)] == snapshot) {
                     same |= Long.lowestOneBit(others);
                 }
             }

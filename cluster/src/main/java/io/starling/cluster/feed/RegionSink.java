@@ -15,8 +15,8 @@ public interface RegionSink {
 
     void end();
 
-    /** The contents of this many shards have been put. */
-    default void filled(int shards) {}
+    /** This share of the ledger's slots has been put. */
+    default void filled(double share) {}
 
     /** The region is exact at the snapshot that is about to be announced, and at each later one. */
     void ready();

@@ -2,18 +2,22 @@ package io.starling.cluster.feed;
 
 import com.google.protobuf.ByteString;
 import io.starling.model.ObjectState;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers the rows that go to one region, and reads them there.
+ * The rows of one region at one snapshot, as they are written at the ledger and read at the host.
  *
  * <p>A row is a flag byte and the key. Unless the object left, place, speed and heading follow as four ints, and seq and
  * expiry as two longs. Then come those whose flags are set: the epoch, the report's snapshot if it is not the rows' own,
- * the id behind a byte with its length, and the labels behind an int with theirs.
+ * the id behind a byte with its length, and the labels behind an int with theirs. If that int is negative, it says how
+ * far back the same labels stand, so objects that share long labels cost here what they cost in the table.
  */
 final class Rows {
     static final int HAS_ID = 1;
@@ -32,28 +36,40 @@ final class Rows {
     private static final int EXPIRES = 29;
     private static final int EXTRAS = 37;
 
-    private static final int KEPT_BUFFER_BYTES = 64 << 10;
+    /** Shorter labels are not worth looking for. */
+    static final int LONG_LABELS_BYTES = 256;
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private byte[] bytes = new byte[0];
-    private int size;
+    final Buffer buffer = new Buffer();
+    long snapshot;
 
-    boolean isEmpty() {
-        return size == 0;
+    private int read;
+    /** By their checksum, where long labels stand. */
+    private @Nullable Int2IntOpenHashMap longLabels;
+
+    int unreadBytes() {
+        return buffer.size - read;
+    }
+
+    void clear() {
+        buffer.clear();
+        read = 0;
+        longLabels = null;
     }
 
     void addLeave(int key) {
-        int at = reserve(LON);
-        bytes[at] = LEFT;
-        INT.set(bytes, at + KEY, key);
+        int at = buffer.reserve(LON);
+        buffer.bytes[at] = LEFT;
+        INT.set(buffer.bytes, at + KEY, key);
     }
 
     /** @param names which of {@link #HAS_ID} and {@link #HAS_LABELS} the row is to have */
-    void add(ObjectState object, long snapshot, int names) {
+    void add(ObjectState object, int names) {
         int flags = names | (object.epoch != 0 ? HAS_EPOCH : 0) | (object.reported != snapshot ? HAS_REPORTED : 0);
-        int at = reserve(EXTRAS);
-        byte[] out = bytes;
+        int at = buffer.reserve(EXTRAS);
+        byte[] out = buffer.bytes;
         out[at] = (byte) flags;
         INT.set(out, at + KEY, object.key);
         INT.set(out, at + LON, object.lonE7);
@@ -67,18 +83,21 @@ final class Rows {
         }
     }
 
-    /** Returns the rows, and starts anew. */
-    ByteString take() {
-        ByteString taken = ByteString.copyFrom(bytes, 0, size);
-        if (bytes.length > KEPT_BUFFER_BYTES && size < bytes.length / 4) {
-            bytes = new byte[KEPT_BUFFER_BYTES];
+    /** Gives the next rows to the sink, until it has had enough bytes, and returns how many. */
+    int apply(long enoughBytes, ObjectState scratch, RegionSink sink) {
+        byte[] in = buffer.bytes;
+        int from = read;
+        int stop = from + (int) Math.min(unreadBytes(), enoughBytes);
+        int at = from;
+        while (at < stop) {
+            at = apply(in, at, scratch, sink);
         }
-        size = 0;
-        return taken;
+        read = at;
+        return at - from;
     }
 
-    /** Gives the row at this offset to the sink, and returns where the next one starts. */
-    static int apply(byte[] in, int at, long snapshot, ObjectState scratch, RegionSink sink) {
+    /** Returns where the next row starts. */
+    private int apply(byte[] in, int at, ObjectState scratch, RegionSink sink) {
         int flags = in[at];
         scratch.key = (int) INT.get(in, at + KEY);
         if ((flags & LEFT) != 0) {
@@ -102,21 +121,40 @@ final class Rows {
 
     private void addExtras(ObjectState object, int flags) {
         if ((flags & HAS_EPOCH) != 0) {
-            addLong(object.epoch);
+            buffer.addLong(object.epoch);
         }
         if ((flags & HAS_REPORTED) != 0) {
-            addLong(object.reported);
+            buffer.addLong(object.reported);
         }
         if ((flags & HAS_ID) != 0) {
-            int at = reserve(1 + object.idLength);
-            bytes[at] = (byte) object.idLength;
-            System.arraycopy(object.idBytes, object.idOffset, bytes, at + 1, object.idLength);
+            int at = buffer.reserve(1 + object.idLength);
+            buffer.bytes[at] = (byte) object.idLength;
+            System.arraycopy(object.idBytes, object.idOffset, buffer.bytes, at + 1, object.idLength);
         }
         if ((flags & HAS_LABELS) != 0) {
             ByteString labels = Objects.requireNonNull(object.labels);
-            int at = reserve(Integer.BYTES + labels.size());
-            INT.set(bytes, at, labels.size());
-            labels.copyTo(bytes, at + Integer.BYTES);
+            int at = buffer.size;
+            buffer.addInt(labels.size());
+            buffer.add(labels);
+            if (labels.size() >= LONG_LABELS_BYTES) {
+                shareLabels(at);
+            }
+        }
+    }
+
+    /** Replaces the last labels, whose length stands here, if the same have come before. */
+    private void shareLabels(int at) {
+        byte[] bytes = buffer.bytes;
+        int length = buffer.size - at;
+        var checksum = new CRC32C();
+        checksum.update(bytes, at, length);
+        if (longLabels == null) {
+            longLabels = new Int2IntOpenHashMap();
+        }
+        int earlier = longLabels.computeIfAbsent((int) checksum.getValue(), unused -> at);
+        if (earlier != at && Arrays.equals(bytes, earlier, earlier + length, bytes, at, at + length)) {
+            buffer.size = at;
+            buffer.addInt(earlier - at);
         }
     }
 
@@ -138,23 +176,10 @@ final class Rows {
         }
         if ((flags & HAS_LABELS) != 0) {
             int length = (int) INT.get(in, at);
-            into.labels = ByteString.copyFrom(in, at + Integer.BYTES, length);
-            at += Integer.BYTES + length;
+            int labels = at + Math.min(length, 0);
+            into.labels = ByteString.copyFrom(in, labels + Integer.BYTES, (int) INT.get(in, labels));
+            at += Integer.BYTES + Math.max(length, 0);
         }
         return at;
-    }
-
-    private void addLong(long value) {
-        int at = reserve(Long.BYTES);
-        LONG.set(bytes, at, value);
-    }
-
-    /** Returns where the room starts. */
-    private int reserve(int count) {
-        if (count > bytes.length - size) {
-            bytes = Arrays.copyOf(bytes, 2 * bytes.length + count);
-        }
-        size += count;
-        return size - count;
     }
 }

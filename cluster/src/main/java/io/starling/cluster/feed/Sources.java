@@ -9,6 +9,7 @@ import io.starling.cluster.wire.Shard;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the node that a host reads each shard from: the first of its copies that has not lately kept the host waiting.
@@ -17,10 +18,10 @@ import java.util.TreeMap;
 final class Sources {
     /** To turn moves no data but the missed changes, so a false alarm is cheap. */
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(60);
-    /** Where all sources are unsteady, each further turn doubles the patience, which halves again in this time. */
-    private static final long CALM_NANOS = SECONDS.toNanos(5);
 
-    private static final int MOST_TURNS = 5;
+    /** Where many sources are unsteady it doubles for each, but never so often that results would go stale. */
+    private static final int MOST_DOUBLINGS = 2;
+
     private static final long SHUN_NANOS = SECONDS.toNanos(4);
 
     private final Map<String, Shunned> shunned = new TreeMap<>();
@@ -28,11 +29,16 @@ final class Sources {
     private final long[] awaited = new long[Shards.COUNT];
 
     private final long[] awaitedNanos = new long[Shards.COUNT];
+
+    /** By shard: where it is read while all its copies are shunned. That changes only when it fails there. */
+    private final @Nullable String[] lastResorts = new String[Shards.COUNT];
+
     private final int[] gone = new int[Shards.COUNT];
 
     private List<Shard> shards = List.of();
-    private int turns;
-    private long turnedNanos;
+
+    /** How many nodes are shunned now. */
+    private int unsteady;
 
     /** The shards that are not read from one node, and how often in a row it has failed. */
     private record Shunned(long shards, long sinceNanos, int times) {
@@ -56,11 +62,7 @@ final class Sources {
         for (long snapshot : through) {
             newest = Math.max(newest, snapshot);
         }
-        if (turns > 0 && nowNanos - turnedNanos > CALM_NANOS) {
-            turns--;
-            turnedNanos = nowNanos;
-        }
-        long patienceNanos = PATIENCE_NANOS << Math.max(0, turns - 1);
+        long patienceNanos = PATIENCE_NANOS << Math.min(MOST_DOUBLINGS, Math.max(0, unsteady - 1));
         long overdue = 0;
         for (int shard = 0; shard < shards.size(); shard++) {
             if (through[shard] >= awaited[shard]) {
@@ -70,34 +72,26 @@ final class Sources {
                 overdue |= Masks.of(shard);
             }
         }
-        // One source that fails each time that it is tried says nothing of the others.
-        if (overdue != 0 && turn(overdue, nowNanos)) {
-            turns = Math.min(MOST_TURNS, turns + 1);
-            turnedNanos = nowNanos;
+        if (overdue != 0) {
+            turn(overdue, nowNanos);
         }
         return (!shunned.isEmpty() && forgive(nowNanos)) || overdue != 0;
     }
 
-    /** Goes on to the next copy of each of these shards. Returns false if it has only left nodes that were on trial. */
-    boolean turn(long from, long nowNanos) {
-        boolean surprised = false;
-        for (Map.Entry<String, Long> source : shardsByNode().entrySet()) {
-            String node = source.getKey();
-            long read = source.getValue();
+    /** Goes on to the next copy of each of these shards. A silent node is no choice for any other shard either. */
+    void turn(long from, long nowNanos) {
+        shardsByNode().forEach((node, read) -> {
             if ((read & from) != 0) {
-                Shunned before = shunned.getOrDefault(node, new Shunned(0, 0, 0));
-                surprised |= before.times == 0 || before.shards != 0;
-                int times = before.times + (before.shards == 0 ? 1 : 0);
-                shunned.put(node, new Shunned(before.shards | (read & from), nowNanos, times));
+                shun(node, read & from, (read & ~from) == 0, nowNanos);
             }
-        }
+        });
         onAsked(from, nowNanos);
-        return surprised;
     }
 
     /** Turns from a copy that has forgotten the changes needed. Returns false once all copies have said so. */
     boolean turnFromGone(int shard, long nowNanos) {
-        turn(Masks.of(shard), nowNanos);
+        shun(nodeOf(shard), Masks.of(shard), false, nowNanos);
+        onAsked(Masks.of(shard), nowNanos);
         return ++gone[shard] < shards.get(shard).getReplicasCount();
     }
 
@@ -127,6 +121,14 @@ final class Sources {
         return masks;
     }
 
+    private void shun(String node, long left, boolean silent, long nowNanos) {
+        Shunned before = shunned.getOrDefault(node, new Shunned(0, 0, 0));
+        int times = before.times + (before.shards == 0 ? 1 : 0);
+        shunned.put(node, new Shunned(silent ? Masks.ALL : before.shards | left, nowNanos, times));
+        Masks.forEach(left, shard -> lastResorts[shard] = leftFirst(shard));
+        unsteady = (int) shunned.values().stream().filter(each -> each.shards != 0).count();
+    }
+
     /** A node is on trial for a while after its time is up. */
     private boolean forgive(long nowNanos) {
         boolean changed = false;
@@ -134,6 +136,7 @@ final class Sources {
             Shunned node = entry.getValue();
             if (node.shards != 0 && nowNanos - node.endNanos() > 0) {
                 entry.setValue(new Shunned(0, node.sinceNanos, node.times));
+                unsteady--;
                 changed = true;
             }
         }
@@ -141,19 +144,24 @@ final class Sources {
         return changed;
     }
 
-    /** If all copies are shunned, it is the turn of the one that was left first. */
     private String nodeOf(int shard) {
-        String oldest = "";
-        long oldestNanos = 0;
-        for (String node : shards.get(shard).getReplicasList()) {
+        List<String> copies = shards.get(shard).getReplicasList();
+        for (String node : copies) {
             Shunned left = shunned.get(node);
             if (left == null || !Masks.has(left.shards, shard)) {
                 return node;
-            } else if (oldest.isEmpty() || left.sinceNanos - oldestNanos < 0) {
-                oldest = node;
-                oldestNanos = left.sinceNanos;
             }
         }
-        return oldest;
+        String lastResort = lastResorts[shard];
+        return lastResort != null && copies.contains(lastResort) ? lastResort : leftFirst(shard);
+    }
+
+    private String leftFirst(int shard) {
+        List<String> copies = shards.get(shard).getReplicasList();
+        return shunned.entrySet().stream()
+                .filter(node -> copies.contains(node.getKey()))
+                .min((one, other) -> Long.signum(one.getValue().sinceNanos - other.getValue().sinceNanos))
+                .map(Map.Entry::getKey)
+                .orElse("");
     }
 }

@@ -1,65 +1,71 @@
 package io.starling.cluster.feed;
 
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
-import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedAmendment;
+import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.FeedRegion;
-import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedSubscribe;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** One host's session at a ledger node: what it has been sent, and the message that is being gathered for it. */
+/**
+ * One host's session at a ledger node: what it has been sent, and what is being gathered for it. The arrays are by shard.
+ * While changes are routed, only a shard's own thread touches its elements.
+ */
 final class Subscription {
-    /** How far the host is in one shard. Only the thread that routes the shard's changes touches it meanwhile. */
-    static final class Place {
-        /** The snapshot up to which the host has the changes, counting the message being gathered. */
-        long through;
-        /** While changes are routed, the number of the first that the host needs. */
-        long nextChange = Long.MAX_VALUE;
-
-        boolean advanced;
-        /** Unless 0, the gathered rows hold the changes of earlier snapshots as if they were this one's. */
-        long skipTo;
-        /** The copy no longer has the changes that the host needs. */
-        boolean gone;
-    }
+    static final long NO_CHANGE = Long.MAX_VALUE;
 
     final Address host;
     final long incarnation;
     final long session;
+    final Outbox outbox;
     final List<Target> targets = new ArrayList<>();
+
+    /** While changes are routed, the number of the first that the host needs. */
+    final long[] nextChange = new long[Shards.COUNT];
 
     long shards;
     long heardNanos;
-    /** Contents are paced, so that they do not bury the changes that the host's other regions wait for. */
-    long nextContentsNanos;
 
-    private final Place[] places = new Place[Shards.COUNT];
+    /** The snapshot up to which the host has the changes, counting those being gathered. */
+    private final long[] through = new long[Shards.COUNT];
+
+    private final long[] toldThrough = new long[Shards.COUNT];
+
+    /** Unless 0, the gathered rows hold the changes of earlier snapshots as if they were this one's. */
+    private final long[] skipTo = new long[Shards.COUNT];
+
+    /** The copy no longer has the changes that the host needs. */
+    private final boolean[] gone = new boolean[Shards.COUNT];
+
+    /** Some changes did not fit, so nothing that has been gathered may be sent. */
+    private volatile boolean overflowed;
+
+    private final List<FeedRows> contents = new ArrayList<>();
     private final int threads;
     private FeedAmendment offered = FeedAmendment.getDefaultInstance();
     private long amendment;
     private long everWanted;
-    private long sent;
 
-    Subscription(Address host, FeedMessage message, int threads, long nowNanos) {
+    Subscription(Env env, Address host, FeedMessage message) {
         this.host = host;
-        this.threads = threads;
+        threads = env.cores();
         incarnation = message.getIncarnation();
         session = message.getSession();
-        heardNanos = nowNanos;
-        nextContentsNanos = nowNanos;
+        outbox = new Outbox(env, host, incarnation, session);
+        heardNanos = env.nanos();
+        Arrays.fill(nextChange, NO_CHANGE);
         want(message.getSubscribe());
     }
 
@@ -78,60 +84,83 @@ final class Subscription {
         }
     }
 
-    boolean wants(int shard) {
-        return Masks.has(shards, shard) && !places[shard].gone;
+    /** Whether the host has the shard's changes up to exactly this snapshot. */
+    boolean isAt(int shard, long snapshot) {
+        return through[shard] == snapshot;
     }
 
-    /** For a shard that it wants. */
-    Place place(int shard) {
-        return places[shard];
+    /** Moves on to the snapshot that the history has reached, and returns the first change that must be routed for that. */
+    long advance(int shard, History history) {
+        long from = through[shard];
+        nextChange[shard] = NO_CHANGE;
+        if (!Masks.has(shards, shard) || from >= history.reached() || outbox.isFull()) {
+            return NO_CHANGE;
+        }
+        if (follows(shard)) {
+            if (from < history.start()) {
+                gone[shard] = true;
+                return NO_CHANGE;
+            }
+            nextChange[shard] = history.firstAfter(from);
+            skipTo[shard] = history.isEarlier(nextChange[shard]) ? history.reached() : skipTo[shard];
+        }
+        through[shard] = history.reached();
+        return nextChange[shard];
     }
 
-    /** Whether any region has the shard's contents, and so needs every later change. */
-    boolean follows(int shard) {
+    void overflow(int shard) {
+        overflowed = true;
+        nextChange[shard] = NO_CHANGE;
+    }
+
+    void add(FeedRows run) {
+        contents.add(run);
+        outbox.onGathered(run);
+    }
+
+    /** Sends what has been gathered, if there is anything to say. */
+    void send(LongList snapshots, Buffer changes) {
+        changes.clear();
         for (int i = 0; i < targets.size(); i++) {
-            if (Masks.has(targets.get(i).loaded, shard)) {
+            targets.get(i).drainTo(changes);
+        }
+        long advanced = 0;
+        long lost = overflowed ? shards : 0;
+        long skipped = 0;
+        for (long rest = shards; rest != 0; rest &= rest - 1) {
+            int shard = Long.numberOfTrailingZeros(rest);
+            lost |= gone[shard] ? Masks.of(shard) : 0;
+            advanced |= through[shard] != toldThrough[shard] ? Masks.of(shard) : 0;
+            skipped = Math.max(skipped, skipTo[shard]);
+            toldThrough[shard] = through[shard];
+            skipTo[shard] = 0;
+        }
+        shards &= ~lost;
+        if (advanced == 0 && lost == 0 && contents.isEmpty()) {
+            return;
+        }
+        FeedData.Builder data = FeedData.newBuilder().setGone(lost).setAmendment(amendment);
+        for (int i = 0; i < snapshots.size(); i++) {
+            data.addSnapshots(snapshots.getLong(i));
+        }
+        if (overflowed) {
+            changes.clear();
+        } else {
+            data.addAllThrough(Progress.of(advanced, through)).setSkipTo(skipped);
+            data.addAllContents(contents);
+        }
+        contents.clear();
+        outbox.send(changes, data);
+    }
+
+    /** Whether any region has some of the shard's contents, and so needs every later change. */
+    private boolean follows(int shard) {
+        for (int i = 0; i < targets.size(); i++) {
+            if (targets.get(i).loaded.has(shard, 0)) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** Returns the gathered message, or null if there is nothing to say. */
-    @Nullable
-    Envelope take(Collection<Long> snapshots) {
-        List<FeedRows> rows = new ArrayList<>();
-        targets.forEach(target -> target.drainTo(rows));
-        long advanced = 0;
-        long gone = 0;
-        long skipTo = 0;
-        for (long rest = shards; rest != 0; rest &= rest - 1) {
-            Place place = places[Long.numberOfTrailingZeros(rest)];
-            advanced |= place.advanced ? Long.lowestOneBit(rest) : 0;
-            gone |= place.gone ? Long.lowestOneBit(rest) : 0;
-            skipTo = Math.max(skipTo, place.skipTo);
-            place.advanced = false;
-            place.skipTo = 0;
-        }
-        shards &= ~gone;
-        if (rows.isEmpty() && advanced == 0 && gone == 0) {
-            return null;
-        }
-        rows.sort(Comparator.comparingLong(FeedRows::getSnapshot));
-        FeedData.Builder data = FeedData.newBuilder()
-                .setNumber(++sent)
-                .addAllRows(rows)
-                .addAllThrough(Progress.of(advanced, shard -> places[shard].through))
-                .addAllSnapshots(snapshots)
-                .setSkipTo(skipTo)
-                .setGone(gone)
-                .setAmendment(amendment);
-        return Envelope.newBuilder()
-                .setFeed(FeedMessage.newBuilder()
-                        .setIncarnation(incarnation)
-                        .setSession(session)
-                        .setData(data))
-                .build();
     }
 
     private void want(FeedSubscribe wanted) {
@@ -140,8 +169,8 @@ final class Subscription {
             long fresh = since.getShards() & ~everWanted;
             added |= fresh;
             Masks.forEach(fresh, shard -> {
-                places[shard] = new Place();
-                places[shard].through = since.getSnapshot();
+                through[shard] = since.getSnapshot();
+                toldThrough[shard] = since.getSnapshot();
             });
         }
         everWanted |= added;
@@ -152,7 +181,7 @@ final class Subscription {
         for (FeedRegion region : wanted.getRegionsList()) {
             Target target =
                     Objects.requireNonNullElseGet(kept.get(region.getId()), () -> new Target(this, region, threads));
-            target.loaded |= region.getLoaded() & added;
+            target.loaded.take(region, added);
             targets.add(target);
         }
     }

@@ -1,7 +1,6 @@
 package io.starling.cluster.placement;
 
 import io.starling.cluster.env.RecentShare;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.PlaceSample;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.index.PlaceSink;
@@ -43,8 +42,8 @@ public final class RegionMeter {
     }
 
     /** Ids are spread over the shards by a hash, so each shard is a fair sample of the region. */
-    public void onFilled(int shards) {
-        expectedObjects = (int) Math.min(Integer.MAX_VALUE, (long) index.objects() * Shards.COUNT / shards);
+    public void onFilled(double share) {
+        expectedObjects = (int) Math.min(Integer.MAX_VALUE, index.objects() / share);
     }
 
     /** Loading says nothing of what the region costs to run, so its times start here. */

@@ -70,8 +70,8 @@ final class HostedRegion implements RegionSink {
     }
 
     @Override
-    public void filled(int shards) {
-        meter.onFilled(shards);
+    public void filled(double share) {
+        meter.onFilled(share);
     }
 
     @Override

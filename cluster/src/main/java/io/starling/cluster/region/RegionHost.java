@@ -49,7 +49,10 @@ public final class RegionHost implements Actor {
     public void onMessage(Address from, Envelope message) {
         switch (message.getBodyCase()) {
             case VIEW -> onView(message.getView());
-            case FEED -> feeds.onMessage(from, message.getFeed());
+            case FEED -> {
+                feeds.onMessage(from, message.getFeed());
+                env.recycle(message);
+            }
             case REGION -> server.onMessage(from, message.getRegion());
             default -> {}
         }

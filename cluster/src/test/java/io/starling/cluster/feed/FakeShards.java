@@ -25,14 +25,14 @@ final class FakeShards {
             return placed && expires > snapshot;
         }
 
-        String describe() {
-            return id + " " + lon + " " + lat + " " + seq + " " + reported + " " + labels.toStringUtf8();
+        List<Object> describe() {
+            return List.of(id, lon, lat, seq, reported, labels);
         }
     }
 
     final Map<Integer, Row> rows = new TreeMap<>();
     final List<ShardWatcher> watchers = new ArrayList<>();
-    /** Only the first five of each table are ever used. */
+    /** Random changes use only the first five of each table. */
     int slots = 5;
 
     private final SplittableRandom random;

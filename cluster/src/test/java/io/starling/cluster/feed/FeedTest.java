@@ -21,13 +21,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
     private static final List<String> LEDGERS = List.of("a", "b", "c");
+    private static final int LONG_LABELS_BYTES = 8_000;
+    private static final ByteString FILLER = ByteString.copyFrom(new byte[LONG_LABELS_BYTES]);
 
     private final Map<Long, List<Row>> truth = new HashMap<>();
     private final Map<Long, Held> regions = new TreeMap<>();
@@ -42,6 +46,8 @@ class FeedTest {
     private long lastId;
     private int checked;
     private int changesPerCut = 20;
+    private int largestMessage;
+    private long sentBytes;
 
     static LongStream seeds() {
         return LongStream.range(0, 12);
@@ -171,6 +177,108 @@ class FeedTest {
         assertThat(renewed).isEmpty();
     }
 
+    @Test
+    void objectsThatShareLongLabelsCostLittleMoreThanOthers() {
+        startWithoutChanges(5_000);
+        putAll(5_000, 0, key -> 0);
+        onHost(() -> open(new Held(new Box(0, 0, 4, 9))));
+        onHost(() -> open(new Held(new Box(5, 0, 9, 9))));
+        cutFor(10);
+        putAll(5_000, 9, key -> 0);
+        cutFor(2);
+
+        assertThat(regions.get(lastId).rows).hasSize(5_000);
+        assertThat(sentBytes).isLessThan(5_000L * LONG_LABELS_BYTES / 20);
+    }
+
+    @ParameterizedTest(name = "loss {0}")
+    @ValueSource(doubles = {0, 0.1})
+    void aShardOfAnySizeIsLoadedInBoundedMessagesWhileItChanges(double loss) {
+        startWithoutChanges(64 * 1_000);
+        for (int slot = 0; slot < 1_000; slot++) {
+            shards.put(withLongLabels(slot * Shards.COUNT, slot % 10, slot));
+        }
+        cut();
+        world.network().loss(loss);
+        world.network().delay(World.millis(4), World.millis(8));
+        onHost(() -> open(new Held(new Box(0, 0, 8, 9))));
+        for (int cut = 0; cut < 500 && !regions.get(lastId).ready; cut++) {
+            shards.put(withLongLabels(random.nextInt(1_000) * Shards.COUNT, random.nextInt(10), cut));
+            cut();
+        }
+
+        assertThat(checked).isPositive();
+        assertThat(largestMessage).isLessThan(3 << 20);
+    }
+
+    @Test
+    void aSnapshotOfManyMegabytesComesInBoundedMessages() {
+        startWithoutChanges(6_000);
+        onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
+        cutFor(10);
+        putAll(6_000, 0, key -> key);
+        cutFor(5);
+
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(regions.get(lastId).rows).hasSize(6_000);
+        assertThat(largestMessage).isLessThan(2 << 20);
+    }
+
+    @Test
+    void aRegionIsLostRatherThanSentMoreLabelsThanALedgerNodeCanHold() {
+        startWithoutChanges(10_000);
+        Shard inOneOrder = Shard.newBuilder().addAllReplicas(LEDGERS).build();
+        reader.onView(View.newBuilder().addAllShards(Collections.nCopies(Shards.COUNT, inOneOrder)).build());
+        onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
+        cutFor(10);
+        putAll(10_000, 0, key -> key);
+        cutFor(5);
+
+        assertThat(regions.get(lastId).lost).isTrue();
+        assertThat(sentBytes).isLessThan(1 << 20);
+    }
+
+    @Test
+    void aHostThatTakesNothingIsSentABoundedAmountAndCatchesUp() {
+        startWithoutChanges(500);
+        onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
+        cutFor(10);
+        world.node("host").pause();
+        for (int cut = 0; cut < 15; cut++) {
+            putAll(500, 0, key -> key + (int) snapshot);
+        }
+        assertThat(sentBytes).isLessThan(LEDGERS.size() * (14L << 20));
+        world.node("host").resume();
+        cutFor(30);
+
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(regions.get(lastId).lost).isFalse();
+    }
+
+    private void startWithoutChanges(int keys) {
+        start(1);
+        changesPerCut = 0;
+        shards.slots = keys / Shards.COUNT + 1;
+        world.network().tap((from, to, message) -> {
+            largestMessage = Math.max(largestMessage, message.getSerializedSize());
+            sentBytes += message.getSerializedSize();
+            return message;
+        });
+        onHost(() -> reader.onView(view()));
+    }
+
+    private void putAll(int keys, int lon, IntUnaryOperator labelsOfKey) {
+        for (int key = 0; key < keys; key++) {
+            shards.put(withLongLabels(key, lon, labelsOfKey.applyAsInt(key)));
+        }
+        cut();
+    }
+
+    private Row withLongLabels(int key, int lon, int labels) {
+        ByteString text = ByteString.copyFromUtf8("%08x".formatted(labels)).concat(FILLER);
+        return new Row(key, "id-" + key, lon, 0, snapshot, snapshot, ObjectState.NEVER, text, true);
+    }
+
     private void startWithRegion() {
         start(1);
         onHost(() -> reader.onView(view()));
@@ -196,6 +304,7 @@ class FeedTest {
                 @Override
                 public void onMessage(Address from, Envelope message) {
                     reader.onMessage(from, message.getFeed());
+                    env.recycle(message);
                 }
 
                 @Override

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourcesTest {
     private final Sources sources = new Sources();
@@ -60,6 +63,29 @@ class SourcesTest {
         }
         assertThat(tries).containsExactly(4L, 12L, 20L, 28L);
         assertThat(sources.unreachable()).containsExactly("first");
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aLostSourceIsSoonLeftHoweverUnsteadyAllWereBefore(long seed) {
+        var random = new Random(seed);
+        List<String> nodes = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
+        List<Shard> layout = new ArrayList<>();
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            Collections.shuffle(nodes, random);
+            layout.add(Shard.newBuilder().addAllReplicas(nodes.subList(0, 3)).build());
+        }
+        sources.onShards(layout);
+        long stuck = 0;
+        for (long millis = 10; millis <= 3_500; millis += 10) {
+            boolean lost = millis > 3_000;
+            stuck = lost ? 0 : millis % 500 == 10 ? random.nextLong() : stuck;
+            long snapshot = millis * 1000;
+            long moving = ~stuck & ~(lost ? sources.shardsByNode().getOrDefault("a", 0L) : 0);
+            Masks.forEach(moving, shard -> through[shard] = snapshot);
+            sources.review(through, World.millis(millis));
+        }
+        assertThat(through).containsOnly(3_500_000);
     }
 
     private static List<Shard> shards(String... copies) {

@@ -113,10 +113,10 @@ class CoarseMapTest {
                 return message;
             }
             Envelope.Builder less = message.toBuilder();
-            FeedData.Builder data = less.getFeedBuilder().getDataBuilder().clearRows();
-            for (FeedRows rows : message.getFeed().getData().getRowsList()) {
+            FeedData.Builder data = less.getFeedBuilder().getDataBuilder().clearContents();
+            for (FeedRows rows : message.getFeed().getData().getContentsList()) {
                 if (bytes.merge(rows.getRegion(), rows.getRows().size(), Integer::sum) < MOST_BYTES) {
-                    data.addRows(rows);
+                    data.addContents(rows);
                 }
             }
             return less.build();

@@ -8,6 +8,7 @@ import io.starling.cluster.simulation.Moment.Kind;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedRows;
+import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.Parcel;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RaftEntry;
@@ -84,11 +85,11 @@ final class Wire {
                 scales.add(Cargo.IMAGE, ledger.getImageChunk().getSerializedSize());
             }
             case FEED -> {
-                for (FeedRows rows : message.getFeed().getData().getRowsList()) {
-                    scales.add(
-                            rows.getContentsOf() == 0 ? Cargo.CHANGES : Cargo.CONTENTS,
-                            rows.getRows().size());
-                    scales.add(Cargo.SCANNED_SHARDS, rows.getContentsOf());
+                FeedData data = message.getFeed().getData();
+                scales.add(Cargo.CHANGES, data.getChanges().size());
+                for (FeedRows run : data.getContentsList()) {
+                    scales.add(Cargo.CONTENTS, run.getRows().size());
+                    scales.add(Cargo.SCANNED_SHARDS, 1L << run.getShard());
                 }
             }
             case REGION -> {

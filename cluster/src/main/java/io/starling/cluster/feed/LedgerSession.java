@@ -1,0 +1,122 @@
+package io.starling.cluster.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.api.Bytes;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedAmendment;
+import io.starling.cluster.wire.FeedCount;
+import io.starling.cluster.wire.FeedData;
+import io.starling.cluster.wire.FeedMessage;
+import io.starling.cluster.wire.FeedSubscribe;
+import org.jspecify.annotations.Nullable;
+
+/** A host's end of its session with one ledger node. */
+final class LedgerSession {
+    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(700);
+    private static final long KEEP_NANOS = SECONDS.toNanos(1);
+
+    final String node;
+    long shards;
+
+    private final Env env;
+    private final long number;
+    private long everShards;
+    private long amendment;
+    private long received;
+
+    /** The changes of messages that are continued. They count only once they are whole. */
+    private @Nullable Buffer fragments;
+
+    private long bytes;
+    private long contentsBytes;
+    private long appliedContentsBytes;
+    private FeedCount confirmed = FeedCount.getDefaultInstance();
+    private long confirmedNanos;
+
+    /** When the node last spoke and knew of all amendments. */
+    private long agreedNanos;
+
+    /** Opens the session, which ends any before it. */
+    LedgerSession(Env env, String node, long number, long shards, FeedSubscribe.Builder wanted) {
+        this.env = env;
+        this.node = node;
+        this.number = number;
+        this.shards = shards;
+        everShards = shards;
+        agreedNanos = env.nanos();
+        confirmedNanos = agreedNanos;
+        send(FeedMessage.newBuilder().setSubscribe(wanted));
+    }
+
+    boolean owns(FeedMessage message) {
+        return message.getIncarnation() == env.incarnation() && message.getSession() == number;
+    }
+
+    /** Returns false if a message has been lost. */
+    boolean receive(FeedData data) {
+        if (data.getNumber() != ++received) {
+            return false;
+        }
+        long contents = Outbox.contentsBytesOf(data);
+        contentsBytes += contents;
+        bytes += data.getChanges().size() + contents;
+        if (data.getAmendment() == amendment || data.getContinued()) {
+            agreedNanos = env.nanos();
+        }
+        return true;
+    }
+
+    /** Returns the changes that this message completes, or null if they go on. */
+    @Nullable
+    Bytes changesOf(FeedData data) {
+        if (fragments == null && !data.getContinued()) {
+            return Bytes.of(data.getChanges());
+        }
+        Buffer all = fragments == null ? new Buffer() : fragments;
+        all.add(data.getChanges());
+        fragments = data.getContinued() ? all : null;
+        return data.getContinued() ? null : new Bytes(all.bytes, 0, all.size);
+    }
+
+    boolean isSilent() {
+        return env.nanos() - agreedNanos > SILENCE_NANOS;
+    }
+
+    /** No shard can be taken out of a session, since its rows may be on their way among the others. */
+    boolean canGrowTo(long wanted) {
+        return (wanted & everShards) == shards;
+    }
+
+    void amend(long grown, FeedSubscribe.Builder wanted) {
+        shards = grown;
+        everShards |= grown;
+        send(FeedMessage.newBuilder()
+                .setAmendment(FeedAmendment.newBuilder().setNumber(++amendment).setWanted(wanted)));
+    }
+
+    /** Tells the node how much the host has taken, when it needs to know or should be reminded of the session. */
+    void confirm(boolean contentsApplied, long nowNanos) {
+        appliedContentsBytes = contentsApplied ? contentsBytes : appliedContentsBytes;
+        if (bytes - confirmed.getBytes() >= Outbox.CONFIRMED_BYTES
+                || appliedContentsBytes - confirmed.getContentsBytes() >= Outbox.CONFIRMED_BYTES
+                || nowNanos - confirmedNanos > KEEP_NANOS) {
+            confirmed = FeedCount.newBuilder()
+                    .setBytes(bytes)
+                    .setContentsBytes(appliedContentsBytes)
+                    .build();
+            confirmedNanos = nowNanos;
+            send(FeedMessage.newBuilder().setKeep(confirmed));
+        }
+    }
+
+    private void send(FeedMessage.Builder message) {
+        message.setIncarnation(env.incarnation()).setSession(number);
+        env.send(
+                new Address(node, Address.LEDGER),
+                Envelope.newBuilder().setFeed(message).build());
+    }
+}

@@ -1,0 +1,50 @@
+package io.starling.cluster.feed;
+
+import io.starling.cluster.env.Masks;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.FeedRegion;
+
+/**
+ * How much of each shard's contents a region has: its slots up to some point. It gets the changes of those slots, so
+ * the rest can follow at later snapshots, and from another copy.
+ */
+final class Loaded {
+    private final int[] nextSlots = new int[Shards.COUNT];
+    private long whole;
+
+    /** The shards that it has in full. */
+    long whole() {
+        return whole;
+    }
+
+    boolean has(int shard, int slot) {
+        return Masks.has(whole, shard) || slot < nextSlots[shard];
+    }
+
+    /** For a shard that is not whole. */
+    int nextSlot(int shard) {
+        return nextSlots[shard];
+    }
+
+    /** @param nextSlot 0 if there is none */
+    void advance(int shard, int nextSlot) {
+        nextSlots[shard] = nextSlot;
+        whole |= nextSlot == 0 ? Masks.of(shard) : 0;
+    }
+
+    FeedRegion.Builder toWire() {
+        FeedRegion.Builder region = FeedRegion.newBuilder().setLoaded(whole);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            if (nextSlots[shard] != 0) {
+                region.putPartlyLoaded(shard, nextSlots[shard]);
+            }
+        }
+        return region;
+    }
+
+    /** Takes the host's word for these shards. */
+    void take(FeedRegion region, long shards) {
+        whole |= region.getLoaded() & shards;
+        Masks.forEach(shards & ~whole, shard -> nextSlots[shard] = region.getPartlyLoadedOrDefault(shard, 0));
+    }
+}

@@ -1,0 +1,97 @@
+package io.starling.cluster.feed;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedRows;
+import io.starling.cluster.wire.FeedCount;
+import io.starling.cluster.wire.FeedData;
+import io.starling.cluster.wire.FeedMessage;
+import java.util.ArrayDeque;
+
+/** Sends one session's data in messages of bounded size, and no faster than the host takes them. */
+final class Outbox {
+    /** A host confirms at least this often. */
+    static final int CONFIRMED_BYTES = 2 << 20;
+
+    private static final int CHANGES_BYTES = 1 << 20;
+    private static final int WINDOW_BYTES = 6 * CONFIRMED_BYTES;
+
+    /** Contents must not bury the changes that the host's other regions wait for. */
+    private static final int CONTENTS_WINDOW_BYTES = 2 * CONFIRMED_BYTES;
+
+    private final Env env;
+    private final Address host;
+    private final long incarnation;
+    private final long session;
+    private final ArrayDeque<FeedData.Builder> waiting = new ArrayDeque<>();
+    private FeedCount confirmed = FeedCount.getDefaultInstance();
+    private long messages;
+    private long bytes;
+    private long contentsBytes;
+
+    Outbox(Env env, Address host, long incarnation, long session) {
+        this.env = env;
+        this.host = host;
+        this.incarnation = incarnation;
+        this.session = session;
+    }
+
+    static long contentsBytesOf(FeedData data) {
+        long sum = 0;
+        for (int i = 0; i < data.getContentsCount(); i++) {
+            sum += data.getContents(i).getRows().size();
+        }
+        return sum;
+    }
+
+    /** Nothing should be gathered for a full one. It gets what it has missed from the history later. */
+    boolean isFull() {
+        return bytes - confirmed.getBytes() >= WINDOW_BYTES;
+    }
+
+    boolean hasRoomForContents() {
+        return !isFull() && contentsBytes - confirmed.getContentsBytes() < CONTENTS_WINDOW_BYTES;
+    }
+
+    void onGathered(FeedRows contents) {
+        contentsBytes += contents.getRows().size();
+    }
+
+    void onConfirmed(FeedCount count) {
+        confirmed = count;
+        sendWaiting();
+    }
+
+    /** The buffer may be reused afterwards. */
+    void send(Buffer changes, FeedData.Builder rest) {
+        if (changes.size <= CHANGES_BYTES && waiting.isEmpty()) {
+            post(rest.setChanges(changes.view()));
+            return;
+        }
+        int at = 0;
+        for (; changes.size - at > CHANGES_BYTES; at += CHANGES_BYTES) {
+            ByteString fragment = ByteString.copyFrom(changes.bytes, at, CHANGES_BYTES);
+            waiting.add(FeedData.newBuilder().setChanges(fragment).setContinued(true));
+        }
+        waiting.add(rest.setChanges(ByteString.copyFrom(changes.bytes, at, changes.size - at)));
+        sendWaiting();
+    }
+
+    private void sendWaiting() {
+        while (!waiting.isEmpty() && !isFull()) {
+            post(waiting.removeFirst());
+        }
+    }
+
+    private void post(FeedData.Builder next) {
+        FeedData data = next.setNumber(++messages).build();
+        bytes += data.getChanges().size() + contentsBytesOf(data);
+        FeedMessage.Builder message = FeedMessage.newBuilder()
+                .setIncarnation(incarnation)
+                .setSession(session)
+                .setData(data);
+        env.send(host, Envelope.newBuilder().setFeed(message).build());
+    }
+}
