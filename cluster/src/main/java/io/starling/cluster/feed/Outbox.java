@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedCount;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
+import io.starling.cluster.wire.FeedRows;
 import java.util.ArrayDeque;
 
 /** Sends one session's data in messages of bounded size, and no faster than the host takes them. */

@@ -126,7 +126,8 @@ final class Sources {
         int times = before.times + (before.shards == 0 ? 1 : 0);
         shunned.put(node, new Shunned(silent ? Masks.ALL : before.shards | left, nowNanos, times));
         Masks.forEach(left, shard -> lastResorts[shard] = leftFirst(shard));
-        unsteady = (int) shunned.values().stream().filter(each -> each.shards != 0).count();
+        unsteady =
+                (int) shunned.values().stream().filter(each -> each.shards != 0).count();
     }
 
     /** A node is on trial for a while after its time is up. */

@@ -228,7 +228,9 @@ class FeedTest {
     void aRegionIsLostRatherThanSentMoreLabelsThanALedgerNodeCanHold() {
         startWithoutChanges(10_000);
         Shard inOneOrder = Shard.newBuilder().addAllReplicas(LEDGERS).build();
-        reader.onView(View.newBuilder().addAllShards(Collections.nCopies(Shards.COUNT, inOneOrder)).build());
+        reader.onView(View.newBuilder()
+                .addAllShards(Collections.nCopies(Shards.COUNT, inOneOrder))
+                .build());
         onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
         cutFor(10);
         putAll(10_000, 0, key -> key);

@@ -370,8 +370,8 @@ final class QueryGatewayTest {
     void aLateHostAddsNoResultsAndInAnOverloadNoExceptions() {
         Rig rig = new Rig(3, OBJECTS);
         CheckingSubscriber subscriber = new CheckingSubscriber(rig);
-        subscriber.watch("south-west", nearest(-Town.STEP_E7, 1, 0), false, 0);
-        subscriber.watch("north-east", nearest((Town.STEPS + 1) * Town.STEP_E7, 1, 0), false, 0);
+        subscriber.watch("south-west", nearest(-9 * Town.STEP_E7, 1, 0), false, 0);
+        subscriber.watch("north-east", nearest((Town.STEPS + 9) * Town.STEP_E7, 1, 0), false, 0);
         rig.world.runFor(millis(200));
         for (boolean shedding : new boolean[] {false, true}) {
             rig.shedding = shedding;
