@@ -8,12 +8,17 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>starling-benchmarks</artifactId>
-  <description>Plays the bench's city against Redis. It is not part of the package.</description>
+  <description>Plays the bench's city against Redis, and against the index alone. It is not part of the package.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.starling</groupId>
       <artifactId>starling-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.starling</groupId>
+      <artifactId>starling-index</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,0 +1,161 @@
+package io.starling.benchmarks.index;
+
+import com.sun.management.ThreadMXBean;
+import io.starling.index.RegionIndex;
+import io.starling.index.results.PartialSink;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Both twins of one box. It queues a snapshot's work, so that only the index's own time is counted. */
+final class Region implements PartialSink {
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private static final long BUDGET_NANOS = 3_000_000;
+
+    final Box box;
+    final List<Part> starting = new ArrayList<>();
+    final List<Part> ending = new ArrayList<>();
+
+    long standbyNanos;
+    long putNanos;
+    long settleNanos;
+    long longestNanos;
+    long garbageBytes;
+    long rows;
+    long starts;
+    long changes;
+    long bytes;
+
+    private RegionIndex active;
+    private final RegionIndex standby;
+    private final List<ObjectState> queued = new ArrayList<>();
+    private int queuedRows;
+    private final IntArrayList removals = new IntArrayList();
+    private final List<Part> paused = new ArrayList<>();
+
+    /** A part's tag is this plus its place among those that are starting. Later results are not read. */
+    private long firstTag;
+
+    /** The snapshot whose results the subscribers of new areas have, if any. */
+    private long since;
+
+    Region(Box box) {
+        this.box = box;
+        active = new RegionIndex(box);
+        standby = new RegionIndex(box);
+    }
+
+    /** Returns a row for the caller to fill in. */
+    ObjectState nextRow() {
+        if (queuedRows == queued.size()) {
+            queued.add(new ObjectState());
+        }
+        return queued.get(queuedRows++);
+    }
+
+    void remove(int key) {
+        removals.add(key);
+    }
+
+    long parts() {
+        return active.queries();
+    }
+
+    void lose() {
+        active = standby;
+    }
+
+    void takeOver(long heldSnapshot) {
+        since = heldSnapshot;
+        resetCounts();
+    }
+
+    void settle(long snapshot) {
+        warmRows();
+        long allocated = THREADS.getCurrentThreadAllocatedBytes();
+        long began = THREADS.getCurrentThreadCpuTime();
+        if (active != standby) {
+            applyRows(standby);
+            standby.settle(snapshot, BUDGET_NANOS, this);
+        }
+        long stoodBy = THREADS.getCurrentThreadCpuTime();
+        applyRows(active);
+        long applied = THREADS.getCurrentThreadCpuTime();
+        settleNanos += settleQueries(snapshot, stoodBy) - applied;
+        standbyNanos += stoodBy - began;
+        putNanos += applied - stoodBy;
+        garbageBytes += THREADS.getCurrentThreadAllocatedBytes() - allocated;
+        rows += queuedRows;
+        starts += starting.size();
+        firstTag += starting.size();
+        queuedRows = 0;
+        removals.clear();
+        starting.clear();
+        ending.clear();
+    }
+
+    void resetCounts() {
+        standbyNanos = putNanos = settleNanos = longestNanos = garbageBytes = rows = starts = changes = bytes = 0;
+    }
+
+    @Override
+    public void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length) {
+        changes++;
+        bytes += length;
+        if (tag >= firstTag) {
+            Part part = starting.get((int) (tag - firstTag));
+            part.count = count;
+            part.lastMeters = lastMeters;
+        }
+    }
+
+    @Override
+    public void pieceEnded(long tag) {
+        if (tag >= firstTag && !ending.contains(starting.get((int) (tag - firstTag)))) {
+            paused.add(starting.get((int) (tag - firstTag)));
+        }
+    }
+
+    private void applyRows(RegionIndex index) {
+        for (int i = 0; i < removals.size(); i++) {
+            index.remove(removals.getInt(i));
+        }
+        for (int i = 0; i < queuedRows; i++) {
+            index.put(queued.get(i));
+        }
+        index.objects();
+    }
+
+    /** Returns the time at which it ended. */
+    private long settleQueries(long snapshot, long beganNanos) {
+        for (int i = 0; i < starting.size(); i++) {
+            starting.get(i).start(active, firstTag + i, since);
+        }
+        long now = beganNanos;
+        do {
+            paused.forEach(part -> active.gatherMore(part.handle));
+            paused.clear();
+            active.settle(snapshot, BUDGET_NANOS, this);
+            long before = now;
+            now = THREADS.getCurrentThreadCpuTime();
+            longestNanos = Math.max(longestNanos, now - before);
+        } while (active.gathering() || !paused.isEmpty());
+        ending.forEach(part -> active.unwatch(part.handle));
+        return THREADS.getCurrentThreadCpuTime();
+    }
+
+    /** A host has just received what it gives to the index. */
+    private void warmRows() {
+        long sum = 0;
+        for (int i = 0; i < queuedRows; i++) {
+            sum += queued.get(i).key + queued.get(i).expires + queued.get(i).idLength;
+        }
+        for (Part part : starting) {
+            sum += part.handle;
+        }
+        bytes += sum == 1 ? 1 : 0;
+    }
+}
