@@ -31,6 +31,7 @@ final class CheckedRegion implements PartialSink {
     final Map<Long, List<Report>> pasts = new HashMap<>();
 
     int longestChange;
+    long settledBytes;
 
     private final Box box;
     private final Set<Integer> written = new HashSet<>();
@@ -165,6 +166,7 @@ final class CheckedRegion implements PartialSink {
         if (complete) {
             completed.add(tag);
         }
+        settledBytes += length;
         longestChange = Math.max(longestChange, length);
         Subscriber subscriber = subscribers.get(tag);
         Change change = parse(Arrays.copyOfRange(bytes, at, at + length));

@@ -136,6 +136,29 @@ class RegionIndexTest {
     }
 
     @Test
+    void manyQueriesOverLongLabelsShareTheBytesOfOneSettle() {
+        String[] tags =
+                IntStream.range(10, 74).mapToObj(i -> i + "t".repeat(126)).toArray(String[]::new);
+        for (int i = 0; i < 10; i++) {
+            region.watch(nearest(200 + i), ANYWHERE, true);
+            region.watch(circle(100 + i), ANYWHERE, true);
+        }
+        region.settle(0);
+        for (int key = 0; key < 200; key++) {
+            put(key, LON + key, LAT, tags);
+        }
+
+        do {
+            region.settledBytes = 0;
+            region.settle(1);
+            assertThat(region.settledBytes).isLessThan(PartialSink.SETTLE_BYTES + 2_000_000);
+        } while (region.gatherMore());
+
+        assertThat(region.subscribers.keySet())
+                .allSatisfy(tag -> assertThat(members(tag)).hasSize(200));
+    }
+
+    @Test
     void aScribbleIsGatheredInShortStepsAndPutOffWhenItCannotKeepUp() {
         for (int key = 0; key < 120; key++) {
             putWithin(key, 10_000);

@@ -101,7 +101,8 @@ final class Feed {
             regions.add(new Region(box));
             return;
         }
-        int[] sorted = Arrays.stream(places).mapToInt(place -> place[axis]).sorted().toArray();
+        int[] sorted =
+                Arrays.stream(places).mapToInt(place -> place[axis]).sorted().toArray();
         int line = sorted[(int) ((long) sorted.length * (count / 2) / count)];
         boolean byLon = axis == 0;
         Box low = new Box(box.west(), box.south(), byLon ? line - 1 : box.east(), byLon ? box.north() : line - 1);
@@ -111,6 +112,8 @@ final class Feed {
     }
 
     private static int[][] within(Box box, int[][] places) {
-        return Arrays.stream(places).filter(place -> box.contains(place[0], place[1])).toArray(int[][]::new);
+        return Arrays.stream(places)
+                .filter(place -> box.contains(place[0], place[1]))
+                .toArray(int[][]::new);
     }
 }

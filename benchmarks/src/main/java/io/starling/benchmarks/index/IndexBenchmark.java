@@ -117,7 +117,11 @@ public final class IndexBenchmark implements Callable<Integer> {
     }
 
     private static double longestMillis(List<Region> regions) {
-        return (double) regions.stream().mapToLong(each -> each.longestNanos).max().orElseThrow() / 1e6;
+        return (double) regions.stream()
+                        .mapToLong(each -> each.longestNanos)
+                        .max()
+                        .orElseThrow()
+                / 1e6;
     }
 
     private static double sum(List<Region> regions, ToLongFunction<Region> count) {

@@ -102,7 +102,8 @@ final class Region implements PartialSink {
     }
 
     @Override
-    public void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length) {
+    public void partial(
+            long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length) {
         changes++;
         bytes += length;
         if (tag >= firstTag) {

@@ -40,8 +40,13 @@ final class Watch {
         }
         int k = question.query().getNearest().getK();
         int found = parts.stream().mapToInt(part -> part.count).sum();
-        double farthest = parts.stream().mapToDouble(part -> part.lastMeters).max().orElse(0);
-        double enough = parts.stream().filter(part -> part.count >= k).mapToDouble(part -> part.lastMeters).min().orElse(farthest);
+        double farthest =
+                parts.stream().mapToDouble(part -> part.lastMeters).max().orElse(0);
+        double enough = parts.stream()
+                .filter(part -> part.count >= k)
+                .mapToDouble(part -> part.lastMeters)
+                .min()
+                .orElse(farthest);
         double ideal = enough * (1 + 2 / Math.sqrt(k)) + 20;
         Footprint.Disc disc = (Footprint.Disc) Footprint.of(question.query());
         if (found < k && reachMeters < Math.min(disc.meters(), HALF_THE_GLOBE_METERS)) {
@@ -50,7 +55,11 @@ final class Watch {
             place(question);
         } else if (found >= k && (enough > reachMeters || reachMeters > 3 * ideal)) {
             reachMeters = ideal;
-            if (parts.size() > 1 || regions.stream().filter(each -> disc.touches(each.box, ideal)).count() > 1) {
+            if (parts.size() > 1
+                    || regions.stream()
+                                    .filter(each -> disc.touches(each.box, ideal))
+                                    .count()
+                            > 1) {
                 place(question);
             }
         }
@@ -72,11 +81,16 @@ final class Watch {
 
     private void place(Question asked) {
         Footprint footprint = Footprint.of(asked.query());
-        List<Region> touched = regions.stream().filter(each -> footprint.touches(each.box, reachMeters)).toList();
+        List<Region> touched = regions.stream()
+                .filter(each -> footprint.touches(each.box, reachMeters))
+                .toList();
         parts.stream().filter(part -> !touched.contains(part.region)).forEach(Part::end);
         parts.removeIf(part -> !touched.contains(part.region));
         for (Region region : touched) {
-            Part part = parts.stream().filter(each -> each.region == region).findAny().orElse(null);
+            Part part = parts.stream()
+                    .filter(each -> each.region == region)
+                    .findAny()
+                    .orElse(null);
             if (part == null) {
                 part = new Part(region);
                 parts.add(part);

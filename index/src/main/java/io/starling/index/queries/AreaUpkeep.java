@@ -50,6 +50,7 @@ final class AreaUpkeep {
                 apply(query, log, change, matches);
                 effortNanos += USUAL_EFFORT_NANOS;
                 if (writer.bytes() > PartialSink.CHANGE_BYTES
+                        || settling.isOverlong(query)
                         || (settling.effort.nanos() > effortNanos && isOverBudget(effortNanos))) {
                     settling.sendPutOff(query, before);
                     return false;

@@ -82,7 +82,12 @@ final class NearestUpkeep {
             settling.sendPutOff(query, query.members);
             return false;
         }
+        int members = query.members;
         writeChange(query);
+        if (settling.isOverlong(query)) {
+            settling.sendPutOff(query, members);
+            return false;
+        }
         if (writer.events() > 0) {
             send(query, query);
         }

@@ -3,6 +3,7 @@ package io.starling.index.queries;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
+import io.starling.index.results.PartialSink;
 import io.starling.index.store.Budget;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Projection;
@@ -30,6 +31,7 @@ final class Settling {
     long snapshot;
 
     private long workedNanos;
+    private long sentBytes;
 
     private final QueryTable table;
 
@@ -43,6 +45,22 @@ final class Settling {
     /** The price of all the hits, encoding and tests on polygons so far. Searches are paid from the budget. */
     long workedNanos() {
         return workedNanos + effort.nanos();
+    }
+
+    void begin(long next) {
+        snapshot = next;
+        sentBytes = 0;
+    }
+
+    /** Whether the present change is too long to follow those that this settle has sent. */
+    boolean isOverlong(StandingQuery query) {
+        return writer.bytes() > PartialSink.SHORT_BYTES
+                && sentBytes + (long) writer.bytes() * query.subscribers() > PartialSink.SETTLE_BYTES;
+    }
+
+    /** First results that find it so wait for the next settle. */
+    boolean isSpent() {
+        return budget.isSpent() || sentBytes > PartialSink.SETTLE_BYTES;
     }
 
     void countHit() {
@@ -60,6 +78,7 @@ final class Settling {
     void send(StandingQuery query, int count, double lastMeters) {
         workedNanos +=
                 (long) MEMBER_NANOS * writer.events() + (long) writer.bytes() * query.subscribers() / BYTES_PER_NANO;
+        sentBytes += (long) writer.bytes() * query.subscribers();
         writer.end(query.tag, count, lastMeters);
         IntArrayList followers = query.followers;
         for (int i = 0; followers != null && i < followers.size(); i++) {

@@ -123,7 +123,7 @@ public final class StandingQueries {
 
     /** Live queries may spend the first budget on searching again, and those that wait may spend the second. */
     public void settle(long snapshot, long upkeepNanos, long startingNanos, PartialSink sink) {
-        settling.snapshot = snapshot;
+        settling.begin(snapshot);
         plans.matchChanges();
         settling.budget.renew(upkeepNanos);
         followChanges(plans.areaHits, sink);
@@ -188,7 +188,7 @@ public final class StandingQueries {
 
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
     private void startWaiting(PartialSink sink) {
-        while (!waiting.isEmpty() && !settling.budget.isSpent()) {
+        while (!waiting.isEmpty() && !settling.isSpent()) {
             StandingQuery query = table.get(waiting.removeFirstInt());
             long before = settling.workedNanos();
             long left = settling.budget.nanosLeft();
@@ -201,7 +201,7 @@ public final class StandingQueries {
 
     /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */
     private void gatherPieces(PartialSink sink) {
-        for (int done = 0; !gathering.isEmpty() && (done == 0 || !settling.budget.isSpent()); done++) {
+        for (int done = 0; !gathering.isEmpty() && (done == 0 || !settling.isSpent()); done++) {
             AreaQuery query = (AreaQuery) table.get(gathering.removeFirstInt());
             long before = settling.workedNanos();
             long left = settling.budget.nanosLeft();

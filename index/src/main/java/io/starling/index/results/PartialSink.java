@@ -11,6 +11,12 @@ public interface PartialSink {
      */
     int CHANGE_BYTES = 8 << 20;
 
+    /** Once one settle's changes pass this, each further one of over {@link #SHORT_BYTES} is put off. */
+    int SETTLE_BYTES = 24 << 20;
+
+    /** Less than a query's share of a host's memory. */
+    int SHORT_BYTES = 1 << 10;
+
     /**
      * Reports that one query's result within the region has changed. A query's first change is a reset, unless it
      * started from a result that the subscriber had.
