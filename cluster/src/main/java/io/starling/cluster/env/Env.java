@@ -39,6 +39,9 @@ public interface Env {
 
     void schedule(long delayNanos, Runnable task);
 
+    /** Says that a scheduled task has become needless, which may spare a wake-up. It may still run: see {@link Timer}. */
+    default void unschedule(Runnable task) {}
+
     /** Runs the task again and again, with this delay before each run. */
     default void repeat(long periodNanos, Runnable task) {
         schedule(periodNanos, () -> {

@@ -47,6 +47,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public void unschedule(Runnable task) {
+        env.unschedule(task);
+    }
+
+    @Override
     public void execute(Runnable task) {
         env.execute(task);
     }

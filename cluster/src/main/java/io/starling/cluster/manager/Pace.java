@@ -1,6 +1,5 @@
 package io.starling.cluster.manager;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.manager.members.Contact;
@@ -13,28 +12,28 @@ import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
- * How long the gateways gather writes for each cut. A cut wakes every stage on cold caches and costs each host two
- * messages, so cuts are further apart where there are many writes or many hosts. Lateness never changes it.
+ * How long a round is. A round wakes every stage on cold caches and costs each host two messages, whatever it carries.
+ * So rounds are longer where there are many hosts. Neither load nor lateness changes that.
  */
 final class Pace {
-    private static final long LEAST_NANOS = MILLISECONDS.toNanos(4);
-    /** Is added in full from {@link #FULL_WRITES_PER_SECOND} on. */
-    private static final long LOAD_NANOS = MILLISECONDS.toNanos(10);
+    private static final long LEAST_MILLIS = 8;
 
-    private static final double FULL_WRITES_PER_SECOND = 1_000_000;
-    private static final long NANOS_PER_HOST = MICROSECONDS.toNanos(20);
-    /** Where hosts share a core, each must have its turn between two cuts, with time to spare. */
-    private static final long NANOS_PER_HOST_OF_CORE = MILLISECONDS.toNanos(3);
+    /** The cost goes with hosts over length, and the wait with the length. A square root shares the growth between them. */
+    private static final double MILLIS_PER_ROOT_OF_HOSTS = 1.1;
 
-    private static final long MOST_NANOS = MILLISECONDS.toNanos(100);
+    /** Where hosts share a core, each must have its turn in every round, with time to spare. */
+    private static final long MILLIS_PER_HOST_OF_CORE = 3;
+
+    private static final long MOST_MILLIS = 100;
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
 
-    private long gatherNanos = LEAST_NANOS;
+    private long roundMillis = LEAST_MILLIS;
     private long hostLagMicros;
 
-    long gatherNanos() {
-        return gatherNanos;
+    /** Whole milliseconds, so that it seldom changes. */
+    long roundNanos() {
+        return MILLISECONDS.toNanos(roundMillis);
     }
 
     /** How far most hosts are behind, beyond what is usual. */
@@ -50,23 +49,20 @@ final class Pace {
         Map<String, Integer> coresByMachine = new HashMap<>();
         LongStream.Builder lags = LongStream.builder();
         long hosts = 0;
-        double writesPerSecond = 0;
         for (NodeRecord member : configuration.members()) {
             Contact node = roll.of(member).orElse(null);
             if (node != null && member.getHealth() != NodeRecord.Health.SILENT) {
-                hosts += member.getHosts();
+                hosts += Math.min(1, member.getHosts());
                 coresByMachine.merge(member.getMachine(), member.getMachineCores(), Math::max);
-                writesPerSecond += node.beat().getWrites().getPerSecond();
                 for (int thread = 0; thread < member.getHosts(); thread++) {
                     lags.add(lateMicros(node, thread, timeOffsetMicros));
                 }
             }
         }
         int cores = coresByMachine.values().stream().mapToInt(Integer::intValue).sum();
-        long forLoad = LEAST_NANOS + (long) (LOAD_NANOS * Math.min(1, writesPerSecond / FULL_WRITES_PER_SECOND));
-        long forHosts = Math.max(
-                NANOS_PER_HOST * hosts, NANOS_PER_HOST_OF_CORE * Math.max(0, hosts - cores) / Math.max(1, cores));
-        gatherNanos = Math.min(MOST_NANOS, forLoad + forHosts);
+        long forHosts = Math.round(MILLIS_PER_ROOT_OF_HOSTS * Math.sqrt((double) hosts));
+        long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, hosts - cores) / Math.max(1, cores);
+        roundMillis = Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
         long[] sorted = lags.build().toArray();
         Arrays.sort(sorted);
         hostLagMicros = sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];

@@ -163,7 +163,7 @@ final class Term {
         long now = env.nanos();
         majorityNanos = roll.majorityNanos(recentSize(now), now);
         var advice =
-                Advice.newBuilder().setGatherNanos(planner.pace.gatherNanos()).setRoom(planner.fullness.room());
+                Advice.newBuilder().setRoundNanos(planner.pace.roundNanos()).setRoom(planner.fullness.room());
         majorityNanos.ifPresent(advice::setMajorityNanos);
         time.advise(advice, news.getVotersList(), now);
         advice.setHostLagMicros(planner.pace.hostLagMicros());

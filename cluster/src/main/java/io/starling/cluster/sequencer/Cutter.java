@@ -7,6 +7,7 @@ import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Lease;
+import io.starling.cluster.env.Timer;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Advice;
@@ -20,7 +21,6 @@ import io.starling.cluster.wire.Steps;
 import io.starling.cluster.wire.Turn;
 import io.starling.cluster.wire.WriterRecord;
 import java.util.Map;
-import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cutter {
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(400);
-    /** How long a cut waits for a late gateway or disk. What misses it goes into the next. */
-    private static final long GRACE_NANOS = MILLISECONDS.toNanos(4);
     /** While nothing waits for a cut, but subscribers must learn that their results are fresh. */
     private static final long WATCHED_NANOS = MILLISECONDS.toNanos(50);
 
@@ -45,40 +43,36 @@ final class Cutter {
     private final Env env;
     private final ClusterState state;
     private final Consensus consensus;
-    private final DoubleConsumer commitSeconds;
+    private final CutMeters meters;
     private final SnapshotClock clock = new SnapshotClock();
-    private final Disks disks;
-    private final Writers writers;
+    private final LedgerDisks disks;
+    private final GatewayLogs logs;
     private final ManagerLink manager;
+    private final Timetable timetable;
+    private final Timer timer;
 
     private @Nullable Proposal proposal;
     private long proposedNanos;
     private long publishedNanos;
-    /** Since when something has waited for a cut. */
-    private @Nullable Long wantedNanos;
-
-    private boolean reported;
-    private boolean allIn;
     private boolean committedAny;
-    private long wakeNanos;
-    private boolean stopped;
 
     private record Proposal(long nonce, long previous, long majorityAgeNanos, Map<String, Long> asked) {}
 
-    Cutter(Env env, ClusterState state, Consensus consensus, DoubleConsumer commitSeconds) {
+    Cutter(Env env, ClusterState state, Consensus consensus, CutMeters meters) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
-        this.commitSeconds = commitSeconds;
-        disks = new Disks(state);
-        writers = new Writers(state, disks, env.random());
-        manager = new ManagerLink(env, state, consensus, clock, writers);
-        wakeNanos = env.nanos();
-        publishedNanos = wakeNanos - UNWATCHED_NANOS;
+        this.meters = meters;
+        disks = new LedgerDisks(state);
+        logs = new GatewayLogs(state, disks, env.random());
+        manager = new ManagerLink(env, state, consensus, clock, logs);
+        timetable = new Timetable(env.nanos(), UNWATCHED_NANOS);
+        timer = new Timer(env, this::advance);
+        publishedNanos = env.nanos();
     }
 
     void stop() {
-        stopped = true;
+        timer.cancel();
         manager.stop();
     }
 
@@ -88,11 +82,10 @@ final class Cutter {
                 || !configuration.isMember(from.node(), message.getIncarnation())) {
             return;
         }
-        reported = true;
         if (message.hasBeat()) {
-            writers.onBeat(from.node(), message.getBeat(), env.nanos());
+            logs.onBeat(from.node(), message.getBeat(), env.nanos());
             if (message.getBeat().getBarrier()) {
-                want();
+                timetable.want(env.nanos());
             }
         } else if (configuration.keepers().contains(from.node())) {
             disks.onHoldings(from.node(), message.getIncarnation(), message.getHoldings());
@@ -104,8 +97,9 @@ final class Cutter {
 
     void onAdvice(LeaderMessage message) {
         manager.onAdvice(message);
+        timetable.setRoundNanos(Math.max(1, manager.advice().getRoundNanos()));
         if (manager.change().isPresent()) {
-            want();
+            timetable.want(env.nanos());
         }
     }
 
@@ -113,34 +107,26 @@ final class Cutter {
     void onApplied(StateEntry entry) {
         if (entry.hasReconfiguration()) {
             disks.onReconfigured();
-            writers.onReconfigured();
+            logs.onReconfigured();
         }
         disks.onCommitted();
-        writers.onCommitted();
+        logs.onCommitted();
         Proposal own = proposal;
         proposal = null;
-        reported = true;
         if (own != null && own.nonce == entry.getNonce()) {
-            commitSeconds.accept((env.nanos() - proposedNanos) / 1e9);
+            meters.onCommitted(state.snapshot(), env.nanos() - proposedNanos);
             publish(own);
         }
         manager.onApplied(entry);
     }
 
-    /** Proposes the next entry if it is time, and makes sure of being called again when it will be. */
+    /** Proposes the next cut if it is time, and makes sure of being called again when it will be. */
     void advance() {
-        Advice advice = manager.advice();
-        if (reported && proposal == null) {
-            reported = false;
-            if (wantedNanos == null && writers.haveNews()) {
-                want();
-            }
-            allIn = writers.areAllIn();
-        }
         long now = env.nanos();
-        long waitNanos = dueNanos(advice.getGatherNanos()) - now;
-        if (waitNanos > 0) {
-            wakeIn(waitNanos);
+        Advice advice = manager.advice();
+        long dueNanos = proposal != null ? proposedNanos + RETRY_NANOS : nextDueNanos(now);
+        if (dueNanos - now > 0) {
+            timer.setAt(dueNanos);
         } else if (advice.hasMajorityNanos()
                 && now - advice.getMajorityNanos() < Lease.TERM_NANOS
                 && clock.offsetMicros().isPresent()) {
@@ -148,56 +134,49 @@ final class Cutter {
         }
     }
 
-    private void want() {
-        wantedNanos = wantedNanos == null ? env.nanos() : wantedNanos;
-    }
-
-    /** The gateways beat once they have gathered for so long after a cut, but at once after a new leader's first. */
-    private long dueNanos(long gatherNanos) {
-        if (proposal != null) {
-            return proposedNanos + RETRY_NANOS;
-        } else if (wantedNanos == null) {
-            return publishedNanos + Math.max(gatherNanos + 2 * GRACE_NANOS, idleNanos());
-        } else if (allIn) {
-            return wantedNanos;
+    private long nextDueNanos(long nowNanos) {
+        if (!timetable.isWanted() && logs.haveNews()) {
+            timetable.want(nowNanos);
         }
-        return wantedNanos + Math.max(GRACE_NANOS, publishedNanos - wantedNanos + gatherNanos + 2 * GRACE_NANOS);
+        boolean allIn = timetable.isWanted() && logs.areAllIn(timetable.startNanos(), timetable.roundNanos());
+        return timetable.dueNanos(allIn, idleNanos());
     }
 
     private long idleNanos() {
-        return writers.areWatched() || !committedAny ? WATCHED_NANOS : UNWATCHED_NANOS;
+        return logs.areWatched() || !committedAny ? WATCHED_NANOS : UNWATCHED_NANOS;
     }
 
     private void propose(Advice advice, long nowNanos) {
+        if (timetable.isWanted()) {
+            meters.onProposed(nowNanos - timetable.startNanos());
+        }
+        timetable.onCut(nowNanos);
         long stored = disks.stored();
         if (state.number() - stored > MOST_UNSTORED_STEPS
                 && committedAny
                 && manager.change().isEmpty()) {
             // A ledger node that returns reports only to a cutter from which it has had the newest step.
             sendStep();
-            publishedNanos = nowNanos;
-            wantedNanos = null;
-            wakeIn(idleNanos());
+            timer.setAt(nowNanos + idleNanos());
             return;
         }
         long snapshot = clock.next(state.snapshot(), nowNanos);
         Commit.Builder commit = Commit.newBuilder().setStored(stored).setKept(disks.kept(stored));
-        writers.plan(commit, snapshot, NANOSECONDS.toMicros(advice.getGatherNanos()), nowNanos);
+        logs.plan(commit, snapshot, NANOSECONDS.toMicros(advice.getRoundNanos()), nowNanos);
         StateEntry.Builder entry = StateEntry.newBuilder()
                 .setNumber(state.number() + 1)
                 .setSnapshot(snapshot)
                 .setNonce(env.random().nextLong())
                 .setCommit(commit);
         manager.change().ifPresent(entry::setReconfiguration);
-        proposal =
-                new Proposal(entry.getNonce(), state.snapshot(), nowNanos - advice.getMajorityNanos(), writers.asked());
+        proposal = new Proposal(entry.getNonce(), state.snapshot(), nowNanos - advice.getMajorityNanos(), logs.asked());
         proposedNanos = nowNanos;
-        wantedNanos = null;
-        wakeIn(RETRY_NANOS);
+        timer.setAt(nowNanos + RETRY_NANOS);
         consensus.propose(entry.build().toByteString());
     }
 
     private void publish(Proposal own) {
+        sendStep(); // First, since every result waits for it.
         long now = env.nanos();
         Advice advice = manager.advice();
         Turn common = Turn.newBuilder()
@@ -206,9 +185,10 @@ final class Cutter {
                 .setPrevious(own.previous)
                 .setMajorityAgeNanos(own.majorityAgeNanos)
                 .setSettled(state.commit().getSettled())
-                .setRefusing(!writers.refusing(now).isEmpty())
+                .setRefusing(logs.isAnyRefusing(now))
                 .setAbsorbed(Math.min(disks.appliedSnapshot(), state.snapshot() - advice.getHostLagMicros()))
-                .setGatherNanos(advice.getGatherNanos())
+                .setRoundNanos(timetable.roundNanos())
+                .setCutterNanos(now)
                 .setRoom(advice.getRoom())
                 .build();
         for (NodeRecord gateway : state.configuration().gateways()) {
@@ -216,10 +196,10 @@ final class Cutter {
             Turn.Builder turn = common.toBuilder();
             Long askedNanos = own.asked.get(node);
             // The entry may have admitted another process of that name, whose clock the beat was not on.
-            if (askedNanos != null && writers.hasHeardFrom(node)) {
+            if (askedNanos != null && logs.hasHeardFrom(node)) {
                 turn.setAskedNanos(askedNanos);
             }
-            WriterRecord log = writers.logOf(node);
+            WriterRecord log = logs.logOf(node);
             if (log != null) {
                 turn.setWriter(log);
             }
@@ -227,8 +207,7 @@ final class Cutter {
                     CutMessage.newBuilder().setIncarnation(gateway.getPeer().getIncarnation());
             env.send(new Address(node, Address.WRITES), wrap(message.setTurn(turn)));
         }
-        sendStep();
-        writers.onPublished(now);
+        logs.onPublished(now);
         manager.onPublished(now - publishedNanos);
         publishedNanos = now;
         committedAny = true;
@@ -249,20 +228,5 @@ final class Cutter {
         return Envelope.newBuilder()
                 .setCuts(message.setCluster(state.configuration().cluster()))
                 .build();
-    }
-
-    private void wakeIn(long delayNanos) {
-        long now = env.nanos();
-        if (wakeNanos - now > 0 && wakeNanos - now <= delayNanos) {
-            return;
-        }
-        wakeNanos = now + delayNanos;
-        long own = wakeNanos;
-        env.schedule(delayNanos, () -> {
-            if (!stopped && wakeNanos == own) {
-                wakeNanos = env.nanos();
-                advance();
-            }
-        });
     }
 }

@@ -23,7 +23,7 @@ final class ManagerLink {
     private final ClusterState state;
     private final Consensus consensus;
     private final SnapshotClock clock;
-    private final Writers writers;
+    private final GatewayLogs logs;
     private final long term;
 
     private Advice advice = Advice.getDefaultInstance();
@@ -31,12 +31,12 @@ final class ManagerLink {
     private long newsNanos;
     private long paceNanos;
 
-    ManagerLink(Env env, ClusterState state, Consensus consensus, SnapshotClock clock, Writers writers) {
+    ManagerLink(Env env, ClusterState state, Consensus consensus, SnapshotClock clock, GatewayLogs logs) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
         this.clock = clock;
-        this.writers = writers;
+        this.logs = logs;
         term = env.random().nextLong() | 1;
         send(LeaderMessage.newBuilder()
                 .setElected(Elected.newBuilder()
@@ -96,7 +96,7 @@ final class ManagerLink {
                 .setStored(state.commit().getStored())
                 .addAllVoters(consensus.voters())
                 .addAllLaggingVoters(consensus.laggingVoters())
-                .addAllRefusing(writers.refusing(newsNanos))
+                .addAllRefusing(logs.refusing(newsNanos))
                 .setPaceNanos(paceNanos);
         clock.offsetMicros().ifPresent(news::setTimeOffsetMicros);
         return news;

@@ -15,7 +15,6 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
-import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,14 +25,14 @@ public final class Sequencer implements Actor {
 
     private final Env env;
     private final Consensus consensus;
-    private final DoubleConsumer commitSeconds;
+    private final CutMeters meters;
 
     private ClusterState state = new ClusterState();
     private @Nullable Cutter cutter;
 
     public Sequencer(Env env, NodeSettings settings) {
         this.env = env;
-        commitSeconds = env.meters().histogram("cut_commit_seconds", "The time that Raft takes to commit a cut.");
+        meters = new CutMeters(env);
         boolean mayVote = settings.roles().contains(NodeSettings.Role.VOTER);
         consensus = new RaftConsensus(env, settings.seeds(), mayVote, new Machine());
     }
@@ -98,7 +97,7 @@ public final class Sequencer implements Actor {
             }
             if (leading) {
                 LOG.info("Leading the sequencer from step {}", state.number());
-                cutter = new Cutter(env, state, consensus, commitSeconds);
+                cutter = new Cutter(env, state, consensus, meters);
             }
         }
 

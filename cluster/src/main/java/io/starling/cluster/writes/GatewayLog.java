@@ -50,11 +50,6 @@ final class GatewayLog {
         return waiting.isEmpty() && open.isEmpty();
     }
 
-    /** Whether it needs a cut, to commit a batch or to open a log. */
-    boolean wantsCut() {
-        return log == null || sent > log.getLength();
-    }
-
     void add(PackedRequest request) {
         waiting.addLast(request);
     }

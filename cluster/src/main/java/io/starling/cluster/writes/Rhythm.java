@@ -1,77 +1,62 @@
 package io.starling.cluster.writes;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
+import io.starling.cluster.wire.Turn;
 
 /**
- * Times a gateway's beats, each of which takes a batch along. All gateways beat the same while after a cut, and the next
- * cut follows as soon as those batches are on disk. So a write waits once, and every stage wakes once for each cut.
+ * Times a gateway's beats, each of which takes a batch along. There is one in a round at most. Busy gateways all beat as
+ * a round begins, whether or not the last cut has come, so one sync and one cut serve them all. A quiet one beats at once.
  */
 final class Rhythm {
-    /** If a beat that asked for a cut gets none, the next follows this much later than it would have. */
-    private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(25);
+    /** A cut that was held up on its way says little of the clocks, so it moves the estimate by only this part. */
+    private static final int DRIFT_PART = 64;
 
     private final Env env;
-    private final Runnable beat;
+    private final Timer timer;
 
-    private long gatherNanos;
-    private long earliestNanos;
-    /** Whether it has yet to beat since the last cut. */
-    private boolean owing;
+    private long roundNanos = 1;
+    /** This node's clock less the cutter's, with the shortest way from there. Only the timing rests on it. */
+    private long offsetNanos;
 
-    private boolean scheduled;
-    private long dueNanos;
-    private boolean timerSet;
-    private long timerNanos;
+    private long nextRoundNanos;
 
     Rhythm(Env env, Runnable beat) {
         this.env = env;
-        this.beat = beat;
-        earliestNanos = env.nanos();
+        timer = new Timer(env, beat);
+        nextRoundNanos = env.nanos();
     }
 
-    /** A gateway that has missed a cut is not put off again. */
-    void onCut(long nextGatherNanos) {
-        gatherNanos = nextGatherNanos;
-        if (!owing) {
-            owing = true;
-            beatAt(env.nanos() + gatherNanos);
+    /** Every cut is answered, since that moves the proof of freshness on. A new cutter's first is answered at once. */
+    void onCut(Turn cut, boolean ofNewCutter) {
+        long now = env.nanos();
+        long laterNanos = now - cut.getCutterNanos() - offsetNanos;
+        roundNanos = cut.getRoundNanos();
+        // A far later one is from a restarted cutter, with another clock, or waited for long. The next corrects it.
+        boolean afresh = ofNewCutter || laterNanos < 0 || laterNanos > DRIFT_PART * roundNanos;
+        offsetNanos += afresh ? laterNanos : laterNanos / DRIFT_PART;
+        if (ofNewCutter) {
+            timer.setBy(now);
+        } else if (!timer.isSet()) {
+            timer.setAt(roundAfter(now));
         }
     }
 
-    /** Something waits. On a quiet cluster, the beat is at once. */
+    /** Something waits. */
     void want() {
-        if (!scheduled) {
-            beatAt(earliestNanos);
+        timer.setBy(nextRoundNanos);
+    }
+
+    /** @param continues whether the beat has promised another in the next round */
+    void onBeat(boolean continues) {
+        // The estimate may have moved since this beat was timed, which must not give its round a second one.
+        nextRoundNanos = roundAfter(env.nanos() + roundNanos / 8);
+        if (continues) {
+            timer.setAt(nextRoundNanos);
         }
     }
 
-    void onBeat(boolean wantsCut) {
-        owing = false;
-        scheduled = false;
-        earliestNanos = env.nanos() + (wantsCut ? gatherNanos + OVERDUE_NANOS : 0);
-    }
-
-    private void beatAt(long nanos) {
-        scheduled = true;
-        dueNanos = nanos;
-        if (!timerSet || nanos - timerNanos < 0) {
-            timerSet = true;
-            timerNanos = nanos;
-            env.schedule(Math.max(0, nanos - env.nanos()), () -> onTimer(nanos));
-        }
-    }
-
-    private void onTimer(long nanos) {
-        if (!timerSet || nanos != timerNanos) {
-            return;
-        }
-        timerSet = false;
-        if (scheduled && dueNanos - env.nanos() <= 0) {
-            beat.run();
-        } else if (scheduled) {
-            beatAt(dueNanos);
-        }
+    private long roundAfter(long nanos) {
+        return nanos + roundNanos - Math.floorMod(nanos - offsetNanos, roundNanos);
     }
 }

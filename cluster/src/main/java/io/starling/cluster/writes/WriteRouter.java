@@ -45,6 +45,9 @@ public final class WriteRouter implements Actor, WritePort {
     private @Nullable Address cutter;
     private long cluster;
     private long step;
+    /** The last batch that a beat has named. */
+    private long sent;
+
     private boolean barrierWanted;
     private boolean watched;
     private boolean ticking;
@@ -124,7 +127,7 @@ public final class WriteRouter implements Actor, WritePort {
         intake.handedNanos(); // So that the answer is a recent one by the time of the beat.
         boolean newCutter = !from.equals(cutter);
         cutter = from;
-        rhythm.onCut(newCutter ? 0 : turn.getGatherNanos());
+        rhythm.onCut(turn, newCutter);
     }
 
     private void onReport(Report report) {
@@ -167,6 +170,8 @@ public final class WriteRouter implements Actor, WritePort {
                 .setWatched(watched)
                 .setRefusing(inbox.keepsRefusing(now));
         writer.describe(beat, handedNanos);
+        beat.setContinues(cutter != null && (barrierWanted || beat.getSent() != sent));
+        sent = beat.getSent();
         if (cutter != null) {
             var message = CutMessage.newBuilder()
                     .setCluster(cluster)
@@ -174,7 +179,7 @@ public final class WriteRouter implements Actor, WritePort {
                     .setBeat(beat);
             env.send(cutter, Envelope.newBuilder().setCuts(message).build());
         }
-        rhythm.onBeat(barrierWanted || writer.wantsCut() || beat.getRefusing());
+        rhythm.onBeat(beat.getContinues());
         barrierWanted = false;
     }
 

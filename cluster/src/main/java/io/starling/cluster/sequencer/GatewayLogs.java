@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * that it opens takes no live write from before that moment. So nobody waits long for it, and a false alarm costs only
  * its own writes of that moment.
  */
-final class Writers {
-    private static final Logger LOG = LoggerFactory.getLogger(Writers.class);
+final class GatewayLogs {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayLogs.class);
 
     /** With the usual time between cuts and the way to a subscriber, this must leave room within 500 ms. */
     private static final long SILENCE_MICROS = 200_000;
@@ -36,7 +36,7 @@ final class Writers {
     private static final long REFUSING_NANOS = MILLISECONDS.toNanos(300);
 
     private final ClusterState state;
-    private final Disks disks;
+    private final LedgerDisks disks;
     private final RandomGenerator random;
     private final Map<String, Gateway> gateways = new HashMap<>();
 
@@ -50,6 +50,8 @@ final class Writers {
         Beat beat;
 
         long beatNanos;
+        /** The last batch that the beat before named. */
+        long sentBefore;
         /** Since when its beats have said that it refuses, if the newest does. */
         long refusingNanos;
         /** Every live write that reached it before it heard of this snapshot is settled. */
@@ -71,7 +73,7 @@ final class Writers {
         }
     }
 
-    Writers(ClusterState state, Disks disks, RandomGenerator random) {
+    GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random) {
         this.state = state;
         this.disks = disks;
         this.random = random;
@@ -102,6 +104,8 @@ final class Writers {
         if (gateway.beat == null || !gateway.beat.getRefusing() || nowNanos - gateway.beatNanos > REFUSING_NANOS) {
             gateway.refusingNanos = nowNanos;
         }
+        gateway.sentBefore =
+                gateway.beat == null || gateway.beat.getWriter() != beat.getWriter() ? 0 : gateway.beat.getSent();
         gateway.beat = beat;
         gateway.beatNanos = nowNanos;
         Beat last = gateway.uncommitted.peekLast();
@@ -120,27 +124,35 @@ final class Writers {
 
     /** Whether a cut now would commit a batch or open a log. */
     boolean haveNews() {
-        return gateways.entrySet().stream().anyMatch(gateway -> {
+        for (Map.Entry<String, Gateway> gateway : gateways.entrySet()) {
             WriterRecord log = logOf(gateway.getKey());
-            return wantsNewLog(gateway.getValue(), log)
+            if (wantsNewLog(gateway.getValue(), log)
                     || (log != null
                             && !log.getSealed()
-                            && disks.durableLength(log.getId(), log.getLength()) > log.getLength());
-        });
+                            && disks.durableLength(log.getId(), log.getLength()) > log.getLength())) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** Whether every gateway that keeps up has answered the last cut, and all that it has sent is durable. */
-    boolean areAllIn() {
+    /**
+     * Whether the round that began at this time is complete: each gateway that promised to beat in it has, and what it
+     * sent is durable. One that is a whole round behind, in either, is not waited for.
+     */
+    boolean areAllIn(long startNanos, long roundNanos) {
         for (WriterRecord log : state.commit().getWritersList()) {
             Gateway gateway = gateways.get(log.getNode());
-            if (log.getSealed() || gateway == null || gateway.unanswered > LEAST_CUTS) {
+            Beat beat = gateway == null ? null : gateway.beat;
+            if (gateway == null || beat == null || log.getSealed() || beat.getWriter() != log.getId()) {
                 continue;
             }
-            Beat beat = gateway.beat;
-            if (beat == null
-                    || beat.getHeard() != state.snapshot()
-                    || (beat.getWriter() == log.getId()
-                            && beat.getSent() > disks.durableLength(log.getId(), log.getLength()))) {
+            long durable = disks.durableLength(log.getId(), log.getLength());
+            long earlierNanos = startNanos - gateway.beatNanos;
+            boolean awaited = earlierNanos > 0
+                    ? earlierNanos <= roundNanos && beat.getContinues()
+                    : beat.getSent() > durable && gateway.sentBefore <= durable;
+            if (awaited) {
                 return false;
             }
         }
@@ -148,7 +160,21 @@ final class Writers {
     }
 
     boolean areWatched() {
-        return gateways.values().stream().anyMatch(gateway -> gateway.beat != null && gateway.beat.getWatched());
+        for (Gateway gateway : gateways.values()) {
+            if (gateway.beat != null && gateway.beat.getWatched()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isAnyRefusing(long nowNanos) {
+        for (Gateway gateway : gateways.values()) {
+            if (gateway.keepsRefusing(nowNanos)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The gateways that keep refusing live writes. One that has just come back gets a moment to stop. */
@@ -191,7 +217,7 @@ final class Writers {
     }
 
     /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
-    void plan(Commit.Builder commit, long snapshot, long gatherMicros, long nowNanos) {
+    void plan(Commit.Builder commit, long snapshot, long roundMicros, long nowNanos) {
         long settled = state.snapshot();
         for (NodeRecord member : state.configuration().gateways()) {
             String node = Configuration.name(member);
@@ -206,7 +232,7 @@ final class Writers {
                         .setNode(node)
                         .setIncarnation(gateway.incarnation)
                         .setOpened(state.number() + 1);
-            } else if (log != null && !log.getSealed() && isSilent(gateway, snapshot - 2 * gatherMicros, nowNanos)) {
+            } else if (log != null && !log.getSealed() && isSilent(gateway, snapshot - 2 * roundMicros, nowNanos)) {
                 LOG.info("Sealing the log of {}, which does not follow the cuts", node);
                 commit.addWriters(log.toBuilder().setSealed(true));
             } else if (log != null && !log.getSealed()) {

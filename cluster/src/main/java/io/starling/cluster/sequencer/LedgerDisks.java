@@ -1,0 +1,161 @@
+package io.starling.cluster.sequencer;
+
+import io.starling.cluster.env.Masks;
+import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.CopiesAt;
+import io.starling.cluster.wire.HeldBatch;
+import io.starling.cluster.wire.Holdings;
+import io.starling.cluster.wire.Step;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the ledger nodes have said is on their disks, and so what a cut may commit and what may be forgotten. */
+final class LedgerDisks {
+    /** How long the third copy of a shard may lag before the others stop keeping what it needs. */
+    private static final long KEPT_MICROS = 2_000_000;
+
+    private final ClusterState state;
+    /** Every ledger node, whether or not it has reported. */
+    private final Map<String, Disk> byNode = new HashMap<>();
+    /** By log, what has been found since the last cut. */
+    private final Long2LongOpenHashMap durableLengths = new Long2LongOpenHashMap();
+
+    private List<Pair> pairs = List.of();
+
+    private record Pair(Disk one, Disk other, long shards) {}
+
+    private static final class Disk {
+        boolean reported;
+        long incarnation;
+        Holdings holdings = Holdings.getDefaultInstance();
+
+        /** The shards that the node has of whatever was last asked about. */
+        long shards;
+
+        long shardsOf(long log, long number) {
+            for (int i = 0; i < holdings.getBatchesCount(); i++) {
+                HeldBatch batch = holdings.getBatches(i);
+                if (batch.getNumber() == number && batch.getWriter() == log) {
+                    return batch.getShards();
+                }
+            }
+            return 0;
+        }
+
+        long shardsStoredThrough(long step) {
+            long stored = 0;
+            for (CopiesAt copies : holdings.getStoredList()) {
+                stored |= copies.getStep() >= step ? copies.getShards() : 0;
+            }
+            return stored;
+        }
+    }
+
+    LedgerDisks(ClusterState state) {
+        this.state = state;
+        onReconfigured();
+    }
+
+    void onReconfigured() {
+        Configuration configuration = state.configuration();
+        byNode.entrySet()
+                .removeIf(node -> !configuration.keepers().contains(node.getKey())
+                        || !configuration.isMember(node.getKey(), node.getValue().incarnation));
+        configuration.keepers().forEach(this::diskOf);
+        pairs = Quorums.of(configuration).stream()
+                .map(pair -> new Pair(diskOf(pair.one()), diskOf(pair.other()), pair.shards()))
+                .toList();
+    }
+
+    void onCommitted() {
+        durableLengths.clear();
+    }
+
+    /** Takes the word of a member that is a ledger node. */
+    void onHoldings(String node, long incarnation, Holdings holdings) {
+        Disk disk = diskOf(node);
+        disk.reported = true;
+        disk.incarnation = incarnation;
+        disk.holdings = holdings;
+    }
+
+    /** How far a gateway's log is durable in every shard, given that it is up to {@code length}. */
+    long durableLength(long log, long length) {
+        long durable = Math.max(length, durableLengths.get(log));
+        while (true) {
+            for (Disk disk : byNode.values()) {
+                disk.shards = disk.shardsOf(log, durable + 1);
+            }
+            if (!isDurable()) {
+                return durable;
+            }
+            durableLengths.put(log, ++durable);
+        }
+    }
+
+    /** The last step that is durable in every shard. */
+    long stored() {
+        long least = state.commit().getStored();
+        long most = state.number();
+        while (least < most) {
+            long step = most - (most - least) / 2;
+            for (Disk disk : byNode.values()) {
+                disk.shards = disk.shardsStoredThrough(step);
+            }
+            if (isDurable()) {
+                least = step;
+            } else {
+                most = step - 1;
+            }
+        }
+        return least;
+    }
+
+    /** The last step that need not be kept for anybody. */
+    long kept(long stored) {
+        long before = state.commit().getKept();
+        long step = stored;
+        for (Disk disk : byNode.values()) {
+            step = Math.min(step, disk.reported ? disk.holdings.getNeedsAfter() : before);
+        }
+        for (Step old : state.stepsFrom(Math.max(step, before) + 1)) {
+            if (old.getNumber() > stored || old.getSnapshot() > state.snapshot() - KEPT_MICROS) {
+                break;
+            }
+            step = old.getNumber();
+        }
+        return Math.max(step, before);
+    }
+
+    /** A snapshot that most ledger nodes have applied. */
+    long appliedSnapshot() {
+        long[] applied = new long[byNode.size()];
+        int count = 0;
+        for (Disk disk : byNode.values()) {
+            if (disk.reported) {
+                applied[count++] = disk.holdings.getApplied();
+            }
+        }
+        Arrays.sort(applied, 0, count);
+        var later = state.stepsFrom((count == 0 ? state.number() : applied[count / 2]) + 1)
+                .iterator();
+        return later.hasNext() ? later.next().getSnapshot() - 1 : state.snapshot();
+    }
+
+    /** Whether, by each disk's {@code shards}, every shard has a pair. */
+    private boolean isDurable() {
+        long durable = 0;
+        for (Pair pair : pairs) {
+            durable |= pair.shards & pair.one.shards & pair.other.shards;
+        }
+        return durable == Masks.ALL;
+    }
+
+    private Disk diskOf(String node) {
+        return byNode.computeIfAbsent(node, unused -> new Disk());
+    }
+}

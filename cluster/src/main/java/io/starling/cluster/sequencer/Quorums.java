@@ -1,0 +1,57 @@
+package io.starling.cluster.sequencer;
+
+import io.starling.cluster.env.Masks;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Shard;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Which of a shard's copies make something durable: two that do not fail together. Those are copies in two zones if the
+ * shard has three, else on two machines if it has two, else any two. Nodes that have fallen silent do not count as had.
+ * A cluster of one has only one copy, which pairs with itself.
+ */
+final class Quorums {
+    private Quorums() {}
+
+    /** Two ledger nodes, and the shards for which they are enough. */
+    record Pair(String one, String other, long shards) {}
+
+    static List<Pair> of(Configuration configuration) {
+        Map<List<String>, Long> shardsByNodes = new LinkedHashMap<>();
+        for (int number = 0; number < configuration.shards().size(); number++) {
+            Shard shard = configuration.shards().get(number);
+            List<NodeRecord> copies = configuration.membersAmong(shard.getReplicasList()).stream()
+                    .filter(node -> !shard.getLeavingList().contains(Configuration.name(node)))
+                    .toList();
+            Function<NodeRecord, String> domain = spread(copies, NodeRecord::getZone) >= 3
+                    ? NodeRecord::getZone
+                    : spread(copies, NodeRecord::getMachine) >= 2 ? NodeRecord::getMachine : Configuration::name;
+            for (NodeRecord one : copies) {
+                for (NodeRecord other : copies) {
+                    List<String> names = List.of(Configuration.name(one), Configuration.name(other));
+                    int order = names.get(0).compareTo(names.get(1));
+                    if (order == 0
+                            ? configuration.solo()
+                            : order < 0 && !domain.apply(one).equals(domain.apply(other))) {
+                        shardsByNodes.merge(names, Masks.of(number), Masks::or);
+                    }
+                }
+            }
+        }
+        return shardsByNodes.entrySet().stream()
+                .map(pair -> new Pair(pair.getKey().get(0), pair.getKey().get(1), pair.getValue()))
+                .toList();
+    }
+
+    private static long spread(List<NodeRecord> copies, Function<NodeRecord, String> domain) {
+        return copies.stream()
+                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
+                .map(domain)
+                .distinct()
+                .count();
+    }
+}
