@@ -75,7 +75,7 @@ paths:
   /v1/watch/{stream}:
     post:
       operationId: steer
-      summary: Sends more lines to an open stream on the same node. Needs the role read.
+      summary: Sends more lines to an open stream, best at the node that opened it. Needs the role read.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/WatchLines"}

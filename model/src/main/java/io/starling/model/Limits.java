@@ -60,8 +60,8 @@ public final class Limits {
     /** The least patience that a gRPC write stream may declare, in milliseconds. */
     public static final int LEAST_PATIENCE_MS = 20;
 
-    /** A node that stands by passes on no bytes that it may have left unread for longer, in milliseconds. */
-    public static final int STANDBY_WAIT_MS = 300;
+    /** How long a live write may take from reaching a node that stands by to reaching its gateway, in milliseconds. */
+    public static final int STANDBY_WAIT_MS = 150;
 
     /** The heap is divided by this to give the bytes that a node buffers for all its callers together. */
     public static final int HEAP_PARTS = 3;

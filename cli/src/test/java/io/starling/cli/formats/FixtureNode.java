@@ -39,7 +39,8 @@ final class FixtureNode implements AutoCloseable {
                 NAME, List.of(NAME), "127.0.0.1:7000", "machine", "", 1, EnumSet.allOf(NodeSettings.Role.class));
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = ApiServer.start(
-                Node.start(settings, platform).ports().orElseThrow(), anyPort, Access.open(), null, 1, () -> "");
+                Node.start(settings, platform).ports().orElseThrow(),
+                new ApiServer.Setup(anyPort, settings.api(), Access.open(), null, 1, new NoMeters(), () -> ""));
         client = StarlingClient.connect(
                 ClientOptions.servers("127.0.0.1:" + server.address().getPort())
                         .pinned(true)

@@ -5,6 +5,8 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.ssl.SslContext;
+import io.starling.cluster.env.Meters;
 import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
@@ -12,6 +14,8 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Loops;
+import io.starling.server.api.standby.Standby;
+import io.starling.server.api.watch.StreamOwners;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -47,42 +51,40 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /**
-     * Returns once the port is bound.
+     * What a port is made from.
      *
+     * @param publicAddress the one that the cluster's status gives for this node
      * @param threads how many event loops share the connections
      */
-    public static ApiServer start(
-            Ports ports,
+    public record Setup(
             InetSocketAddress address,
+            String publicAddress,
             Access access,
             @Nullable Tls tls,
             int threads,
-            Supplier<String> metricsText)
-            throws IOException {
-        long bufferBytes = Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS;
-        return start(ports, address, access, tls, threads, metricsText, bufferBytes, Limits.CONNECTIONS);
+            Meters meters,
+            Supplier<String> metricsText) {}
+
+    /** Returns once the port is bound. */
+    public static ApiServer start(Ports ports, Setup setup) throws IOException {
+        return start(ports, setup, Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS, Limits.CONNECTIONS);
     }
 
-    static ApiServer start(
-            Ports ports,
-            InetSocketAddress address,
-            Access access,
-            @Nullable Tls tls,
-            int threads,
-            Supplier<String> metricsText,
-            long bufferBytes,
-            int mostConnections)
-            throws IOException {
-        Workers workers = new Workers(threads);
+    static ApiServer start(Ports ports, Setup setup, long bufferBytes, int mostConnections) throws IOException {
+        Tls tls = setup.tls();
+        SslContext toNodes = tls == null ? null : tls.toNodes();
+        Workers workers = new Workers(setup.threads());
+        Loops loops = new Loops(setup.threads(), ports.writes()::nanos);
         Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes);
-        GrpcService grpc = new GrpcService(ports, access, memory, workers);
-        HttpApi http = new HttpApi(ports, access, memory, workers, metricsText, grpc::overHttp1);
-        Standby standby = new Standby(ports.admin(), tls == null ? null : tls.toNodes(), workers);
-        SharedPort port =
-                new SharedPort(tls == null ? null : tls.fromClients(), mostConnections, http::install, standby);
-        Loops loops = new Loops(threads, ports.writes()::nanos);
+        GrpcService grpc = new GrpcService(ports, setup.access(), memory, workers);
+        var owners = new StreamOwners(setup.publicAddress(), ports.admin(), toNodes);
+        HttpApi http =
+                new HttpApi(ports, setup.access(), memory, workers, owners, setup.metricsText(), grpc::overHttp1);
+        Standby standby = new Standby(ports.admin(), toNodes, workers, loops);
+        SharedPort port = new SharedPort(
+                tls == null ? null : tls.fromClients(), mostConnections, http::install, standby, loops::nanos);
         ports.writes().attach(loops);
-        NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
                 .channelFactory(loops.listeners(port::setUp))
                 .bossEventLoopGroup(loops.acceptor())
                 .workerEventLoopGroup(loops)
@@ -100,9 +102,7 @@ public final class ApiServer implements AutoCloseable {
                 .permitKeepAliveWithoutCalls(true);
         Runnable tick = () -> {
             grpc.followReadiness();
-            if (port.followDuty()) {
-                loops.handedNanos(); // Has every loop poll, by which it can tell a quiet spell from a pause.
-            }
+            port.followDuty();
         };
         var unused = loops.acceptor().scheduleWithFixedDelay(tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
         return new ApiServer(grpc.build(builder).start(), port, loops, workers);

@@ -4,6 +4,7 @@ import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.group.ChannelGroup;
@@ -15,12 +16,15 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Connection;
+import io.starling.server.api.standby.GatewayLink;
+import io.starling.server.api.standby.StampedBytes;
+import io.starling.server.api.standby.Standby;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ final class SharedPort {
 
     private static final int SILENT_SECONDS = 30;
     private static final int PARTING_SECONDS = 1;
+    private static final String LINK = "link";
     private static final AttributeKey<Boolean> SERVED_HERE = AttributeKey.valueOf("servedHere");
 
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
@@ -41,10 +46,16 @@ final class SharedPort {
     private final int mostConnections;
     private final Consumer<ChannelPipeline> http;
     private final Standby standby;
-    private final AtomicInteger passed = new AtomicInteger();
+    private final LongSupplier clock;
     private boolean stoodBy;
 
-    SharedPort(@Nullable SslContext tls, int mostConnections, Consumer<ChannelPipeline> http, Standby standby) {
+    SharedPort(
+            @Nullable SslContext tls,
+            int mostConnections,
+            Consumer<ChannelPipeline> http,
+            Standby standby,
+            LongSupplier clock) {
+        this.clock = clock;
         this.standby = standby;
         this.tls = tls;
         this.mostConnections = mostConnections;
@@ -56,27 +67,26 @@ final class SharedPort {
         connection.pipeline().addLast(new FirstBytes(connection));
     }
 
-    /**
-     * Called now and then. A gateway that has come to stand by lets its callers finish for a moment and hangs up, so that
-     * they connect again and are passed on. Returns whether any connection may be passed on.
-     */
-    boolean followDuty() {
+    /** Called now and then. A gateway that has come to stand by hangs up, so that its callers connect again. */
+    void followDuty() {
         boolean standsBy = standby.isOn();
         if (standsBy && !stoodBy) {
             connections.stream()
                     .filter(connection -> connection.hasAttr(SERVED_HERE))
                     .forEach(connection -> {
-                        HttpApi.closeSoon(connection);
-                        connection
-                                .eventLoop()
-                                .schedule(
-                                        () -> connection.unsafe().close(connection.voidPromise()),
-                                        PARTING_SECONDS,
-                                        TimeUnit.SECONDS);
+                        if (connection.pipeline().get(LINK) == null) {
+                            HttpApi.closeSoon(connection);
+                        }
+                        hangUpSoon(connection);
                     });
         }
         stoodBy = standsBy;
-        return standsBy || passed.get() > 0;
+    }
+
+    private static void hangUpSoon(Channel connection) {
+        connection
+                .eventLoop()
+                .schedule(() -> connection.unsafe().close(connection.voidPromise()), PARTING_SECONDS, TimeUnit.SECONDS);
     }
 
     void hangUp() {
@@ -88,8 +98,8 @@ final class SharedPort {
         private @Nullable Future<?> timeout;
         private boolean surplus;
         private boolean refused;
-        private boolean mayPass = true;
-        private boolean dialling;
+        private boolean passedHere;
+        private Standby.@Nullable Way way;
 
         FirstBytes(Connection connection) {
             this.connection = connection;
@@ -99,11 +109,31 @@ final class SharedPort {
         public void handlerAdded(ChannelHandlerContext context) {
             connections.add(context.channel());
             surplus = connections.size() > mostConnections;
-            if (tls != null) {
+            if (tls != null && !passedHere) {
                 context.pipeline().addFirst(tls.newHandler(context.alloc()));
             }
             timeout =
                     context.executor().schedule(() -> context.close(), surplus ? 1 : SILENT_SECONDS, TimeUnit.SECONDS);
+            if (!surplus && !passedHere && standby.isOn()) {
+                connection.config().setAutoRead(false);
+                standby.findWay(connection, this::onWay);
+            }
+        }
+
+        private void onWay(Standby.@Nullable Way found) {
+            way = found;
+            if (connection.isOpen()) {
+                connection.config().setAutoRead(true);
+            } else {
+                dropWay();
+            }
+        }
+
+        private void dropWay() {
+            if (way != null) {
+                way.close();
+                way = null;
+            }
         }
 
         @Override
@@ -111,6 +141,7 @@ final class SharedPort {
             if (timeout != null) {
                 timeout.cancel(false);
             }
+            dropWay();
         }
 
         /** gRPC starts with an event whose attributes reach its calls. */
@@ -124,14 +155,6 @@ final class SharedPort {
                             : event);
         }
 
-        /** A decoder that has handed nothing on would ask for more. */
-        @Override
-        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-            if (!dialling) {
-                super.channelReadComplete(context);
-            }
-        }
-
         /** A port scan or a failed TLS handshake is not worth the stack trace that gRPC would log. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -140,32 +163,52 @@ final class SharedPort {
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (in.readableBytes() < Integer.BYTES || dialling) {
+            if (in.readableBytes() < Integer.BYTES) {
                 return;
             }
-            if (mayPass && in.getInt(in.readerIndex()) == Standby.PASSED) {
-                mayPass = false;
+            int opening = in.getInt(in.readerIndex());
+            if (!passedHere && opening == StampedBytes.OPENING) {
                 in.skipBytes(Integer.BYTES);
-                return;
-            }
-            boolean isGrpc = in.getInt(in.readerIndex()) == PRI;
-            if (surplus) {
+                takePassed(context);
+            } else if (!passedHere && opening == GatewayLink.OPENING) {
+                in.skipBytes(Integer.BYTES);
+                takeLink(context);
+            } else if (surplus) {
                 in.skipBytes(in.readableBytes());
-                refuse(context, isGrpc);
-                return;
-            }
-            if (!mayPass || !standby.isOn()) {
-                serve(isGrpc);
+                refuse(context, opening == PRI);
+            } else if (way == null) {
+                serve(opening == PRI);
             } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
                 String start = in.toString(in.readerIndex(), Standby.FIRST_BYTES, StandardCharsets.ISO_8859_1);
-                if (standby.passes(start)) {
-                    pass(start, isGrpc);
+                if (standby.passes(start) && way.take(connection)) {
+                    way = null;
+                    context.pipeline().remove(this);
                 } else {
-                    serve(isGrpc);
+                    serve(opening == PRI);
                 }
             }
         }
 
+        /** The caller's own first bytes follow, inside the stamps. */
+        private void takePassed(ChannelHandlerContext context) {
+            var inside = new FirstBytes(connection);
+            inside.passedHere = true;
+            context.pipeline().addLast(StampedBytes.decoder(connection.expectStamps()), inside);
+            context.pipeline().remove(this);
+        }
+
+        /** A node that stands by takes none, so no two can pass to each other. */
+        private void takeLink(ChannelHandlerContext context) {
+            if (surplus || standby.isOn()) {
+                context.close();
+                return;
+            }
+            connection.attr(SERVED_HERE).set(true);
+            connection.holdAllowance();
+            context.pipeline().addLast(LINK, GatewayLink.answerer(clock)).remove(this);
+        }
+
+        /** A node that stands by and has found no gateway refuses the caller in its own words. */
         private void serve(boolean isGrpc) {
             connection.attr(SERVED_HERE).set(true);
             if (isGrpc) {
@@ -173,24 +216,10 @@ final class SharedPort {
             } else {
                 http.accept(connection.pipeline());
             }
+            if (isGrpc && standby.isOn()) {
+                hangUpSoon(connection);
+            }
             connection.pipeline().remove(this);
-        }
-
-        /** If no gateway answers, this node refuses the caller in its own words. */
-        private void pass(String start, boolean isGrpc) {
-            dialling = true;
-            standby.pass(connection, start, taken -> {
-                if (!connection.isActive()) {
-                    return;
-                }
-                if (taken) {
-                    passed.incrementAndGet();
-                    connection.closeFuture().addListener(unused -> passed.decrementAndGet());
-                    connection.pipeline().remove(this);
-                } else {
-                    serve(isGrpc);
-                }
-            });
         }
 
         /** Leaves the close to the caller or the timeout, since a close with unread input would lose the answer. */

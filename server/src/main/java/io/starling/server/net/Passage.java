@@ -7,14 +7,17 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.net.UnknownHostException;
 import java.util.Iterator;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes what one connection reads to another on the same event loop, and no faster than that one takes it. */
@@ -24,10 +27,12 @@ public final class Passage extends ChannelInboundHandlerAdapter {
     private static final int CONNECT_MS = 500;
 
     private final Channel to;
+    private final Consumer<Boolean> reading;
     private int unsent;
     private boolean inputEnded;
 
-    private Passage(Channel to) {
+    private Passage(Channel to, Consumer<Boolean> reading) {
+        this.reading = reading;
         this.to = to;
     }
 
@@ -52,39 +57,60 @@ public final class Passage extends ChannelInboundHandlerAdapter {
             return;
         }
         String address = addresses.next();
-        Runnable tryNext = () -> dial(caller, addresses, tls, resolver, then);
+        connect(caller.eventLoop(), address, tls, resolver, server -> {
+            if (server == null) {
+                dial(caller, addresses, tls, resolver, then);
+            } else {
+                then.accept(address, server);
+            }
+        });
+    }
+
+    /** Gives, on the loop, a connection that is past its handshake and is not being read, or null. */
+    public static void connect(
+            EventLoop loop,
+            String address,
+            @Nullable SslContext tls,
+            Executor resolver,
+            Consumer<@Nullable Channel> then) {
         HostPort target = HostPort.parse(address);
         Bootstrap bootstrap = new Bootstrap()
-                .group(caller.eventLoop())
+                .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .option(ChannelOption.AUTO_READ, false)
-                .handler(
-                        tls == null
-                                ? new ChannelInboundHandlerAdapter()
-                                : tls.newHandler(caller.alloc(), target.bareHost(), target.port()));
+                .handler(new ChannelInboundHandlerAdapter());
         (target.numeric() ? (Executor) Runnable::run : resolver).execute(() -> {
             try {
                 bootstrap.connect(target.resolve()).addListener((ChannelFuture connected) -> {
-                    if (connected.isSuccess()) {
-                        then.accept(address, connected.channel());
-                    } else {
-                        tryNext.run();
+                    Channel server = connected.channel();
+                    if (tls == null || !connected.isSuccess()) {
+                        loop.execute(() -> then.accept(connected.isSuccess() ? server : null));
+                        return;
                     }
+                    SslHandler secure = tls.newHandler(server.alloc(), target.bareHost(), target.port());
+                    server.pipeline().addFirst(secure);
+                    server.read();
+                    secure.handshakeFuture().addListener(shaken -> then.accept(shaken.isSuccess() ? server : null));
                 });
             } catch (UnknownHostException gone) {
-                tryNext.run();
+                loop.execute(() -> then.accept(null));
             }
         });
     }
 
     /** From now on each gets what the other's pipeline hands on. A caller may shut its side down and still read. */
     public static void join(Channel caller, Channel server) {
+        join(caller, caller.config()::setAutoRead, server);
+    }
+
+    /** The same, for a caller whose reading must be started and stopped in its own way. */
+    public static void join(Channel caller, Consumer<Boolean> readCaller, Channel server) {
         caller.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        caller.pipeline().addLast(new Passage(server));
-        server.pipeline().addLast(new Passage(caller));
-        caller.config().setAutoRead(true);
+        caller.pipeline().addLast(new Passage(server, readCaller));
+        server.pipeline().addLast(new Passage(caller, server.config()::setAutoRead));
+        readCaller.accept(true);
         server.config().setAutoRead(true);
         if (!caller.isActive()) {
             server.close();
@@ -103,7 +129,7 @@ public final class Passage extends ChannelInboundHandlerAdapter {
             }
         });
         if (unsent > 0) {
-            context.channel().config().setAutoRead(false);
+            reading.accept(false);
         }
     }
 
@@ -137,7 +163,7 @@ public final class Passage extends ChannelInboundHandlerAdapter {
         } else if (inputEnded) {
             ((DuplexChannel) to).shutdownOutput().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         } else {
-            context.channel().config().setAutoRead(true);
+            reading.accept(true);
         }
     }
 }

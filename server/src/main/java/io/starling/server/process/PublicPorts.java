@@ -24,6 +24,7 @@ final class PublicPorts {
 
     private final NodeConfig.Listeners listeners;
     private final @Nullable Tls tls;
+    private final String publicAddress;
     private final Access access;
     private final NodeMetrics metrics = new NodeMetrics();
     private final int apiThreads;
@@ -32,6 +33,7 @@ final class PublicPorts {
 
     PublicPorts(NodeConfig config, @Nullable Tls tls) throws IOException {
         listeners = config.listeners();
+        publicAddress = config.settings().api();
         this.tls = tls;
         Optional<Path> tokens = config.security().tokensFile();
         access = tokens.isPresent() ? Access.fromFile(tokens.get()) : Access.open();
@@ -46,7 +48,10 @@ final class PublicPorts {
         if (ports.isPresent()) {
             InetSocketAddress address = listeners.api().orElseThrow();
             try {
-                api = ApiServer.start(ports.get(), address, access, tls, apiThreads, metrics::text);
+                api = ApiServer.start(
+                        ports.get(),
+                        new ApiServer.Setup(
+                                address, publicAddress, access, tls, apiThreads, metersOf("public"), metrics::text));
                 api.loops().forEach(watchdog::watchLoop);
             } catch (IOException e) {
                 throw Sockets.cannotListen(address, e);

@@ -2,6 +2,7 @@ package io.starling.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Metadata;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -17,6 +18,7 @@ import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort.Duty;
+import io.starling.model.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -112,21 +114,61 @@ class BalancerTest {
     }
 
     @Test
-    void writesThatMayHaveWaitedOutAPauseAreNotPassedOn() throws Exception {
-        standBy(near, false, gateway.port);
-        try (Socket socket = node.connect()) {
-            String chunk = Integer.toHexString(UPDATE.length()) + "\r\n" + UPDATE + "\r\n";
-            socket.getOutputStream()
-                    .write(("POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk)
-                            .getBytes(ISO_8859_1));
-            var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
-            while (!lines.readLine().contains("applied")) {}
+    void writesThatWaitedOnTheirWayWhileResultsWereCalledFreshNeverApply() throws Exception {
+        try (var cable = new Cable(gateway.port)) {
+            standBy(near, false, cable.port());
+            try (Socket socket = node.connect()) {
+                String chunk = Integer.toHexString(UPDATE.length()) + "\r\n" + UPDATE + "\r\n";
+                socket.getOutputStream()
+                        .write(("POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk)
+                                .getBytes(ISO_8859_1));
+                var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+                while (!lines.readLine().contains("applied")) {}
+                cable.cut();
+                socket.getOutputStream().write(chunk.getBytes(ISO_8859_1));
+                while (!cable.held.take().contains("car")) {}
+                long allowance = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
+                long vouched = far.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1)) - allowance;
+                while (far.intake.handedNanos() < vouched) {
+                    Thread.onSpinWait();
+                }
+                assertThat(far.intake.handedNanos()).isEqualTo(vouched);
+                cable.mend();
+                assertThat(far.refusals.take()).contains("the node that passed them on");
+                assertThat(far.writes).hasValue(1);
+            }
+        }
+    }
 
-            // Now each reading of the clock finds that a second has gone by.
-            near.nanosPerReading = TimeUnit.SECONDS.toNanos(1);
-            socket.getOutputStream().write(chunk.getBytes(ISO_8859_1));
-            assertThat(lines.lines()).noneMatch(line -> line.contains("applied"));
-            assertThat(far.writes).hasValue(1);
+    @Test
+    void aNodeThatIsCutOffEndsItsStreamsAndRefusesNewWrites() throws Exception {
+        try (var cable = new Cable(gateway.port)) {
+            standBy(near, false, cable.port());
+            try (var reader = node.watch("")) {
+                cable.cut();
+                assertThatThrownBy(reader::line).isInstanceOf(IOException.class);
+            }
+            assertThat(node.raw(Served.rawPost("/v1/write", UPDATE))).contains("\"refused\"");
+            cable.mend();
+            while (!get("/readyz").contains("200 OK")) {}
+            assertThat(node.raw(Served.rawPost("/v1/write", UPDATE))).contains("\"applied\"");
+        }
+    }
+
+    @Test
+    void postsStillReachAStreamAfterItsNodeHasBecomeAGateway() throws Exception {
+        String ping = "{\"op\":\"ping\",\"token\":1}";
+        standBy(near, false, gateway.port);
+        try (var reader = node.watch("")) {
+            near.duty = Duty.SERVING;
+            near.outage = Optional.empty();
+            String post = Served.rawPost("/v1/watch/" + reader.id, ping);
+            assertThat(node.raw(post)).as("while its gateway is no member").contains("404");
+            near.nodeApi = "127.0.0.1:" + gateway.port;
+            assertThat(node.raw(post)).contains("200 OK", "{\"lines\":1}");
+            assertThat(far.watchRequests.take().getOps(0).hasPing()).isTrue();
+            String guess = reader.id.substring(0, 12) + "x".repeat(24);
+            assertThat(node.raw(Served.rawPost("/v1/watch/" + guess, ping))).contains("404");
         }
     }
 

@@ -218,7 +218,7 @@ class HttpProtocolTest {
     void connectionsOverTheLimitAreToldSo() throws Exception {
         try (var small = new Served(cluster.ports(), Access.open(), null, 1 << 20, 1);
                 var first = small.watch("")) {
-            assertThat(first.id).hasSize(24);
+            assertThat(first.id).hasSize(36);
             assertThat(small.raw("GET /readyz HTTP/1.1\r\n\r\n")).contains("503", "limit of 1 connections");
         }
     }

@@ -37,9 +37,9 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final AtomicLong acknowledged = new AtomicLong();
     final BlockingQueue<Subscriber> subscribers = new LinkedBlockingQueue<>();
     final BlockingQueue<WatchRequest> watchRequests = new LinkedBlockingQueue<>();
+    final BlockingQueue<String> refusals = new LinkedBlockingQueue<>();
     final CountDownLatch streamClosed = new CountDownLatch(1);
     final AtomicLong nowNanos = new AtomicLong();
-    volatile long nanosPerReading;
     volatile Intake intake;
 
     /** Gets each request's first sequence number. */
@@ -51,6 +51,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Runnable onWatch = () -> {};
     volatile Duty duty = Duty.SERVING;
     volatile String nodeName = "n:1";
+    volatile String nodeApi = "";
     volatile Optional<String> outage = Optional.empty();
 
     Ports ports() {
@@ -59,7 +60,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public long nanos() {
-        return nowNanos.addAndGet(nanosPerReading);
+        return nowNanos.get();
     }
 
     @Override
@@ -72,6 +73,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         Optional<String> refusal =
                 outage.or(() -> arrival.kind() == Arrival.Kind.DELAYED ? arrival.refusal() : Optional.empty());
         if (refusal.isPresent()) {
+            refusals.add(refusal.get());
             reply.accept(WriteReply.newBuilder()
                     .addAllOutcomes(Collections.nCopies(request.count(), Outcome.REFUSED))
                     .addAllSnapshots(Collections.nCopies(request.count(), 0L))
@@ -170,7 +172,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     @Override
     public void status(Reply<ClusterStatus> reply) {
         reply.done(ClusterStatus.newBuilder()
-                .addNodes(NodeStatus.newBuilder().setName(nodeName))
+                .addNodes(NodeStatus.newBuilder().setName(nodeName).setApi(nodeApi))
                 .build());
     }
 

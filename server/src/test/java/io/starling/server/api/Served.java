@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.starling.cluster.port.Ports;
+import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.net.Tls;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -31,6 +33,7 @@ final class Served implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     final int port;
+    final NodeMetrics metrics = new NodeMetrics();
     private final ApiServer server;
     private final List<ManagedChannel> channels = new ArrayList<>();
 
@@ -48,9 +51,13 @@ final class Served implements AutoCloseable {
 
     private Served(Ports ports, Access access, Tls tls, long bufferBytes, int connections, int loops)
             throws IOException {
-        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        server = ApiServer.start(ports, address, access, tls, loops, () -> "up 1\n", bufferBytes, connections);
-        port = server.address().getPort();
+        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = free.getLocalPort();
+        }
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+        var setup = new ApiServer.Setup(
+                address, "127.0.0.1:" + port, access, tls, loops, metrics.metersOf("public"), () -> "up 1\n");
+        server = ApiServer.start(ports, setup, bufferBytes, connections);
     }
 
     HttpResponse<String> get(String path, String... headers) throws Exception {

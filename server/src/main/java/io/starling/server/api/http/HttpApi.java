@@ -16,6 +16,7 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
+import io.starling.server.api.watch.StreamOwners;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -33,10 +34,11 @@ public final class HttpApi {
             Authority authority,
             Budget memory,
             Workers workers,
+            StreamOwners owners,
             Supplier<String> metricsText,
             BiFunction<Channel, HttpRequest, Optional<ChannelHandler>> takers) {
         this.takers = takers;
-        this.routes = new Routes(ports, authority, metricsText);
+        this.routes = new Routes(ports, authority, owners, metricsText);
         this.memory = memory;
         this.workers = workers;
     }

@@ -29,6 +29,7 @@ import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.json.DrainReader;
 import io.starling.server.api.json.QueryReader;
+import io.starling.server.api.watch.StreamOwners;
 import io.starling.server.api.watch.Streams;
 import io.starling.server.api.watch.WatchBody;
 import io.starling.server.api.watch.WatchStream;
@@ -51,11 +52,13 @@ final class Routes {
     private final Ports ports;
     private final Authority authority;
     private final Supplier<String> metricsText;
+    private final StreamOwners owners;
     private final Streams streams = new Streams();
     private final Budget spool = new Budget(
             "unread replies on disk; send less at a time, or in chunks while you read the reply", Limits.SPOOLED_BYTES);
 
-    Routes(Ports ports, Authority authority, Supplier<String> metricsText) {
+    Routes(Ports ports, Authority authority, StreamOwners owners, Supplier<String> metricsText) {
+        this.owners = owners;
         this.ports = ports;
         this.authority = authority;
         this.metricsText = metricsText;
@@ -168,7 +171,7 @@ final class Routes {
 
     private void watch(Exchange exchange, BooleanSupplier leaving) {
         checkReady();
-        WatchStream stream = new WatchStream(exchange, ports.queries(), streams, leaving);
+        WatchStream stream = new WatchStream(owners.newId(), exchange, ports.queries(), streams, leaving);
         exchange.whenOver(stream::close);
         exchange.read(WatchBody.opening(exchange, stream));
         streams.add(stream);
@@ -177,11 +180,10 @@ final class Routes {
     private void steer(Exchange exchange, String id) {
         WatchStream stream = streams.find(id);
         if (stream == null) {
-            throw new Refusal(
-                    HttpResponseStatus.NOT_FOUND,
-                    "this node has no such stream; post to the node that opened it, or open a new one at /v1/watch");
+            owners.forward(exchange, id);
+        } else {
+            exchange.read(WatchBody.later(exchange, stream));
         }
-        exchange.read(WatchBody.later(exchange, stream));
     }
 
     private void object(Exchange exchange, String encodedId) {

@@ -11,6 +11,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A caller's socket, which knows how long its bytes may have waited. Only its loop may call what it adds.
@@ -33,7 +35,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private volatile long firstTurn = Long.MAX_VALUE;
     private long earliestNanos;
     private long passedOverNanos;
-    private long reads;
+    private @Nullable Stamps stamps;
     private boolean reading = true;
 
     Connection(Channel listener, SocketChannel socket, long openedNanos) {
@@ -57,9 +59,18 @@ public final class Connection extends NioSocketChannel implements Backlog {
         config().setAutoRead(wanted);
     }
 
-    /** How long the bytes that were last read may have waited for the loop, or at first to be accepted. */
-    public long unattendedNanos() {
-        return loop().clock.getAsLong() - (reads == 1 ? earliestNanos : loop().polledNanos());
+    /** Until it closes, the gateway leaves time for writes that are on their way from a node that stands by. */
+    public void holdAllowance() {
+        Allowance allowance = loop().allowance;
+        allowance.hold();
+        var unused = closeFuture().addListener(closed -> allowance.release());
+    }
+
+    /** Its bytes come through such a node. Returns what must be told, before each piece, when that may have arrived there. */
+    public LongConsumer expectStamps() {
+        holdAllowance();
+        stamps = new Stamps(this);
+        return stamps::onStamp;
     }
 
     /** Has the listener's bootstrap add its handlers now, as it would have done at the accept. */
@@ -125,8 +136,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
         queue.doubt();
         if (reading) {
             earliestNanos = queue.emptyNanos();
+            if (stamps != null) {
+                stamps.onRead();
+            }
         }
-        reads++;
         int room = into.writableBytes();
         long nowNanos = loop().clock.getAsLong();
         int count = super.doReadBytes(into);
@@ -139,8 +152,16 @@ public final class Connection extends NioSocketChannel implements Backlog {
     }
 
     /** The earliest at which the bytes that were last read may have arrived. */
-    long earliestNanos() {
-        return earliestNanos;
+    public long earliestNanos() {
+        return stamps == null ? earliestNanos : Math.min(earliestNanos, stamps.earliestNanos());
+    }
+
+    boolean isReading() {
+        return reading;
+    }
+
+    boolean wasDelayedElsewhere() {
+        return stamps != null && stamps.areLate();
     }
 
     boolean isPassedOver() {
@@ -160,7 +181,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return (Loop) eventLoop();
     }
 
-    private long patienceNanos() {
+    long patienceNanos() {
         return liveWriters.stream().mapToLong(Writer::patienceNanos).max().orElse(LEAST_PATIENCE_NANOS);
     }
 }

@@ -28,19 +28,28 @@ final class Loop extends SingleThreadIoEventLoop {
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     final LongSupplier clock;
+    final Allowance allowance;
     private final Set<Backlog> backlogs = new LinkedHashSet<>();
     private final Queue<Runnable> chores = PlatformDependent.newMpscQueue();
     private long turn;
     private long polledNanos;
+    private long mostHandedNanos;
     private volatile long handedNanos;
     private volatile long answeredTurn;
     private volatile boolean pollWanted;
 
-    Loop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers, LongSupplier clock) {
+    Loop(
+            IoEventLoopGroup parent,
+            Executor executor,
+            IoHandlerFactory handlers,
+            LongSupplier clock,
+            Allowance allowance) {
         super(parent, executor, handlers);
         this.clock = clock;
+        this.allowance = allowance;
         polledNanos = clock.getAsLong();
         handedNanos = polledNanos;
+        mostHandedNanos = polledNanos;
     }
 
     /** Any thread may ask. */
@@ -51,9 +60,13 @@ final class Loop extends SingleThreadIoEventLoop {
     /** A poll that sleeps vouches only for when it began, so this ends it and has another begin. Any thread may call. */
     void pollSoon(long nowNanos) {
         if (!pollWanted && nowNanos - handedNanos >= RECENT_NANOS) {
-            pollAgain();
-            wakeup(false);
+            pollNow();
         }
+    }
+
+    void pollNow() {
+        pollAgain();
+        wakeup(inEventLoop());
     }
 
     /** Keeps the next poll from sleeping. */
@@ -69,6 +82,11 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Up to when every socket that is not a backlog has been read. */
     long polledNanos() {
         return polledNanos;
+    }
+
+    /** The latest that the intake's time can be, as long as a connection of this loop holds the allowance. */
+    long mostVouchedNanos() {
+        return allowance.mostVouchedNanos(mostHandedNanos);
     }
 
     /** Counts the polls. */
@@ -98,6 +116,7 @@ final class Loop extends SingleThreadIoEventLoop {
             }
             polledNanos = startNanos;
             handedNanos = oldestWait(startNanos);
+            mostHandedNanos = Math.max(mostHandedNanos, handedNanos);
             answeredTurn = turn;
         }
         return events;

@@ -25,10 +25,16 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     private final LongSupplier clock;
     private final List<Loop> loops = new ArrayList<>();
     private final AtomicLong handedNanos;
+    private final Allowance allowance;
 
     /** @param threads how many loops share the connections */
     public Loops(int threads, LongSupplier clock) {
-        super(threads + 1, new DefaultThreadFactory("public", true), NioIoHandler.newFactory(), clock);
+        this(threads, clock, new Allowance(clock));
+    }
+
+    private Loops(int threads, LongSupplier clock, Allowance allowance) {
+        super(threads + 1, new DefaultThreadFactory("public", true), NioIoHandler.newFactory(), clock, allowance);
+        this.allowance = allowance;
         this.clock = clock;
         handedNanos = new AtomicLong(clock.getAsLong());
         forEach(loop -> loops.add((Loop) loop));
@@ -61,11 +67,21 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
             leastNanos = Math.min(leastNanos, loop.handedNanos());
             loop.pollSoon(nowNanos);
         }
-        return handedNanos.accumulateAndGet(leastNanos, Math::max);
+        return handedNanos.accumulateAndGet(leastNanos - allowance.nanos(), Math::max);
+    }
+
+    /** The clock of arrivals. */
+    public long nanos() {
+        return clock.getAsLong();
+    }
+
+    /** Has every loop poll, by which it can tell a quiet spell from a pause. */
+    public void pollAll() {
+        loops.forEach(Loop::pollNow);
     }
 
     @Override
     protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... args) {
-        return new Loop(this, executor, handlers, (LongSupplier) args[0]);
+        return new Loop(this, executor, handlers, (LongSupplier) args[0], (Allowance) args[1]);
     }
 }

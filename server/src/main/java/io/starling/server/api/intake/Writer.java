@@ -61,6 +61,9 @@ public final class Writer {
         if (connection.loop().clock.getAsLong() - earliestNanos > patienceNanos) {
             return Arrival.Kind.OVERDUE;
         }
-        return connection.isPassedOver() ? Arrival.Kind.OBSTRUCTED : Arrival.Kind.LIVE;
+        if (connection.isPassedOver()) {
+            return Arrival.Kind.OBSTRUCTED;
+        }
+        return connection.wasDelayedElsewhere() ? Arrival.Kind.DELAYED : Arrival.Kind.LIVE;
     }
 }

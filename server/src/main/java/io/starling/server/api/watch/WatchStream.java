@@ -15,9 +15,7 @@ import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.json.Line;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -30,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WatchStream implements QueryPort.Subscriber {
     public static final String PATH = "/v1/watch";
-
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Left alone, the kernel would hold megabytes of old lines for a slow reader. */
     private static final int SOCKET_BYTES = 128 << 10;
@@ -53,11 +49,9 @@ public final class WatchStream implements QueryPort.Subscriber {
     private boolean saidLeaving;
 
     /** @param leaving whether to tell the reader now that this node is about to leave */
-    public WatchStream(Exchange exchange, QueryPort queries, Streams streams, BooleanSupplier leaving) {
+    public WatchStream(String id, Exchange exchange, QueryPort queries, Streams streams, BooleanSupplier leaving) {
         this.leaving = leaving;
-        byte[] secret = new byte[18];
-        RANDOM.nextBytes(secret);
-        id = Base64.getUrlEncoder().encodeToString(secret);
+        this.id = id;
         this.exchange = exchange;
         lines = new WatchLines(exchange.memory);
         rounds = new Rounds(exchange, lines::heldBytes, this::write);

@@ -1,0 +1,185 @@
+package io.starling.server.api.standby;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.FixedLengthFrameDecoder;
+import io.starling.server.api.intake.Loops;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection on which a node that stands by asks one gateway for its clock, again and again. When the answers stop, it
+ * hangs up on the callers that it has passed there. It lives on the accepting loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
+public final class GatewayLink {
+    /** Starts a link. Each byte after it is a question, whose answer is eight bytes. */
+    public static final int OPENING = 0x4c494e4b;
+
+    private static final long ASK_MS = 50;
+
+    /** Longer than a network's usual pause, and short enough that a stream ends before it is 500 ms old. */
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(420);
+
+    /** The first answer may need a name, a handshake and cold code at both ends. */
+    private static final long FIRST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Longer than the period of any health check. An open link costs every subscriber the gateway's allowance. */
+    private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** For a caller who is on the way, or turns out to want only this node's metrics. */
+    private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Two clocks' rates differ by less than one part in this many. */
+    private static final long DRIFT_PARTS = 1000;
+
+    /** The gateway's clock had reached {@code theirNanos} when this node's showed {@code ourNanos}. */
+    private record Reading(long theirNanos, long ourNanos) {
+        long leastAt(long nanos) {
+            return theirNanos + (nanos - ourNanos) - Math.abs(nanos - ourNanos) / DRIFT_PARTS;
+        }
+    }
+
+    final String address;
+    private final Loops loops;
+    private final Runnable onUp;
+    private final Runnable onOver;
+    private final Future<?> asking;
+
+    /** Each connection to the gateway, with its caller. */
+    private final Map<Channel, Channel> carried = new ConcurrentHashMap<>();
+
+    private @Nullable Channel channel;
+    private long heardNanos = System.nanoTime();
+    private long usedNanos = heardNanos;
+    private volatile long idleNanos = KEEP_NANOS;
+    private volatile Reading best = new Reading(0, 0);
+    private boolean up;
+    private volatile boolean over;
+
+    GatewayLink(String address, Loops loops, Runnable onUp, Runnable onOver) {
+        this.address = address;
+        this.loops = loops;
+        this.onUp = onUp;
+        this.onOver = onOver;
+        asking = loops.acceptor().scheduleWithFixedDelay(this::tick, ASK_MS, ASK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** The gateway's end. */
+    public static ChannelHandler answerer(LongSupplier clock) {
+        return new SimpleChannelInboundHandler<ByteBuf>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, ByteBuf questions) {
+                if (context.channel().isWritable()) {
+                    context.writeAndFlush(Unpooled.copyLong(clock.getAsLong()));
+                }
+            }
+
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+            }
+        };
+    }
+
+    void onConnected(@Nullable Channel gateway) {
+        channel = gateway;
+        if (gateway == null || over) {
+            end();
+            return;
+        }
+        gateway.pipeline().addLast(new FixedLengthFrameDecoder(Long.BYTES), new SimpleChannelInboundHandler<ByteBuf>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
+                onAnswer(answer.readLong());
+            }
+
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+            }
+        });
+        gateway.closeFuture().addListener(unused -> end());
+        gateway.config().setAutoRead(true);
+        gateway.writeAndFlush(Unpooled.buffer().writeInt(OPENING).writeByte(0));
+    }
+
+    boolean isUp() {
+        return up;
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    /** A caller is about to use it. */
+    void keep() {
+        usedNanos = System.nanoTime();
+    }
+
+    /** It has been used, so the next caller's first write should find the allowance made. Any thread may call. */
+    void linger() {
+        idleNanos = LINGER_NANOS;
+    }
+
+    /** Ties a connection to the link's life. Any thread may call. */
+    void carry(Channel caller, Channel gateway) {
+        carried.put(gateway, caller);
+        gateway.closeFuture().addListener(unused -> carried.remove(gateway));
+        if (over) {
+            gateway.close();
+        }
+    }
+
+    /** The least that the gateway's clock showed when this node's showed this. Any thread may ask. */
+    long onItsClock(long nanos) {
+        return best.leastAt(nanos);
+    }
+
+    private void onAnswer(long theirNanos) {
+        heardNanos = System.nanoTime();
+        long nowNanos = loops.nanos();
+        if (!up || theirNanos >= best.leastAt(nowNanos)) {
+            best = new Reading(theirNanos, nowNanos);
+        }
+        if (!up) {
+            up = true;
+            loops.pollAll(); // Or the next callers' stamps would be older than the allowance.
+            onUp.run();
+        }
+    }
+
+    private void tick() {
+        long nowNanos = System.nanoTime();
+        usedNanos = carried.isEmpty() ? usedNanos : nowNanos;
+        if (nowNanos - heardNanos > (up ? SILENCE_NANOS : FIRST_SILENCE_NANOS) || nowNanos - usedNanos > idleNanos) {
+            end();
+        } else if (up && channel != null) {
+            channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+            loops.pollAll(); // A stamp is as old as the poll before it.
+        }
+    }
+
+    private void end() {
+        if (channel != null && channel.isOpen()) {
+            channel.close();
+        }
+        if (!over) {
+            over = true;
+            asking.cancel(false);
+            carried.forEach((gateway, caller) -> {
+                caller.close();
+                gateway.close();
+            });
+            onOver.run();
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package io.starling.server.api.standby;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.starling.cluster.port.AdminPort;
+import io.starling.server.api.intake.Connection;
+import io.starling.server.api.intake.Loops;
+import io.starling.server.net.Passage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a gateway for each connection of a node that stands by, so that any node can be behind a load balancer. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the connection.
+public final class Standby {
+    /** Enough of a request's first line to tell whether it is about this node. */
+    public static final int FIRST_BYTES = 12;
+
+    /** A caller who has no gateway by then is refused, as a node that is cut off must do within a second. */
+    private static final long MOST_SEARCH_MS = 700;
+
+    /** Between two tries, so that gateways which refuse at once are not asked in a tight loop. */
+    private static final long RETRY_MS = 20;
+
+    private final AdminPort admin;
+    private final @Nullable SslContext tls;
+    private final Executor resolver;
+    private final Loops loops;
+    private final EventLoop home;
+
+    // Only the home loop touches these.
+    private final List<CompletableFuture<GatewayLink>> waiting = new ArrayList<>();
+    private @Nullable GatewayLink link;
+    private int turn = ThreadLocalRandom.current().nextInt(1 << 30);
+
+    /** A connection to a gateway, ready for one caller's bytes. */
+    public static final class Way {
+        private final GatewayLink link;
+        private final Channel gateway;
+
+        private Way(GatewayLink link, Channel gateway) {
+            this.link = link;
+            this.gateway = gateway;
+        }
+
+        /** From now on the caller's pipeline ends in a passage. Returns false if the gateway has gone meanwhile. */
+        public boolean take(Connection caller) {
+            if (!gateway.isActive()) {
+                return false;
+            }
+            link.linger();
+            gateway.pipeline().addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos())));
+            Passage.join(caller, caller::setReading, gateway);
+            return true;
+        }
+
+        public void close() {
+            gateway.close();
+        }
+    }
+
+    public Standby(AdminPort admin, @Nullable SslContext tls, Executor resolver, Loops loops) {
+        this.admin = admin;
+        this.tls = tls;
+        this.resolver = resolver;
+        this.loops = loops;
+        home = loops.acceptor();
+    }
+
+    public boolean isOn() {
+        return !admin.duty().gateways().isEmpty();
+    }
+
+    /** A node's metrics and its own state are its own, and one that is leaving tells its balancer so. */
+    public boolean passes(String start) {
+        return !start.contains(" /metric")
+                && !start.contains(" /settle")
+                && !(start.contains(" /readyz") && admin.duty().leaving());
+    }
+
+    /**
+     * Call it before the caller is read. A caller who waits for a handshake then sends no write until the gateway has made
+     * its allowance.
+     *
+     * @param then runs on the caller's loop, with null if no gateway has answered in time
+     */
+    public void findWay(Connection caller, Consumer<@Nullable Way> then) {
+        var found = new CompletableFuture<@Nullable Way>();
+        var linked = new CompletableFuture<GatewayLink>();
+        var timeout = caller.eventLoop().schedule(() -> found.complete(null), MOST_SEARCH_MS, TimeUnit.MILLISECONDS);
+        found.thenAccept(way -> {
+            timeout.cancel(false);
+            linked.cancel(false);
+            then.accept(way);
+        });
+        linked.thenAccept(up -> connect(caller.eventLoop(), up.address, gateway -> {
+            if (gateway == null) {
+                found.complete(null);
+                return;
+            }
+            gateway.writeAndFlush(StampedBytes.opening());
+            up.carry(caller, gateway);
+            if (!found.complete(new Way(up, gateway))) {
+                gateway.close();
+            }
+        }));
+        home.execute(() -> {
+            waiting.add(linked);
+            serveWaiting();
+        });
+    }
+
+    /** All go to one gateway while it lasts, since a stream is best steered where it was opened. */
+    private void serveWaiting() {
+        waiting.removeIf(CompletableFuture::isDone);
+        List<String> gateways = admin.duty().gateways();
+        if (waiting.isEmpty() || gateways.isEmpty()) {
+            return;
+        }
+        if (link == null || link.isOver() || !gateways.contains(link.address)) {
+            var opened = new GatewayLink(
+                    gateways.get(turn++ % gateways.size()),
+                    loops,
+                    this::serveWaiting,
+                    () -> home.schedule(this::serveWaiting, RETRY_MS, TimeUnit.MILLISECONDS));
+            link = opened;
+            connect(home, opened.address, opened::onConnected);
+        } else if (link.isUp()) {
+            GatewayLink up = link;
+            up.keep();
+            waiting.forEach(caller -> caller.complete(up));
+            waiting.clear();
+        }
+    }
+
+    private void connect(EventLoop loop, String address, Consumer<@Nullable Channel> then) {
+        Passage.connect(loop, address, tls, resolver, then);
+    }
+}

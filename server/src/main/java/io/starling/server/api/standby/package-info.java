@@ -1,0 +1,12 @@
+/**
+ * Both ends of a connection that a node which stands by passes on to a gateway. It parses none of the caller's protocol,
+ * and reaches the cluster only to learn the gateways.
+ *
+ * <p>The passing node stamps the caller's bytes with the earliest time at which they may have reached its machine, on the
+ * gateway's clock. It learns that clock over a {@link GatewayLink}, and for as long as one is open the gateway leaves an
+ * allowance for bytes that are on their way. What comes later than that is refused.
+ */
+@NullMarked
+package io.starling.server.api.standby;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,128 @@
+package io.starling.server.api.watch;
+
+import com.google.common.hash.Hashing;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.cluster.port.AdminPort;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.WholeBody;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives streams ids that name their node, and takes a post for another node's stream there. Only members of the cluster
+ * are called, whatever an id says. Any thread may call.
+ */
+public final class StreamOwners {
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int OWNER_CHARS = 12;
+    private static final Pattern ID = Pattern.compile("[0-9a-f]{12}[\\w-]{24}");
+    private static final String FORWARDED = "starling-forwarded";
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private final String self;
+    private final AdminPort admin;
+    private final @Nullable SslContext tls;
+    private volatile Map<String, String> addresses = Map.of();
+    private @Nullable HttpClient client;
+
+    public StreamOwners(String publicAddress, AdminPort admin, @Nullable SslContext tls) {
+        self = nameOf(publicAddress);
+        this.admin = admin;
+        this.tls = tls;
+    }
+
+    /** Whoever knows it can steer the stream, so it cannot be guessed. */
+    public String newId() {
+        byte[] secret = new byte[18];
+        RANDOM.nextBytes(secret);
+        return self + Base64.getUrlEncoder().encodeToString(secret);
+    }
+
+    /** Answers a post for a stream that this node does not have. */
+    public void forward(Exchange exchange, String id) {
+        if (!ID.matcher(id).matches()
+                || id.startsWith(self)
+                || exchange.request.headers().contains(FORWARDED)) {
+            throw noSuchStream();
+        }
+        exchange.read(new WholeBody(exchange, lines -> {
+            if (addresses.containsKey(id.substring(0, OWNER_CHARS))) {
+                post(exchange, id, lines);
+            } else {
+                admin.status(exchange.reply(status -> {
+                    learn(status);
+                    post(exchange, id, lines);
+                }));
+            }
+        }));
+    }
+
+    private void learn(ClusterStatus status) {
+        Map<String, String> known = new HashMap<>();
+        status.getNodesList().stream()
+                .filter(node -> !node.getApi().isEmpty())
+                .forEach(node -> known.put(nameOf(node.getApi()), node.getApi()));
+        addresses = known;
+    }
+
+    private void post(Exchange exchange, String id, byte[] lines) {
+        String address = addresses.get(id.substring(0, OWNER_CHARS));
+        if (address == null) {
+            throw noSuchStream();
+        }
+        var request = HttpRequest.newBuilder(
+                        URI.create((tls == null ? "http://" : "https://") + address + WatchStream.PATH + "/" + id))
+                .timeout(PATIENCE)
+                .header(FORWARDED, "true")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(lines));
+        String token = exchange.request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        if (token != null) {
+            request.header(HttpHeaderNames.AUTHORIZATION.toString(), token);
+        }
+        var unused = client().sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .whenComplete((reply, failure) -> exchange.run(() -> {
+                    if (reply == null) {
+                        throw Refusal.unavailable("the stream's node " + address + " does not answer; open a new one");
+                    }
+                    exchange.response
+                            .status(HttpResponseStatus.valueOf(reply.statusCode()))
+                            .end(reply.body());
+                }));
+    }
+
+    /** It has a thread, and most nodes never need it. */
+    private synchronized HttpClient client() {
+        if (client == null) {
+            var builder =
+                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+            client = (tls == null ? builder : builder.sslContext(((JdkSslContext) tls).context())).build();
+        }
+        return client;
+    }
+
+    private static Refusal noSuchStream() {
+        return new Refusal(HttpResponseStatus.NOT_FOUND, "there is no such stream; open a new one at /v1/watch");
+    }
+
+    private static String nameOf(String address) {
+        return Hashing.sha256()
+                .hashString(address, StandardCharsets.UTF_8)
+                .toString()
+                .substring(0, OWNER_CHARS);
+    }
+}

@@ -1,0 +1,81 @@
+package io.starling.server.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** A way to a port that can hold all bytes back, as a network does that has lost a link. */
+final class Cable implements AutoCloseable {
+    /** What was read while it was cut. */
+    final BlockingQueue<String> held = new LinkedBlockingQueue<>();
+
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private volatile CountDownLatch mended = new CountDownLatch(0);
+
+    Cable(int toPort) throws IOException {
+        start(() -> {
+            while (!listener.isClosed()) {
+                Socket near = listener.accept();
+                Socket far = new Socket(InetAddress.getLoopbackAddress(), toPort);
+                start(() -> carry(near, far));
+                start(() -> carry(far, near));
+            }
+        });
+    }
+
+    int port() {
+        return listener.getLocalPort();
+    }
+
+    void cut() {
+        mended = new CountDownLatch(1);
+    }
+
+    void mend() {
+        mended.countDown();
+    }
+
+    private void carry(Socket from, Socket to) throws IOException, InterruptedException {
+        byte[] bytes = new byte[1 << 16];
+        try {
+            for (int count; (count = from.getInputStream().read(bytes)) >= 0; ) {
+                if (mended.getCount() > 0) {
+                    held.add(new String(bytes, 0, count, ISO_8859_1));
+                }
+                mended.await();
+                to.getOutputStream().write(bytes, 0, count);
+            }
+            to.shutdownOutput();
+        } catch (IOException broken) {
+            to.close();
+        }
+    }
+
+    private interface Work {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private static void start(Work work) {
+        var thread = new Thread(() -> {
+            try {
+                work.run();
+            } catch (IOException | InterruptedException closed) {
+                // One end has hung up.
+            }
+        });
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    @Override
+    public void close() throws IOException {
+        mend();
+        listener.close();
+    }
+}
