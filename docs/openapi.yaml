@@ -251,7 +251,7 @@ components:
         error: {type: string}
     Query:
       type: object
-      oneOf: [{required: [nearest]}, {required: [circle]}, {required: [within]}]
+      oneOf: [{required: [nearest]}, {required: [circle]}, {required: [within]}, {required: [ids]}]
       properties:
         nearest:
           type: object
@@ -276,6 +276,8 @@ components:
           required: [type]
           properties:
             type: {enum: [Polygon, MultiPolygon, Feature, FeatureCollection, GeometryCollection]}
+        ids: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
+        count: {type: boolean, description: For circle and within. The result is only the number of members.}
         filter: {$ref: "#/components/schemas/Filter"}
         exclude: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
         aheadSeconds: {type: number, minimum: 0, maximum: 120}
@@ -297,8 +299,10 @@ components:
     Objects: {type: array, items: {$ref: "#/components/schemas/Object"}}
     Answer:
       type: object
-      required: [snapshot, stale, objects]
+      required: [snapshot, stale]
+      oneOf: [{required: [objects]}, {required: [count]}]
       properties:
+        count: {$ref: "#/components/schemas/Count"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
         objects: {$ref: "#/components/schemas/Objects"}
@@ -336,6 +340,8 @@ components:
         - required: [query, accepted]
         - required: [query, snapshot, stale, objects]
         - required: [query, snapshot, stale, entered, moved, left]
+        - required: [query, snapshot, stale, count]
+        - required: [leaving]
         - required: [progress, stale, except]
         - required: [error]
       properties:
@@ -343,6 +349,8 @@ components:
         query: {type: [string, "null"]}
         version: {type: integer, format: int64}
         accepted: {const: true}
+        leaving: {const: true}
+        count: {$ref: "#/components/schemas/Count"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
         objects: {$ref: "#/components/schemas/Objects"}

@@ -18,15 +18,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleConsumer;
+import java.util.stream.DoubleStream;
 
 /** The metrics of all of a node's actors, and of its JVM. */
 public final class NodeMetrics {
     private static final String PREFIX = "starling_";
 
-    /** The targets and promises are at 50, 100, 250 and 500 ms, so those are bounds. */
-    private static final double[] BOUNDS_SECONDS = {
-        0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.25, 0.5, 1, 2.5, 10
-    };
+    /** Fine where the stages of a round lie. The targets and promises are at 50, 100, 250 and 500 ms. */
+    private static final double[] BOUNDS_SECONDS = DoubleStream.of(
+                    .25, .5, .75, 1, 1.5, 2, 3, 4, 5, 6, 8, 10, 12, 15, 20, 25, 35, 50, 75, 100, 250, 500, 1000, 2500,
+                    10_000)
+            .map(ms -> ms / 1000)
+            .toArray();
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Map<String, Counter> counters = new ConcurrentHashMap<>();

@@ -76,6 +76,29 @@ class RealNodeTest {
     }
 
     @Test
+    void aCountIsToldWhenItChangesAndAnIdIsFollowedAnywhere() throws Exception {
+        String report = "{\"op\":\"update\",\"id\":\"followed\",\"seq\":%d,\"lon\":%s,\"lat\":-33}";
+        String watch = "{\"op\":\"watch\",\"query\":\"q\",%s}";
+        try (var counted = served.watch(
+                        watch.formatted("\"count\":true,\"circle\":{\"lon\":70,\"lat\":-33,\"meters\":500}"));
+                var followed = served.watch(watch.formatted("\"ids\":[\"followed\"],\"changes\":true"))) {
+            assertThat(List.of(counted.news(), followed.news())).allMatch(line -> line.contains("accepted"));
+            assertThat(counted.news()).endsWith("\"count\":0}");
+            assertThat(followed.news()).endsWith("\"objects\":[]}");
+            served.post("/v1/write", report.formatted(1, "70"));
+            assertThat(counted.news()).endsWith("\"count\":1}");
+            assertThat(followed.news())
+                    .contains("\"entered\":[{\"id\":\"followed\"")
+                    .doesNotContain("meters");
+            served.post("/v1/write", report.formatted(2, "70.001"));
+            assertThat(followed.news()).contains("\"moved\":[{\"id\":\"followed\",\"seq\":2");
+            served.post("/v1/write", report.formatted(3, "-110"));
+            assertThat(followed.news()).contains("\"lon\":-110.0");
+            assertThat(counted.news()).endsWith("\"count\":0}");
+        }
+    }
+
+    @Test
     void aMalformedEntryOfAGrpcRequestFailsAlone() throws Exception {
         ByteString good = Write.newBuilder()
                 .setId("whole")

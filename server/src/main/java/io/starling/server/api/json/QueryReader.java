@@ -3,6 +3,7 @@ package io.starling.server.api.json;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.IdList;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.model.BadInput;
@@ -13,7 +14,9 @@ import java.util.List;
 
 /** Reads the JSON form of a query. */
 public final class QueryReader {
-    static final String[] NAMES = {"nearest", "circle", "within", "filter", "exclude", "aheadSeconds", "sampleOneIn"};
+    static final String[] NAMES = {
+        "nearest", "circle", "within", "ids", "count", "filter", "exclude", "aheadSeconds", "sampleOneIn"
+    };
 
     private static final FieldNames QUERY = new FieldNames(NAMES);
     private static final FieldNames NEAREST = new FieldNames("lon", "lat", "k", "maxMeters");
@@ -41,6 +44,7 @@ public final class QueryReader {
         switch (name) {
             case "filter" -> query.setFilter(filter(in));
             case "exclude" -> query.addAllExclude(in.texts(Limits.EXCLUDES));
+            case "count" -> query.setCount(in.flag());
             case "aheadSeconds" -> query.setAheadSeconds(in.number());
             case "sampleOneIn" -> query.setSampleOneIn((int) in.whole(1, Integer.MAX_VALUE));
             default -> shape(in, name, query);
@@ -62,11 +66,12 @@ public final class QueryReader {
 
     private static void shape(JsonInput in, String name, Query.Builder query) throws IOException {
         if (query.getShapeCase() != Query.ShapeCase.SHAPE_NOT_SET) {
-            throw in.bad("is a second shape; a query has one of nearest, circle and within");
+            throw in.bad("is a second shape; a query has one of nearest, circle, within and ids");
         }
         switch (name) {
             case "nearest" -> query.setNearest(nearest(in));
             case "circle" -> query.setCircle(circle(in));
+            case "ids" -> query.setIds(IdList.newBuilder().addAllValues(in.texts(Limits.IDS)));
             default -> query.setWithin(GeoJsonReader.read(in));
         }
     }

@@ -51,20 +51,36 @@ public final class ResultWriter {
     public void answer(Query query, Iterator<ByteString> parts) throws IOException {
         Bytes part = Bytes.of(parts.next());
         long snapshot = 0;
+        long count = 0;
         boolean stale = false;
         for (Fields field = new Fields(part.array(), part.from(), part.to()); field.next(); ) {
             snapshot = field.number() == Answer.SNAPSHOT_FIELD_NUMBER ? field.value() : snapshot;
+            count = field.number() == Answer.COUNT_FIELD_NUMBER ? field.value() : count;
             stale |= field.number() == Answer.STALE_FIELD_NUMBER && field.value() != 0;
         }
         json.writeStartObject();
         snapshot(snapshot, stale);
-        startMembers("objects");
-        membersOf(part, snapshot, !query.hasWithin());
-        while (parts.hasNext()) {
-            membersOf(Bytes.of(parts.next()), snapshot, !query.hasWithin());
+        if (query.getCount()) {
+            count(count);
+        } else {
+            startMembers("objects");
+            membersOf(part, snapshot, isMeasured(query));
+            while (parts.hasNext()) {
+                membersOf(Bytes.of(parts.next()), snapshot, isMeasured(query));
+            }
+            endMembers();
         }
-        endMembers();
         endLine();
+    }
+
+    /** Whether the query has a centre to count distances from. */
+    public static boolean isMeasured(Query query) {
+        return query.hasNearest() || query.hasCircle();
+    }
+
+    /** In place of the members, for a query that counts. */
+    public void count(long members) throws IOException {
+        json.writeNumberField("count", members);
     }
 
     private void membersOf(Bytes answer, long snapshot, boolean measured) throws IOException {

@@ -47,6 +47,8 @@ final class HeldResult {
     private Map<String, Touched> touched = new LinkedHashMap<>();
 
     private long memberBytes;
+    private int count = ChangeReader.NO_COUNT;
+    private int toldCount = ChangeReader.NO_COUNT;
     private boolean told;
     private long snapshot;
     private boolean stale;
@@ -87,10 +89,23 @@ final class HeldResult {
                 }
             }
         }
+        count = change.count() == ChangeReader.NO_COUNT ? count : change.count();
     }
 
     /** Writes a line if there is news. The result must be whole. */
     void tell(ResultWriter out) throws IOException {
+        if (count == ChangeReader.NO_COUNT) {
+            tellMembers(out);
+        } else if (count != toldCount) {
+            toldCount = count;
+            out.startQueryLine(wishes.name(), wishes.version());
+            out.snapshot(snapshot, stale);
+            out.count(count);
+            out.endLine();
+        }
+    }
+
+    private void tellMembers(ResultWriter out) throws IOException {
         List<byte[]> entered = new ArrayList<>();
         List<byte[]> moved = new ArrayList<>();
         List<String> left = new ArrayList<>();

@@ -14,6 +14,7 @@ import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.json.Line;
+import io.starling.server.api.json.ResultWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,8 +126,8 @@ public final class WatchStream implements QueryPort.Subscriber {
                 watch.getName(),
                 watching.versioned() ? watch.getVersion() : null,
                 query.hasNearest(),
-                !query.hasWithin(),
-                watch.getMoves() || query.hasNearest(),
+                ResultWriter.isMeasured(query),
+                watch.getMoves() || query.hasNearest() || query.hasIds(),
                 watching.changes()));
     }
 
