@@ -25,7 +25,7 @@ import java.util.function.LongConsumer;
 
 /** All the objects that one gateway follows. A snapshot is published once every session has come that far. */
 public final class Follows {
-    /** A node that is this late loses its session. Each failure soon after another doubles it. */
+    /** A node that is this late loses its session. Each such loss doubles it, until all are on time again. */
     private static final long LEAST_PATIENCE_NANOS = MILLISECONDS.toNanos(100);
 
     private static final long MOST_PATIENCE_NANOS = 16 * LEAST_PATIENCE_NANOS;
@@ -48,12 +48,10 @@ public final class Follows {
     private List<Shard> shards = List.of();
     private int keys;
     private long patienceNanos = LEAST_PATIENCE_NANOS;
-    private long failedNanos;
 
     public Follows(Env env, Timeline timeline) {
         this.env = env;
         this.timeline = timeline;
-        failedNanos = env.nanos();
     }
 
     public Followed follow(String id, Followed.Listener listener) {
@@ -91,7 +89,6 @@ public final class Follows {
             return;
         }
         long now = env.nanos();
-        patienceNanos = now - failedNanos > 2 * MOST_PATIENCE_NANOS ? LEAST_PATIENCE_NANOS : patienceNanos;
         for (FollowSession session : List.copyOf(sessions.values())) {
             if (Math.min(now - session.openedNanos, timeline.lagNanos(session.through, now)) > patienceNanos) {
                 patienceNanos = Math.min(MOST_PATIENCE_NANOS, 2 * patienceNanos);
@@ -105,6 +102,9 @@ public final class Follows {
 
     /** Called several times a second. */
     public void keepSessions() {
+        if (unplaced.isEmpty() && timeline.lagNanos(published.newest(), env.nanos()) < LEAST_PATIENCE_NANOS / 2) {
+            patienceNanos = Math.max(LEAST_PATIENCE_NANOS, patienceNanos / 4);
+        }
         sessions.values().forEach(session -> session.sendIfAtLeast(0));
     }
 
@@ -159,7 +159,7 @@ public final class Follows {
     private boolean place(Followed object) {
         String node = nodeOf(object.shard);
         if (!node.isEmpty()) {
-            object.key = ++keys;
+            object.key = ++keys & Integer.MAX_VALUE;
             long from = Math.max(published.newest(), timeline.newest());
             sessions.computeIfAbsent(node, same -> new FollowSession(env, node, from))
                     .add(object);
@@ -174,7 +174,6 @@ public final class Follows {
     }
 
     private void fail(FollowSession session) {
-        failedNanos = env.nanos();
         for (int shard = 0; shard < turns.length; shard++) {
             turns[shard] += nodeOf(shard).equals(session.node) ? 1 : 0;
         }
