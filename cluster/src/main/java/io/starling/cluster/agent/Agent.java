@@ -125,7 +125,7 @@ public final class Agent implements Actor {
             view = next.getView().getVersion();
             admin.onView(next.getView());
             Envelope message = Envelope.newBuilder().setView(next.getView()).build();
-            for (int slot = Address.LEDGER; slot < Address.FIRST_HOST + settings.regionHosts(); slot++) {
+            for (int slot = Address.LEDGER; slot <= Address.FIRST_HOST; slot++) {
                 env.send(new Address(settings.name(), slot), message);
             }
         }

@@ -1,8 +1,8 @@
 package io.starling.cluster.env;
 
 /**
- * Which snapshots are anchors. A late region host merges snapshots but reports every anchor, so any two hosts have
- * one in common about every 100 ms. The time itself says so, which spares every message a flag.
+ * Which snapshots are anchors. A late region host merges snapshots but reports anchors, so any two hosts have one in
+ * common about every 100 ms, or twice in a longer backlog. The time itself says so, which spares every message a flag.
  */
 public final class Snapshots {
     private static final long ANCHOR_GAP_MICROS = 100_000;
@@ -12,6 +12,12 @@ public final class Snapshots {
 
     public static boolean isAnchor(long snapshot) {
         return snapshot % ANCHOR_MULTIPLE == 0;
+    }
+
+    /** Whether it is one of fewer anchors, at most so far apart. Those of a wider gap are among those of a narrower. */
+    public static boolean isAnchor(long snapshot, long gapMicros) {
+        long stride = Long.highestOneBit(Math.max(1, gapMicros / ANCHOR_GAP_MICROS));
+        return isAnchor(snapshot) && snapshot / ANCHOR_GAP_MICROS % stride == 0;
     }
 
     /** Returns the snapshot to follow {@code previous}, at {@code micros} or a few microseconds later. */

@@ -12,27 +12,20 @@ import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves one host's regions from snapshot to snapshot together, as the rows of all shards come in. */
+/** Takes in the rows of all shards for one host's regions, and says which snapshot these should reach next. */
 public final class FeedReader {
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
     private static final long REVIEW_NANOS = MILLISECONDS.toNanos(125);
-    private static final long MAX_QUEUED_BYTES = 128L << 20;
-
-    /** About two milliseconds of loading, between which the ready regions go on. */
-    private static final int CONTENTS_BYTES_PER_STEP = 200_000;
-
-    /** A host with long turns loads more in each: for about as long as its changes took. */
-    private static final int CONTENTS_BYTES_PER_CHANGE_BYTE = 6;
 
     /** Merging any sooner would often leave two hosts with no snapshot in common until the next anchor. */
     private static final int BACKLOG_TO_MERGE = 4;
 
     private final Env env;
-    private final LongConsumer onSnapshot;
+    private final Runnable onLost;
+    private final long mostQueuedBytes;
     private final Long2ObjectMap<RegionFeed> regions = new Long2ObjectLinkedOpenHashMap<>();
     private final Inflow inflow;
     private final SnapshotSet known = new SnapshotSet();
@@ -41,12 +34,20 @@ public final class FeedReader {
     /** The regions cannot be made exact for the snapshots between their position and this one. */
     private long skipTo;
 
+    /** The snapshots up to this one are being merged, but for the anchors that are so far apart. */
+    private long mergeTo;
+
+    private long anchorGapMicros;
     private boolean reviewing;
 
-    /** Calls {@code onSnapshot}, with rising values, whenever every ready region holds exactly that snapshot. */
-    public FeedReader(Env env, LongConsumer onSnapshot) {
+    /**
+     * @param mostQueuedBytes how much may wait for a shard that lags
+     * @param onLost runs when the feeds of all regions have broken for good
+     */
+    public FeedReader(Env env, long mostQueuedBytes, Runnable onLost) {
         this.env = env;
-        this.onSnapshot = onSnapshot;
+        this.mostQueuedBytes = mostQueuedBytes;
+        this.onLost = onLost;
         inflow = new Inflow(
                 env, regions, shard -> loseAll("no copy of shard " + shard + " has the changes that they need"));
     }
@@ -81,13 +82,15 @@ public final class FeedReader {
         return regions.isEmpty() ? List.of() : inflow.unreachable();
     }
 
-    public void open(long region, Box box, RegionSink sink) {
-        regions.put(region, new RegionFeed(box, sink));
+    public RegionFeed open(long region, Box box) {
+        var feed = new RegionFeed(box);
+        regions.put(region, feed);
         inflow.onRegionsChanged();
         if (!reviewing) {
             reviewing = true;
             env.schedule(REVIEW_NANOS, this::review);
         }
+        return feed;
     }
 
     public void close(long region) {
@@ -96,28 +99,33 @@ public final class FeedReader {
         }
     }
 
-    /** Applies what has arrived. Between calls, every ready region holds exactly the last announced snapshot. */
-    public void advance() {
-        long queuedBytes = queuedBytes();
+    /**
+     * Returns a later snapshot whose rows have all come, or 0. Every filled region must reach it before the next call.
+     * Of a backlog it gives only the end and two or three anchors, so a host that is later does less for each update.
+     */
+    public long next() {
         int due = known.countThrough(inflow.complete());
-        for (int left = due - 1; left >= 0; left--) {
+        if (due >= BACKLOG_TO_MERGE && position >= mergeTo) {
+            mergeTo = known.list().getLong(due - 1);
+            anchorGapMicros = (mergeTo - known.list().getLong(0)) / 2;
+        }
+        for (; due > 0; due--) {
             long snapshot = known.removeFirst();
-            if (due < BACKLOG_TO_MERGE || left == 0 || Snapshots.isAnchor(snapshot)) {
-                moveTo(snapshot);
+            if (snapshot >= mergeTo || Snapshots.isAnchor(snapshot, anchorGapMicros)) {
+                position = snapshot;
+                return snapshot;
             }
         }
-        inflow.review(load(CONTENTS_BYTES_PER_STEP + CONTENTS_BYTES_PER_CHANGE_BYTE * (queuedBytes - queuedBytes())));
+        return 0;
     }
 
-    /** Returns whether all contents that have come are applied. */
-    private boolean load(long contentsBytes) {
+    /** Call it once the regions have taken what they can for now. */
+    public void endTurn() {
+        boolean contentsApplied = true;
         for (RegionFeed region : regions.values()) {
-            if (!region.ready && !region.load(position, contentsBytes)) {
-                env.execute(() -> {}); // The host calls again when it is next idle.
-                return false;
-            }
+            contentsApplied &= !region.hasContents();
         }
-        return true;
+        inflow.review(contentsApplied);
     }
 
     private long queuedBytes() {
@@ -128,21 +136,6 @@ public final class FeedReader {
         return bytes;
     }
 
-    private void moveTo(long snapshot) {
-        position = snapshot;
-        for (RegionFeed region : regions.values()) {
-            if (region.filledBy(snapshot)) {
-                region.applyThrough(snapshot, Long.MAX_VALUE);
-                if (!region.ready) {
-                    region.ready = true;
-                    region.sink.ready();
-                }
-                region.sink.reached(snapshot);
-            }
-        }
-        onSnapshot.accept(snapshot);
-    }
-
     private void learn(long snapshot) {
         if (snapshot > position && snapshot >= skipTo) {
             known.add(snapshot);
@@ -150,13 +143,11 @@ public final class FeedReader {
     }
 
     private void loseAll(String cause) {
-        List<RegionFeed> lost = List.copyOf(regions.values());
-        if (!lost.isEmpty()) {
-            LOG.warn("The {} regions of host {} will be rebuilt: {}", lost.size(), env.self(), cause);
-            regions.clear();
-            inflow.onRegionsChanged();
-            lost.forEach(region -> region.sink.lost());
-        }
+        LOG.warn("The {} regions of this node will be rebuilt: {}", regions.size(), cause);
+        regions.values().forEach(RegionFeed::lose);
+        regions.clear();
+        inflow.onRegionsChanged();
+        onLost.run();
     }
 
     private void review() {
@@ -164,8 +155,8 @@ public final class FeedReader {
         if (reviewing) {
             env.schedule(REVIEW_NANOS, this::review);
             inflow.renewSilent();
-            if (queuedBytes() > MAX_QUEUED_BYTES) {
-                loseAll("over " + (MAX_QUEUED_BYTES >> 20) + " MB of changes were waiting");
+            if (queuedBytes() > mostQueuedBytes) {
+                loseAll("over " + (mostQueuedBytes >> 20) + " MB of changes were waiting");
             }
         }
     }

@@ -3,25 +3,59 @@ package io.starling.cluster.feed;
 import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.FeedRows;
+import io.starling.model.Invariant;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 
-/** The rows that have arrived for one region and wait for their snapshot. */
-final class RegionFeed {
+/** The rows that have arrived for one region and wait for their snapshot. Regions may apply theirs on different threads. */
+public final class RegionFeed {
     final Box box;
-    final RegionSink sink;
     final Loaded loaded = new Loaded();
-
-    boolean ready;
 
     private final RowQueue queue = new RowQueue();
     private final ObjectState scratch = new ObjectState();
     private long contentsSnapshot;
     private double contentsShare;
+    private boolean contentsWaiting;
+    private boolean lost;
 
-    RegionFeed(Box box, RegionSink sink) {
+    RegionFeed(Box box) {
         this.box = box;
-        this.sink = sink;
+    }
+
+    /** Whether it has broken for good. */
+    public boolean isLost() {
+        return lost;
+    }
+
+    /** Whether every shard's contents have been applied, and nothing later than the snapshot has. */
+    public boolean isFilledBy(long snapshot) {
+        return !lost && loaded.whole() == Masks.ALL && contentsSnapshot <= snapshot && !hasContents();
+    }
+
+    /** Whether {@link #load} has anything to do. */
+    public boolean canLoad(long position) {
+        return !lost && queue.hasThrough(Math.max(position, contentsSnapshot));
+    }
+
+    /**
+     * Applies about so many bytes to a region that is not filled yet. Contents may run ahead of the host's position, so
+     * that a host which waits for a failover uses that time.
+     */
+    public void load(long position, long enoughBytes, RegionSink sink) {
+        apply(Math.max(position, contentsSnapshot), enoughBytes, sink);
+        contentsWaiting &= queue.hasThrough(contentsSnapshot);
+    }
+
+    /** The share of the ledger's slots that has been applied, or 0 while that is not known. */
+    public double loadedShare() {
+        return hasContents() ? 0 : contentsShare;
+    }
+
+    /** Makes the region exact at a snapshot that {@link FeedReader#next} has given. */
+    public void reach(long snapshot, RegionSink sink) {
+        Invariant.check(isFilledBy(snapshot), "A region that lacks objects cannot be exact");
+        apply(snapshot, Long.MAX_VALUE, sink);
     }
 
     void addChanges(long snapshot, byte[] rows, int from, int length) {
@@ -32,42 +66,31 @@ final class RegionFeed {
         queue.at(contents.getSnapshot()).buffer.add(contents.getRows());
         loaded.advance(contents.getShard(), contents.getNextSlot());
         contentsSnapshot = Math.max(contentsSnapshot, contents.getSnapshot());
+        contentsWaiting = true;
         contentsShare += contents.getShare() / Shards.COUNT;
+    }
+
+    boolean hasContents() {
+        return contentsWaiting;
     }
 
     long bytes() {
         return queue.bytes();
     }
 
-    /** Whether every shard's contents have gone to the sink, and nothing later than the snapshot has. */
-    boolean filledBy(long snapshot) {
-        return ready
-                || (loaded.whole() == Masks.ALL && contentsSnapshot <= snapshot && !queue.hasThrough(contentsSnapshot));
-    }
-
-    /**
-     * Contents may run ahead of the host's position, so that a host which waits for a failover uses that time. Returns
-     * false if it stopped early, having applied about so many bytes.
-     */
-    boolean load(long position, long enoughBytes) {
-        boolean finished = applyThrough(Math.max(position, contentsSnapshot), enoughBytes);
-        if (finished && contentsShare > 0) {
-            sink.filled(contentsShare);
+    void lose() {
+        lost = true;
+        while (!queue.isEmpty()) {
+            queue.removeFirst();
         }
-        return finished;
     }
 
-    boolean applyThrough(long snapshot, long enoughBytes) {
-        if (queue.hasThrough(snapshot)) {
-            sink.begin();
-            for (long left = enoughBytes; left > 0 && queue.hasThrough(snapshot); ) {
-                left -= queue.first().apply(left, scratch, sink);
-                if (queue.first().unreadBytes() == 0) {
-                    queue.removeFirst();
-                }
+    private void apply(long snapshot, long enoughBytes, RegionSink sink) {
+        for (long left = enoughBytes; left > 0 && queue.hasThrough(snapshot); ) {
+            left -= queue.first().apply(left, scratch, sink);
+            if (queue.first().unreadBytes() == 0) {
+                queue.removeFirst();
             }
-            sink.end();
         }
-        return !queue.hasThrough(snapshot);
     }
 }

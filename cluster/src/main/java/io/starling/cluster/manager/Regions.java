@@ -86,19 +86,16 @@ final class Regions {
             boolean slow = node.getDrain() == NodeRecord.Drain.NONE && node.getHealth() == NodeRecord.Health.SLOW;
             long roomBytes =
                     roll.of(node).map(contact -> contact.memory().roomBytes()).orElse(Long.MAX_VALUE);
-            for (int thread = 0; thread < node.getHosts(); thread++) {
-                int own = thread;
-                hosts.add(new Host(
-                        node.getPeer(),
-                        thread,
-                        node.getMachine(),
-                        zoned ? node.getZone() : relays.groupOf(Configuration.name(node)),
-                        !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left,
-                        roomBytes,
-                        slow ? NodeRecord.Drain.BRIEF : node.getDrain(),
-                        node.getHealth() == NodeRecord.Health.SILENT,
-                        roll.of(node).map(contact -> contact.host(own)).orElse(null)));
-            }
+            hosts.add(new Host(
+                    node.getPeer(),
+                    node.getHosts(),
+                    node.getMachine(),
+                    zoned ? node.getZone() : relays.groupOf(Configuration.name(node)),
+                    !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left,
+                    roomBytes,
+                    slow ? NodeRecord.Drain.BRIEF : node.getDrain(),
+                    node.getHealth() == NodeRecord.Health.SILENT,
+                    roll.of(node).map(contact -> contact.host(0)).orElse(null)));
         }
         return hosts;
     }

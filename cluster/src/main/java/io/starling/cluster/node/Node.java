@@ -31,13 +31,9 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
         if (settings.roles().contains(NodeSettings.Role.LEDGER)) {
             Relayed.spawn(platform, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
         }
-        for (int host = 0; host < settings.regionHosts(); host++) {
-            Relayed.spawn(
-                    platform,
-                    Address.FIRST_HOST + host,
-                    env -> new RegionHost(env, platform.heapBytes() / settings.regionHosts()));
-        }
         if (settings.regionHosts() > 0) {
+            Relayed.spawn(
+                    platform, Address.FIRST_HOST, env -> new RegionHost(env, settings.hosts(), platform.heapBytes()));
             platform.spawn(Address.RELAY, Forwarder::new);
         }
         if (!settings.gateway()) {

@@ -27,7 +27,7 @@ final class Budget {
     private static final double LEDGER_PER_SLOT = 20e-9;
     private static final double LEDGER_PER_OBJECT = 250e-9;
 
-    /** The budget of one thread. */
+    /** The budget of each thread of one host, or of the ledger. */
     static final class Account {
         private long restedNanos;
         private long roundNanos;
@@ -110,7 +110,7 @@ final class Budget {
     void chargeLoading(Worker worker, Cost cost, double queryPart) {
         loaded = true;
         ledger.spend(LEDGER_PER_OBJECT * cost.objects / ledgerThreads);
-        worker.account.at(nowNanos).spend(seconds(cost, queryPart));
+        worker.account.at(nowNanos).spend(seconds(cost, queryPart) / worker.host.threads());
     }
 
     /** Charges once for the pass over the tables and for the new views, which the round's steps share. */
@@ -121,6 +121,6 @@ final class Budget {
     }
 
     void chargeShift(Worker worker, Cost cost, double queryPart) {
-        worker.account.at(nowNanos).spend(HOST_PER_REGION + shiftSeconds(cost, queryPart));
+        worker.account.at(nowNanos).spend((HOST_PER_REGION + shiftSeconds(cost, queryPart)) / worker.host.threads());
     }
 }

@@ -13,7 +13,15 @@ import java.util.function.ToDoubleFunction;
  * the sum of its time and a little for its counts: the counts decide in a quiet cluster, and time in a busy one.
  */
 final class Costs {
-    /** The counts of the whole fleet weigh as much as this share of every thread. */
+    /** With one, a lost host's twin would get all its queries. More only make more borders. */
+    static final double BOXES_PER_THREAD = 2;
+
+    /** A host's other threads get boxes of their own only once these would take more than the share below. */
+    private static final int FIRST_THREADS = 2;
+
+    private static final double EASY_BUSY = 0.25;
+
+    /** The counts of the whole fleet weigh as much as this share of each of the first threads. */
     private static final double COUNTED_BUSY = 0.04;
 
     private static final double OBJECTS_PER_QUERY = 10;
@@ -39,6 +47,8 @@ final class Costs {
     private double busyPerQuery;
     private double usualBusy;
     private double hosts;
+    private double threads;
+    private double firstThreads;
 
     /** How far a host's time usually is from its recent mean, in fair levels. */
     private double noise;
@@ -59,9 +69,15 @@ final class Costs {
         }
         speed = 0;
         hosts = 0;
+        threads = 0;
+        firstThreads = 0;
         for (Worker worker : draft.workers) {
-            speed += worker.stays() ? worker.speed() : 0;
-            hosts += worker.stays() ? worker.host.capacity() : 0;
+            if (worker.stays()) {
+                speed += worker.speed();
+                hosts += worker.host.capacity();
+                threads += worker.capacity();
+                firstThreads += worker.host.capacity() * Math.min(FIRST_THREADS, worker.host.threads());
+            }
         }
         price();
         total();
@@ -77,9 +93,17 @@ final class Costs {
         return Math.max(load, COUNTED_BUSY) / (speed > 0 ? speed : 1);
     }
 
-    /** The size of a box if each host were active for one. */
-    double sizePerHost() {
-        return Math.max(size, COUNTED_BUSY / 2) / Math.max(1, hosts);
+    /** The load of each thread that the map is drawn for. */
+    double fairLoad() {
+        return fairLevel() * Math.max(1, threads) / usedThreads();
+    }
+
+    double boxSize() {
+        return Math.max(size, COUNTED_BUSY / 2) / usedThreads() / BOXES_PER_THREAD;
+    }
+
+    double threadsPerHost() {
+        return hosts > 0 ? threads / hosts : 1;
     }
 
     /** In fair levels, how far a host may be above the mean. It widens with the noise in the measurements. */
@@ -87,9 +111,13 @@ final class Costs {
         return Math.max(LEAST_TOLERANCE, NOISES_TOLERATED * noise);
     }
 
-    /** The median host's time in about the last second. */
+    /** The time of the median host's threads in about the last second. */
     double usualBusy() {
         return usualBusy;
+    }
+
+    private double usedThreads() {
+        return Math.max(1, Math.min(threads, Math.max(firstThreads, size / EASY_BUSY)));
     }
 
     /** Whether queries of its place may still be in the boxes that it replaces. */
@@ -224,7 +252,7 @@ final class Costs {
         busyPerQuery = sum.queriesBusy / (sum.queries + QUERIES_TO_PRICE);
         objects = average.objects * draft.tiles.size();
         double counted = (2 * (average.objects + 1) + OBJECTS_PER_QUERY * average.queries) * draft.tiles.size();
-        double perObject = COUNTED_BUSY * Math.max(1, hosts) / counted;
+        double perObject = COUNTED_BUSY * Math.max(1, firstThreads) / counted;
         for (Tile tile : draft.tiles.values()) {
             Cost cost = tile.cost;
             Cost from = cost.known ? cost : average;
@@ -262,6 +290,7 @@ final class Costs {
             for (Copy copy : worker.copies) {
                 busy += copy.report != null && copy.isReady() ? copy.report.getBusy() : 0;
             }
+            busy /= worker.host.threads();
             if (worker.stays()) {
                 latest.add(busy);
                 gaps.add(Math.abs(busy - worker.busy));

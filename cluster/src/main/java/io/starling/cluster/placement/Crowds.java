@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 final class Crowds {
     private static final Logger LOG = LoggerFactory.getLogger(Crowds.class);
 
-    /** Of a fair load, so that a host has time left for other boxes. */
+    /** Of a fair load, so that a thread has time left for other boxes. */
     private static final double LOAD_PER_COPY = 0.75;
 
     /** The share of a thread that one copy should take in a burst's second, which is fuller at its height. */
@@ -52,7 +52,7 @@ final class Crowds {
     /** What its average needs, when rounded up. A copy takes on at least as much as it costs by itself. */
     double copiesFor(Cost cost) {
         double own = cost.ofObjects + cost.ofServing;
-        return Math.max(0, cost.ofQueries / Math.max(LOAD_PER_COPY * costs.fairLevel() - own, own) - 0.5);
+        return Math.max(0, cost.ofQueries / Math.max(LOAD_PER_COPY * costs.fairLoad() - own, own) - 0.5);
     }
 
     /** Queries that have just moved are dear for a moment, and that is no reason to move them again. */

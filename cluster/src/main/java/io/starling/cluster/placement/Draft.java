@@ -25,12 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The hosts and the map as this round has left them so far, and the edits that lead there. */
 final class Draft {
-    private record HostId(String node, long incarnation, int number) {
-        static HostId of(Peer process, int number) {
-            return new HostId(process.getNode(), process.getIncarnation(), number);
-        }
-    }
-
     /** The new and the old map of what is being redrawn may have a box in common. */
     private record TileKey(Box box, String path, boolean incoming) {}
 
@@ -49,7 +43,7 @@ final class Draft {
 
     private final Map<Long, RegionRecord> written = new TreeMap<>();
     private final Set<Long> dropped = new TreeSet<>();
-    private Map<HostId, Worker> byId = new HashMap<>();
+    private Map<Peer, Worker> byId = new HashMap<>();
     private Map<Box, Cost> costs = new HashMap<>();
     private Long2ObjectMap<Since> since = new Long2ObjectOpenHashMap<>();
     private long lastStored;
@@ -90,7 +84,6 @@ final class Draft {
                         .setId(++lastRegion)
                         .setBounds(Boxes.toWire(tile.box))
                         .setOwner(worker.host.process())
-                        .setHost(worker.host.thread())
                         .setShare(share));
         if (tile.redraws != null) {
             record.setRedraws(tile.redraws);
@@ -209,18 +202,16 @@ final class Draft {
     }
 
     private void listWorkers(List<Host> hosts, long nowNanos) {
-        Map<HostId, Worker> before = byId;
-        Map<String, Integer> nodes = new HashMap<>();
+        Map<Peer, Worker> before = byId;
         Map<String, Integer> machines = new HashMap<>();
         Map<String, Integer> zones = new HashMap<>();
         byId = new HashMap<>();
         workers.clear();
         for (Host host : hosts) {
-            HostId id = HostId.of(host.process(), host.thread());
+            Peer id = host.process();
             Worker worker = before.containsKey(id) ? before.get(id) : new Worker(host, nowNanos);
             worker.host = host;
             worker.number = workers.size();
-            worker.node = nodes.computeIfAbsent(worker.name(), name -> nodes.size());
             worker.machine = machines.computeIfAbsent(host.machine(), name -> machines.size());
             worker.zone = zones.computeIfAbsent(host.zone(), name -> zones.size());
             worker.copies.clear();
@@ -248,7 +239,7 @@ final class Draft {
                         return new Tile(key.box, key.path, cost);
                     });
             tile.redraws = record.hasRedraws() ? record.getRedraws() : null;
-            Worker worker = byId.get(HostId.of(region.getOwner(), region.getHost()));
+            Worker worker = byId.get(region.getOwner());
             Copy copy = new Copy(tile, record, worker, reportOf(region.getId(), worker));
             copy.seconds = secondsUnchanged(region, sinceBefore.get(region.getId()), nowNanos);
             if (region.getPhase() == Region.Phase.RETIRING) {

@@ -35,7 +35,7 @@ public final class Placement {
      * by then, or be void.
      *
      * @param lastRegion the highest id that a region has ever had
-     * @param hosts every member's threads, in a steady order
+     * @param hosts every member that can own regions, in a steady order
      * @param ledgerThreads how many threads share the work of sending a new region its objects
      */
     public Round plan(

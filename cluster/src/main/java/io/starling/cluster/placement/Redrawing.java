@@ -18,9 +18,6 @@ import org.slf4j.LoggerFactory;
 final class Redrawing {
     private static final Logger LOG = LoggerFactory.getLogger(Redrawing.class);
 
-    /** With one, a lost host's twin would get all its queries. More only make more borders. */
-    private static final double BOXES_PER_HOST = 2;
-
     private static final int SAMPLES_PER_BOX = 256;
     private static final int MOST_SAMPLES = 1 << 15;
 
@@ -56,7 +53,7 @@ final class Redrawing {
         List<Tile> hot = new ArrayList<>();
         for (Tile tile : draft.tiles.values()) {
             Cost cost = tile.cost;
-            double boxes = cost.size() / boxSize();
+            double boxes = cost.size() / costs.boxSize();
             double excess = Math.max(boxes - slack(), crowds.copiesFor(cost) / tile.copies.size() - 1);
             cost.tooLarge.add(cost.known ? excess / costs.tolerance() : -1, seconds);
             if (cost.tooLarge.suspected() && tile.redraws == null) {
@@ -87,7 +84,7 @@ final class Redrawing {
             List<Tile> old = List.copyOf(draft.under(branch.path));
             boolean one = Math.round(branch.wanted) <= 1;
             for (Tile tile : one ? List.<Tile>of() : old) {
-                tile.sample = Math.max(tile.sample, samplesFor(tile.cost.size() / boxSize()));
+                tile.sample = Math.max(tile.sample, samplesFor(tile.cost.size() / costs.boxSize()));
             }
             if (budget.allowsLoading() && (one || old.stream().allMatch(tile -> sampleOf(tile) != null))) {
                 List<Drawing.Part> parts = one ? List.of(whole(branch, old)) : draw(branch.path, old);
@@ -125,10 +122,6 @@ final class Redrawing {
     /** A box may be this many times too large, and a branch have this many times too many. */
     private double slack() {
         return Drawing.LARGEST_PART * (1 + costs.tolerance());
-    }
-
-    private double boxSize() {
-        return costs.sizePerHost() / BOXES_PER_HOST;
     }
 
     private static int samplesFor(double boxes) {
@@ -175,7 +168,7 @@ final class Redrawing {
     }
 
     private List<Drawing.Part> draw(String path, List<Tile> old) {
-        Drawing drawing = new Drawing(boxSize(), BOXES_PER_HOST);
+        Drawing drawing = new Drawing(costs.boxSize(), Costs.BOXES_PER_THREAD);
         for (Tile tile : old) {
             PlaceSample sample = sampleOf(tile);
             drawing.add(sample == null ? PlaceSample.getDefaultInstance() : sample, tile.box, tile.cost);
@@ -237,7 +230,7 @@ final class Redrawing {
         sum.add(low, 1, 1);
         sum.add(high, 1, 1);
         sum.known = low.known && high.known;
-        double wanted = Math.min(sum.size() / boxSize(), (sum.objects + sum.queries) / Drawing.LEAST_PLACES);
+        double wanted = Math.min(sum.size() / costs.boxSize(), (sum.objects + sum.queries) / Drawing.LEAST_PLACES);
         if (sum.known && tiles.size() > slack() * wanted) {
             double waited = before.getOrDefault(path, 0.0) + seconds;
             tooFine.put(path, waited);

@@ -41,6 +41,11 @@ public final class RegionMeter {
         queriesNanos += nanos;
     }
 
+    /** The share of a thread that it has lately taken. */
+    public float busy() {
+        return rows.get() + queries.get();
+    }
+
     /** Ids are spread over the shards by a hash, so each shard is a fair sample of the region. */
     public void onFilled(double share) {
         expectedObjects = (int) Math.min(Integer.MAX_VALUE, index.objects() / share);

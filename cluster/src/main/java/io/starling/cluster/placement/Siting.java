@@ -19,12 +19,10 @@ final class Siting {
     private boolean byMachine;
     private boolean byZone;
 
-    /** By host and by node, the cost of the boxes that they have in common with some other host or node. */
-    private double[] withHost = {};
+    /** By host, the cost of the boxes that it has in common with some other host. */
+    private double[] inCommon = {};
 
-    private double[] withNode = {};
     private double[] roomBytes = {};
-    private int[] threads = {};
     private boolean[] stuck = {};
 
     Siting(Draft draft) {
@@ -33,36 +31,33 @@ final class Siting {
 
     void survey() {
         int hosts = draft.workers.size();
-        byNode = largest(worker -> worker.node) < 1;
+        byNode = largest(worker -> worker.number) < 1;
         byMachine = largest(worker -> worker.machine) < MOST_IN_ONE_PLACE;
         byZone = largest(worker -> worker.zone) < MOST_IN_ONE_PLACE;
-        withHost = new double[hosts];
-        withNode = new double[hosts];
-        threads = new int[hosts];
+        inCommon = new double[hosts];
         roomBytes = new double[hosts];
-        draft.workers.forEach(worker -> roomBytes[worker.node] = (double) worker.host.roomBytes());
+        draft.workers.forEach(worker -> roomBytes[worker.number] = (double) worker.host.roomBytes());
         stuck = new boolean[hosts];
         for (Worker worker : draft.workers) {
-            threads[worker.node]++;
             stuck[worker.number] = !worker.hasTime();
             for (Copy copy : worker.copies) {
                 stuck[worker.number] |= copy.builds() && !copy.isReady() && copy.seconds > Lifecycle.LATE_SECONDS;
-                roomBytes[worker.node] -= copy.successor == null && !copy.tile.outgoing ? copy.tile.cost.bytes : 0;
+                roomBytes[worker.number] -= copy.successor == null && !copy.tile.outgoing ? copy.tile.cost.bytes : 0;
             }
         }
     }
 
-    /** What its node has room for once the copies that load there are full, and those that leave it are gone. */
+    /** What it has room for once the copies that load there are full, and those that leave it are gone. */
     double roomBytes(Worker worker) {
-        return roomBytes[worker.node];
+        return roomBytes[worker.number];
     }
 
     void onAdded(Copy copy) {
         if (copy.worker != null) {
-            roomBytes[copy.worker.node] -= copy.tile.cost.bytes;
+            roomBytes[copy.worker.number] -= copy.tile.cost.bytes;
         }
         if (copy.forerunner != null && copy.forerunner.worker != null) {
-            roomBytes[copy.forerunner.worker.node] += copy.tile.cost.bytes;
+            roomBytes[copy.forerunner.worker.number] += copy.tile.cost.bytes;
         }
     }
 
@@ -93,16 +88,15 @@ final class Siting {
         Worker best = null;
         double bestScore = Double.POSITIVE_INFINITY;
         for (Worker worker : draft.workers) {
-            // It is how full the host would be if the box's other host, or that one's whole node, were lost.
-            double score = worker.levelWith(
-                            load + withHost[worker.number] + withNode[worker.node] / threads[worker.node])
+            // It is how full the host would be if the box's other host were lost.
+            double score = worker.levelWith(load + 2 * inCommon[worker.number])
                     + (stuck[worker.number] || tile.failed.contains(worker) || roomBytes(worker) < tile.cost.bytes
                             ? LAST_RESORT
                             : 0);
             if (score < bestScore
                     && allowed.test(worker)
                     && (!apart || isApartFromAny(worker, others))
-                    && !tile.any(copy -> worker.equals(copy.worker) && !Lifecycle.hasFailed(copy))) {
+                    && hasThreadFor(tile, worker)) {
                 best = worker;
                 bestScore = score;
             }
@@ -110,9 +104,18 @@ final class Siting {
         return best;
     }
 
+    /** A crowd's copies may share a host, as far as it can run them at once. */
+    private static boolean hasThreadFor(Tile tile, Worker worker) {
+        int held = 0;
+        for (Copy copy : tile.copies) {
+            held += worker.equals(copy.worker) && !Lifecycle.hasFailed(copy) ? 1 : 0;
+        }
+        return held < worker.host.threads();
+    }
+
     private boolean isApartFromAny(Worker worker, List<Worker> others) {
         for (Worker other : others) {
-            if (worker.node != other.node
+            if (!worker.equals(other)
                     && (!byMachine || worker.machine != other.machine)
                     && (!byZone || worker.zone != other.zone)) {
                 return true;
@@ -122,20 +125,16 @@ final class Siting {
     }
 
     private void tallyCommonBoxes(List<Worker> others) {
-        Arrays.fill(withHost, 0);
-        Arrays.fill(withNode, 0);
+        Arrays.fill(inCommon, 0);
         if (others.size() != 1) {
             return;
         }
         Worker twin = others.get(0);
-        for (Worker sibling : draft.workers) {
-            for (Copy own : sibling.node == twin.node ? sibling.copies : List.<Copy>of()) {
-                double cost = own.tile.cost.size() / own.tile.copies.size();
-                for (Copy copy : own.tile.copies) {
-                    if (copy.worker != null && copy.successor == null && copy.worker.node != twin.node) {
-                        withHost[copy.worker.number] += sibling.equals(twin) ? cost : 0;
-                        withNode[copy.worker.node] += cost;
-                    }
+        for (Copy own : twin.copies) {
+            double cost = own.tile.cost.size() / own.tile.copies.size();
+            for (Copy copy : own.tile.copies) {
+                if (copy.worker != null && copy.successor == null && !copy.worker.equals(twin)) {
+                    inCommon[copy.worker.number] += cost;
                 }
             }
         }
@@ -149,8 +148,8 @@ final class Siting {
         for (Worker worker : draft.workers) {
             if (worker.keeps()) {
                 int at = place.applyAsInt(worker);
-                capacities[at] += worker.host.capacity();
-                total += worker.host.capacity();
+                capacities[at] += worker.capacity();
+                total += worker.capacity();
                 most = Math.max(most, capacities[at]);
             }
         }

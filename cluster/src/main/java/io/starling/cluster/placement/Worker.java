@@ -8,10 +8,9 @@ import java.util.List;
 final class Worker {
     Host host;
 
-    /** Its place among this round's hosts, and the numbers of its node, machine and zone. */
+    /** Its place among this round's hosts, and the numbers of its machine and zone. */
     int number;
 
-    int node;
     int machine;
     int zone;
 
@@ -26,7 +25,7 @@ final class Worker {
     /** What follows from that for its speed. */
     double slowness = 1;
 
-    /** The time that its regions have lately taken, as a share of the thread. */
+    /** The time that its regions have lately taken, as a share of each of its threads. */
     double busy;
 
     final Evidence heavy = new Evidence();
@@ -67,12 +66,17 @@ final class Worker {
         return host.report() == null ? 0 : host.report().getBusy();
     }
 
-    /** A host that should have nothing may still be all that is left. */
-    double speed() {
-        return (host.capacity() > 0 ? host.capacity() : 1) / slowness;
+    /** In threads. */
+    double capacity() {
+        return host.threads() * host.capacity();
     }
 
-    /** How full it would be with this much more. */
+    /** A host that should have nothing may still be all that is left. */
+    double speed() {
+        return host.threads() * (host.capacity() > 0 ? host.capacity() : 1) / slowness;
+    }
+
+    /** How full each of its threads would be with this much more. */
     double levelWith(double more) {
         return (load + more) / speed();
     }

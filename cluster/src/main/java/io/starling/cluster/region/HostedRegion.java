@@ -1,6 +1,7 @@
 package io.starling.cluster.region;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.feed.RegionFeed;
 import io.starling.cluster.feed.RegionSink;
 import io.starling.cluster.placement.RegionMeter;
 import io.starling.cluster.wire.RegionReport;
@@ -8,34 +9,23 @@ import io.starling.index.RegionIndex;
 import io.starling.index.results.PartialSink;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
-import java.util.function.Consumer;
 
-/** One region's index, with how far its feed has come and what it costs. */
+/** One region's index, with its feed and what it costs. It shares nothing with other regions. */
 final class HostedRegion implements RegionSink {
-    private enum State {
-        LOADING,
-        /** Exact at the snapshot that the feed is about to announce. */
-        LOADED,
-        READY,
-        LOST
-    }
-
     final long id;
     final RegionIndex index;
     final RegionMeter meter;
 
     private final Env env;
-    private final PartServer server;
-    private final Consumer<HostedRegion> onReadyOrLost;
-    private State state = State.LOADING;
+    private final RegionFeed feed;
+    private boolean ready;
     private boolean newWork;
     private long beganNanos;
 
-    HostedRegion(Env env, long id, Box box, PartServer server, Consumer<HostedRegion> onReadyOrLost) {
-        this.server = server;
+    HostedRegion(Env env, long id, Box box, RegionFeed feed) {
         this.env = env;
         this.id = id;
-        this.onReadyOrLost = onReadyOrLost;
+        this.feed = feed;
         index = new RegionIndex(box);
         meter = new RegionMeter(index, env.nanos());
     }
@@ -50,52 +40,46 @@ final class HostedRegion implements RegionSink {
         index.remove(key);
     }
 
-    @Override
-    public void begin() {
+    void begin() {
         beganNanos = env.nanos();
     }
 
-    @Override
-    public void end() {
-        long nanos = env.nanos() - beganNanos;
-        meter.onRows(nanos);
-        if (isReady()) {
-            server.onUpkeep(nanos);
-        }
-    }
-
-    /** Like {@link #end}, for work that only a copy with queries has. */
+    /** Counts the time since {@link #begin} as work that only a copy with queries has. */
     void endQueryWork() {
         meter.onQueries(env.nanos() - beganNanos);
     }
 
-    @Override
-    public void filled(double share) {
-        meter.onFilled(share);
-    }
-
-    @Override
-    public void ready() {
-        state = State.LOADED;
-    }
-
-    @Override
-    public void reached(long snapshot) {
-        server.onReached(this, snapshot);
-    }
-
-    @Override
-    public void lost() {
-        state = State.LOST;
-        onReadyOrLost.accept(this);
-    }
-
     boolean isReady() {
-        return state == State.READY;
+        return ready && !feed.isLost();
     }
 
-    boolean isLost() {
-        return state == State.LOST;
+    boolean canLoad(long position) {
+        return !ready && feed.canLoad(position);
+    }
+
+    void load(long position, long enoughBytes) {
+        feed.load(position, enoughBytes, this);
+        if (feed.loadedShare() > 0) {
+            meter.onFilled(feed.loadedShare());
+        }
+    }
+
+    /** Returns whether this is the first snapshot at which it can be exact. It must then reach each from this one on. */
+    boolean becomeReadyAt(long snapshot) {
+        if (ready || !feed.isFilledBy(snapshot)) {
+            return false;
+        }
+        ready = true;
+        meter.onReady(env.nanos());
+        return true;
+    }
+
+    /** Settles at once, while the new rows are in the cache. */
+    void reach(long snapshot, long searchNanos, PartialSink sink) {
+        begin();
+        feed.reach(snapshot, this);
+        meter.onRows(env.nanos() - beganNanos);
+        settle(snapshot, searchNanos, sink);
     }
 
     void onNewWork() {
@@ -108,20 +92,13 @@ final class HostedRegion implements RegionSink {
     }
 
     void settle(long snapshot, long searchNanos, PartialSink sink) {
-        if (state == State.LOADED) {
-            state = State.READY;
-            meter.onReady(env.nanos());
-            onReadyOrLost.accept(this);
-        }
         newWork = false;
-        if (isReady()) {
-            begin();
-            index.settle(snapshot, searchNanos, sink);
-            endQueryWork();
-        }
+        begin();
+        index.settle(snapshot, searchNanos, sink);
+        endQueryWork();
     }
 
     RegionReport report() {
-        return meter.report(id, isLost(), env.nanos());
+        return meter.report(id, feed.isLost(), env.nanos());
     }
 }

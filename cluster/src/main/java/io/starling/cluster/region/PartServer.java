@@ -13,18 +13,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Divides a host's time. Positions and the upkeep of results come first, at each snapshot. Searches get a few
- * milliseconds then, and the rest of them go on in slices between snapshots. If even the upkeep is too much, the dearest
- * parts are ended.
+ * Divides a host's time. At each snapshot the regions with queries come first, and those that stand by follow once the
+ * results have left. Searches get a few milliseconds then. The rest of them, and the loading of new regions, go on in
+ * slices between snapshots. If even the upkeep is too much, the dearest parts are ended.
  */
 final class PartServer {
     private static final Logger LOG = LoggerFactory.getLogger(PartServer.class);
 
     private static final int STARTS_PER_TURN = 1000;
-    private static final long SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(3);
 
-    /** Each region gets this much even when others have used up the turn, so that none holds up their new queries. */
+    /** Each region gets this much however many there are, so that its new queries wait for no other's. */
     private static final long LEAST_SEARCH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    /** About two milliseconds of loading. A host with long turns loads for about as long as its last snapshot took. */
+    private static final int LEAST_LOADED_BYTES = 200_000;
+
+    private static final int NANOS_PER_LOADED_BYTE = 10;
 
     private static final long DEAR_REPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int DEAR_PARTS_REPORTED = 5;
@@ -34,17 +39,28 @@ final class PartServer {
 
     private final Env env;
     private final Long2ObjectMap<HostedRegion> regions;
+    private final Crew.Shift answering;
+    private final Crew.Shift standingBy;
+    private final Crew.Shift searching;
+    private final Crew.Shift loading;
     private final Strain strain;
     private final DoubleConsumer evictions;
     private long snapshot;
     private float load;
-    private long searchNanos = SEARCH_NANOS_PER_TURN;
+    private long searchNanos;
+    private long upkeepNanos;
     private long dearReportNanos;
 
-    PartServer(Env env, Long2ObjectMap<HostedRegion> regions, long heapBytes) {
+    PartServer(Env env, Long2ObjectMap<HostedRegion> regions, Crew crew, long heapBytes) {
         this.env = env;
         this.regions = regions;
         sessions = new GatewaySessions(env, heapBytes);
+        answering = crew.newShift(sessions, (region, sink) -> region.reach(snapshot, searchNanos, sink));
+        standingBy = crew.newShift(sessions, (region, sink) -> region.reach(snapshot, searchNanos, sink));
+        searching = crew.newShift(sessions, (region, sink) -> region.settle(snapshot, searchNanos, sink));
+        loading = crew.newShift(
+                sessions,
+                (region, sink) -> region.load(snapshot, LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
         strain = new Strain(env.nanos());
         evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
         dearReportNanos = env.nanos();
@@ -62,50 +78,56 @@ final class PartServer {
         sessions.all().forEach(session -> session.onRegionClosed(region));
     }
 
-    /** Counts work that cannot wait. */
-    void onUpkeep(long nanos) {
-        strain.onWork(nanos);
-    }
-
-    /** Settles a region while its new rows are in the cache. The others follow at once, and then {@link #onSnapshot}. */
-    void onReached(HostedRegion region, long next) {
-        moveTo(next);
+    /** Takes every filled region to the snapshot, and returns whether any has become ready with that. */
+    boolean reach(long next) {
         long beganNanos = env.nanos();
-        long searchedNanos = settle(region);
-        onUpkeep(Math.max(0, env.nanos() - beganNanos - searchedNanos));
-    }
-
-    /** Every ready region has been settled at the snapshot. */
-    void onSnapshot(long next) {
-        moveTo(next);
-        long beganNanos = env.nanos();
+        snapshot = next;
+        for (GatewaySession session : sessions.all()) {
+            session.frame.moveTo(next);
+        }
+        startParts();
+        boolean readied = false;
+        for (HostedRegion region : regions.values()) {
+            readied |= region.becomeReadyAt(next);
+            if (region.isReady()) {
+                (region.index.queries() > 0 ? answering : standingBy).add(region);
+            }
+        }
+        long searchedNanos = settle(answering);
         load = Math.max(strain.load(), env.busy());
         for (GatewaySession session : sessions.all()) {
             session.sendAfterSnapshot(load);
         }
-        onUpkeep(env.nanos() - beganNanos);
-        strain.onSnapshot(next, env.nanos());
-        if (strain.review(env.nanos())) {
+        standingBy.run();
+        long now = env.nanos();
+        upkeepNanos = Math.max(0, now - beganNanos - searchedNanos);
+        strain.onWork(upkeepNanos);
+        strain.onSnapshot(next, now);
+        if (strain.review(now)) {
             shed();
         }
+        return readied;
     }
 
     /** Ends a turn, with a slice of the work that has had to wait. */
     void serve() {
-        boolean unfinished = false;
-        if (searchNanos > 0) {
-            startParts();
-        }
+        startParts();
         for (HostedRegion region : regions.values()) {
-            if (searchNanos > 0 && region.hasWork()) {
-                settle(region);
+            if (region.hasWork()) {
+                searching.add(region);
+            } else if (region.canLoad(snapshot) && loading.hasIdleThread()) {
+                loading.add(region);
             }
-            unfinished |= region.hasWork();
         }
-        searchNanos = SEARCH_NANOS_PER_TURN;
+        settle(searching);
+        boolean unfinished = false;
         for (GatewaySession session : sessions.all()) {
             session.sendIfPressing(load);
             unfinished |= session.hasDueParts(snapshot);
+        }
+        loading.run();
+        for (HostedRegion region : regions.values()) {
+            unfinished |= region.hasWork() || region.canLoad(snapshot);
         }
         if (unfinished) {
             env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.
@@ -123,30 +145,28 @@ final class PartServer {
         }
     }
 
-    private void moveTo(long next) {
-        if (snapshot != next) {
-            snapshot = next;
-            sessions.all().forEach(session -> session.frame.moveTo(next));
-            if (searchNanos > 0) {
-                startParts();
-            }
-        }
-    }
-
     private void startParts() {
         for (GatewaySession session : sessions.all()) {
             session.startParts(snapshot, 1 + STARTS_PER_TURN / sessions.all().size(), regions);
         }
     }
 
-    /** Returns the time that searches took, if they used up what they were given. Shorter ones count as upkeep. */
-    private long settle(HostedRegion region) {
-        long budgetNanos = Math.max(LEAST_SEARCH_NANOS, searchNanos / 2);
-        region.settle(snapshot, budgetNanos, sessions);
-        sessions.all().forEach(GatewaySession::afterSettling);
-        long searchedNanos = region.hasWork() ? budgetNanos : 0;
-        searchNanos -= searchedNanos;
-        return searchedNanos;
+    /** Returns about how long searches took that used up what they were given. Shorter ones count as upkeep. */
+    private long settle(Crew.Shift shift) {
+        if (shift.size() == 0) {
+            return 0;
+        }
+        int threads = shift.threads();
+        searchNanos = Math.max(LEAST_SEARCH_NANOS, SEARCH_NANOS_PER_TURN * threads / shift.size());
+        shift.run();
+        for (GatewaySession session : sessions.all()) {
+            session.afterSettling();
+        }
+        int unfinished = 0;
+        for (HostedRegion region : regions.values()) {
+            unfinished += region.hasWork() ? 1 : 0;
+        }
+        return searchNanos * ((unfinished + threads - 1) / threads);
     }
 
     private void shed() {

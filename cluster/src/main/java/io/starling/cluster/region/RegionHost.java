@@ -19,13 +19,16 @@ import java.util.function.DoubleConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the regions that the view gives to one thread: it connects their feeds to their indexes and reports on them. */
+/** Runs the regions that the view gives to one node: it connects their feeds to their indexes and reports on them. */
 public final class RegionHost implements Actor {
     private static final Logger LOG = LoggerFactory.getLogger(RegionHost.class);
 
     public static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final int HEAP_PARTS_FOR_WAITING_ROWS = 4;
+
     private final Env env;
+    private final Crew crew;
     private final FeedReader feeds;
     private final PartServer server;
     private final Long2ObjectLinkedOpenHashMap<HostedRegion> regions = new Long2ObjectLinkedOpenHashMap<>();
@@ -34,14 +37,18 @@ public final class RegionHost implements Actor {
     private final DoubleConsumer partGauge;
     private boolean reportDue;
 
-    /** @param heapBytes this thread's share of the most that the node's heap can hold */
-    public RegionHost(Env env, long heapBytes) {
+    /**
+     * @param threads how many may work on its regions at once
+     * @param heapBytes the most that the node's heap can hold
+     */
+    public RegionHost(Env env, int threads, long heapBytes) {
         this.env = env;
-        server = new PartServer(env, regions, heapBytes);
-        feeds = new FeedReader(env, server::onSnapshot);
-        regionGauge = env.meters().gauge("host_regions", "Regions on this thread.");
-        objectGauge = env.meters().gauge("host_objects", "Objects in this thread's regions.");
-        partGauge = env.meters().gauge("host_queries", "Queries in this thread's regions, once for each region.");
+        crew = new Crew(env, threads);
+        server = new PartServer(env, regions, crew, heapBytes);
+        feeds = new FeedReader(env, heapBytes / HEAP_PARTS_FOR_WAITING_ROWS, this::onLost);
+        regionGauge = env.meters().gauge("host_regions", "Regions on this node.");
+        objectGauge = env.meters().gauge("host_objects", "Objects in this node's regions.");
+        partGauge = env.meters().gauge("host_queries", "Queries in this node's regions, once for each region.");
         env.schedule(REPORT_NANOS, this::tick);
     }
 
@@ -60,8 +67,11 @@ public final class RegionHost implements Actor {
 
     @Override
     public void onIdle() {
-        feeds.advance();
+        for (long snapshot = feeds.next(); snapshot != 0; snapshot = feeds.next()) {
+            reportDue |= server.reach(snapshot);
+        }
         server.serve();
+        feeds.endTurn();
         if (reportDue) {
             report();
         }
@@ -89,42 +99,32 @@ public final class RegionHost implements Actor {
             if (!listed.contains(region.id)) {
                 regions.remove(region.id);
                 server.onRegionClosed(region);
-                if (!region.isLost()) {
-                    feeds.close(region.id);
-                }
+                feeds.close(region.id);
                 LOG.debug("Closed region {} with {} queries left", region.id, region.index.queries());
             }
         }
     }
 
     private boolean isOwn(Region region) {
-        return region.getHost() == env.self().slot() - Address.FIRST_HOST
-                && region.getOwner().getIncarnation() == env.incarnation()
+        return region.getOwner().getIncarnation() == env.incarnation()
                 && region.getOwner().getNode().equals(env.self().node());
     }
 
     private void open(Region region) {
         Box box = Boxes.of(region.getBounds());
-        HostedRegion hosted = new HostedRegion(env, region.getId(), box, server, this::onReadyOrLost);
-        regions.put(hosted.id, hosted);
-        feeds.open(hosted.id, box, hosted);
+        regions.put(region.getId(), new HostedRegion(env, region.getId(), box, feeds.open(region.getId(), box)));
     }
 
-    private void onReadyOrLost(HostedRegion region) {
+    private void onLost() {
         reportDue = true;
-        if (region.isLost()) {
-            LOG.warn("Region {} lost its feed, and waits to be replaced", region.id);
-            server.onRegionClosed(region);
-        } else {
-            LOG.debug("Region {} is ready with {} objects", region.id, region.index.objects());
-        }
+        regions.values().forEach(server::onRegionClosed);
     }
 
     private void report() {
         reportDue = false;
         HostReport.Builder report = HostReport.newBuilder()
                 .setBusy(env.busy())
-                .setCpu(env.cpu())
+                .setCpu(crew.meanCpu())
                 .addAllUnreachableLedgers(feeds.unreachable());
         long objects = 0;
         long parts = 0;

@@ -1,6 +1,9 @@
 /**
- * Owns one thread's regions, and the parts of queries that gateways install in them. Takes objects from {@code feed}
- * and keeps them in the index.
+ * Owns one node's regions, and the parts of queries that gateways install in them. Takes objects from {@code feed} and
+ * keeps them in the index. One actor does all of it, and borrows more threads for a round that needs them.
+ *
+ * <p>Limits: a region is worked on by one thread at a time. Queries may take a quarter of the heap, and rows that wait
+ * for a lagging shard another. A gateway that leaves 32 MB unconfirmed loses its session.
  */
 @NullMarked
 package io.starling.cluster.region;

@@ -114,6 +114,20 @@ class FeedTest {
         assertThat(checked - checkedBefore).isBetween(1, 5);
     }
 
+    @ParameterizedTest(name = "{0} cuts late")
+    @ValueSource(ints = {10, 30, 55})
+    void aLateHostReachesOnlyAFewAnchorsOfItsBacklog(int cuts) {
+        startWithRegion();
+        world.node("host").pause();
+        cutFor(cuts);
+        reached.clear();
+        world.node("host").resume();
+        world.runFor(World.millis(5));
+
+        assertThat(reached).hasSizeBetween(1, 5).endsWith(snapshot);
+        assertThat(reached.subList(0, reached.size() - 1)).allMatch(Snapshots::isAnchor);
+    }
+
     @Test
     void aHostThatResumesShowsNoMarkBeforeItWasSet() {
         startWithRegion();
@@ -301,7 +315,7 @@ class FeedTest {
             });
         }
         world.node("host").boot().spawn(Address.FIRST_HOST, env -> {
-            reader = new FeedReader(env, this::check);
+            reader = new FeedReader(env, 128 << 20, () -> regions.values().forEach(region -> region.lost = true));
             return new Actor() {
                 @Override
                 public void onMessage(Address from, Envelope message) {
@@ -311,7 +325,7 @@ class FeedTest {
 
                 @Override
                 public void onIdle() {
-                    reader.advance();
+                    advance();
                 }
             };
         });
@@ -319,7 +333,7 @@ class FeedTest {
 
     private void onHost(Runnable task) {
         task.run();
-        reader.advance();
+        advance();
     }
 
     private void cutFor(int cuts) {
@@ -355,7 +369,25 @@ class FeedTest {
 
     private void open(Held region) {
         regions.put(++lastId, region);
-        reader.open(lastId, region.box, region);
+        region.feed = reader.open(lastId, region.box);
+    }
+
+    private void advance() {
+        for (long next = reader.next(); next != 0; next = reader.next()) {
+            for (Held region : regions.values()) {
+                if (region.feed.isFilledBy(next)) {
+                    region.feed.reach(next, region);
+                    region.ready = true;
+                }
+            }
+            check(next);
+        }
+        for (Held region : regions.values()) {
+            while (!region.ready && region.feed.canLoad(announced)) {
+                region.feed.load(announced, 10_000, region);
+            }
+        }
+        reader.endTurn();
     }
 
     private void check(long at) {
@@ -378,6 +410,7 @@ class FeedTest {
     private static final class Held implements RegionSink {
         final Box box;
         final Map<Integer, Row> rows = new TreeMap<>();
+        RegionFeed feed;
         boolean ready;
         boolean lost;
 
@@ -410,25 +443,6 @@ class FeedTest {
         @Override
         public void remove(int key) {
             rows.remove(key);
-        }
-
-        @Override
-        public void begin() {}
-
-        @Override
-        public void end() {}
-
-        @Override
-        public void ready() {
-            ready = true;
-        }
-
-        @Override
-        public void reached(long snapshot) {}
-
-        @Override
-        public void lost() {
-            lost = true;
         }
     }
 }

@@ -14,12 +14,10 @@ import io.starling.cluster.wire.RegionRecord;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -34,8 +32,12 @@ final class ModelCluster {
         final Peer process;
         final String machine;
         final String zone;
-        final double[] busy;
-        final double[] noise;
+        /** The share of each of its threads that its work would take. */
+        double busy;
+
+        double work;
+        double longest;
+        double noise;
         double capacity = 1;
         long budgetBytes = 1L << 40;
         double slowness = 1;
@@ -43,21 +45,21 @@ final class ModelCluster {
         boolean silent;
         boolean heard;
         double objectsLoaded;
-        private final HostReport[] reports;
+        private HostReport report = HostReport.getDefaultInstance();
 
-        Member(Peer process, String machine, String zone, int threads) {
+        Member(Peer process, String machine, String zone) {
             this.process = process;
             this.machine = machine;
             this.zone = zone;
-            busy = new double[threads];
-            noise = new double[threads];
-            reports = new HostReport[threads];
+        }
+
+        /** A region has one thread at a time. */
+        double elapsed() {
+            return Math.max(busy, longest);
         }
 
         long heldBytes() {
-            return Arrays.stream(reports)
-                    .filter(Objects::nonNull)
-                    .flatMap(report -> report.getRegionsList().stream())
+            return report.getRegionsList().stream()
                     .mapToLong(RegionReport::getBytes)
                     .sum();
         }
@@ -115,7 +117,7 @@ final class ModelCluster {
     Member start(String node, String machine, String zone) {
         Peer process =
                 Peer.newBuilder().setNode(node).setIncarnation(++incarnations).build();
-        members.put(node, new Member(process, machine, zone, threads));
+        members.put(node, new Member(process, machine, zone));
         return members.get(node);
     }
 
@@ -166,17 +168,17 @@ final class ModelCluster {
         return round.problems().isEmpty() && !round.holes();
     }
 
-    /** The true time of the busiest thread over the mean. */
+    /** The true time of the busiest host over the mean. */
     double imbalance() {
         var busy = members.values().stream()
                 .filter(member -> member.drain == Drain.NONE)
-                .flatMapToDouble(member -> Arrays.stream(member.busy))
+                .mapToDouble(member -> member.busy)
                 .summaryStatistics();
         return busy.getMax() / busy.getAverage();
     }
 
     double busyOf(Member member) {
-        return Arrays.stream(member.busy).average().orElseThrow();
+        return member.busy;
     }
 
     Map<Box, List<Region>> boxes() {
@@ -198,11 +200,9 @@ final class ModelCluster {
     List<Host> hosts() {
         List<Host> hosts = new ArrayList<>();
         for (Member m : members.values()) {
-            for (int thread = 0; thread < m.busy.length; thread++) {
-                HostReport report = m.heard ? m.reports[thread] : null;
-                hosts.add(new Host(
-                        m.process, thread, m.machine, m.zone, m.capacity, m.budgetBytes, m.drain, m.silent, report));
-            }
+            HostReport report = m.heard ? m.report : null;
+            hosts.add(new Host(
+                    m.process, threads, m.machine, m.zone, m.capacity, m.budgetBytes, m.drain, m.silent, report));
         }
         return hosts;
     }
@@ -285,21 +285,18 @@ final class ModelCluster {
                 .forEach(record -> byOwner.computeIfAbsent(ownerOf(record.getRegion()), m -> new ArrayList<>())
                         .add(record.getRegion()));
         for (Member member : members.values()) {
-            for (int thread = 0; thread < member.busy.length && !member.silent; thread++) {
-                member.noise[thread] = drift(member.noise[thread]);
-                member.busy[thread] = 0;
+            if (!member.silent) {
+                member.noise = drift(member.noise);
+                member.work = 0;
+                member.longest = 0;
                 HostReport.Builder report = HostReport.newBuilder();
-                for (Region region : byOwner.getOrDefault(member, List.of())) {
-                    if (region.getHost() == thread) {
-                        report.addRegions(work(region, member, boxes));
-                    }
-                }
-                // A thread that is asked for more than it has falls behind, and reports only what it did.
-                float done = (float) Math.min(1, 1 / member.busy[thread]);
+                byOwner.getOrDefault(member, List.of()).forEach(region -> report.addRegions(work(region, member, boxes)));
+                member.busy = member.work / threads;
+                // A host that is asked for more than it has falls behind, and reports only what it did.
+                float done = (float) Math.min(1, 1 / member.elapsed());
                 report.getRegionsBuilderList()
                         .forEach(r -> r.setBusy(done * r.getBusy()).setRowsBusy(done * r.getRowsBusy()));
-                member.reports[thread] =
-                        report.setBusy((float) (done * member.busy[thread])).build();
+                member.report = report.setBusy((float) (done * member.elapsed())).build();
                 member.heard = true;
             }
         }
@@ -327,8 +324,9 @@ final class ModelCluster {
         double rows =
                 member.slowness * contents.rowsBusy() * (has.queryPart > 0 && contents.queries() > 0 ? ACTIVE_ROWS : 1);
         double busy = rows + member.slowness * has.queryPart * contents.queriesBusy();
-        member.busy[region.getHost()] += busy;
-        double stray = Math.exp(noise * (has.noise + member.noise[region.getHost()]) / Math.sqrt(2));
+        member.work += busy;
+        member.longest = Math.max(member.longest, busy);
+        double stray = Math.exp(noise * (has.noise + member.noise) / Math.sqrt(2));
         return report.setReady(true)
                 .setBytes((long) (100 * contents.objects()))
                 .setObjects((int) Math.round(contents.objects()))

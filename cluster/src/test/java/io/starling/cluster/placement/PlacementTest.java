@@ -9,7 +9,7 @@ import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,12 +37,12 @@ class PlacementTest {
         cluster.run(0.5);
         cluster.traffic.city(0, scale * 3_600_000, 0);
         cluster.run(1.5);
-        assertThat(cluster.boxes()).hasSizeBetween(hosts * 3 / 2, hosts * 5 / 2);
+        assertThat(cluster.boxes()).hasSizeBetween(nodes * Math.min(2, threads) * 3 / 2, hosts * 5 / 2);
 
         cluster.traffic.city(0, 0, scale * 300_000);
         cluster.run(15);
         assertThat(cluster.imbalance()).isLessThan(mostOverMean);
-        assertThat(cluster.members.values()).allMatch(m -> Arrays.stream(m.busy).allMatch(busy -> busy > 0));
+        assertThat(cluster.members.values()).allMatch(m -> m.busy > 0);
         assertThat(cluster.lastRegion).as("regions built").isLessThan(5L * hosts + 6);
         cluster.await(5, cluster::isWhole);
         assertApart(cluster, Math.min(2, nodes), member -> member.zone);
@@ -91,8 +91,9 @@ class PlacementTest {
         assertThat(cluster.boxes().values()).allMatch(twins -> twins.stream().anyMatch(twin -> twin.getShare() > 0));
         assertThat(cluster.regions.values().stream().map(RegionRecord::getRegion))
                 .filteredOn(region -> region.getPhase() == Region.Phase.BUILDING)
-                .extracting(region -> region.getOwner().getNode() + region.getHost())
-                .doesNotHaveDuplicates();
+                .extracting(region -> region.getOwner().getNode())
+                .satisfies(owners ->
+                        assertThat(owners).allMatch(owner -> Collections.frequency(owners, owner) <= threads));
         cluster.await(20, cluster::isWhole);
         assertApart(cluster, 2, member -> member.machine);
     }
@@ -272,7 +273,7 @@ class PlacementTest {
             cluster.traffic.burst(8);
             cluster.run(1);
             for (Member member : burst < 4 ? List.<Member>of() : cluster.members.values()) {
-                assertThat(Arrays.stream(member.busy)).as("burst %d", burst).allMatch(busy -> busy < 0.85);
+                assertThat(member.elapsed()).as("burst %d", burst).isLessThan(0.85);
             }
             cluster.traffic.burst(1);
             cluster.run(5);

@@ -179,7 +179,7 @@ final class Rig {
                                         env.send(to, message);
                                     }
                                 },
-                                hostHeapBytes));
+                                 1, hostHeapBytes));
     }
 
     Box firstBox() {

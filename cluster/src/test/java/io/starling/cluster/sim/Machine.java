@@ -61,6 +61,7 @@ public final class Machine {
     private final ArrayDeque<Worker> ready = new ArrayDeque<>();
     private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
     private final Worker network = new Worker();
+    final int cores;
     final double speed;
     private int idleCores;
     private double share = 1;
@@ -69,6 +70,7 @@ public final class Machine {
     /** At a speed of 2, work takes half of what {@link Costs} says. */
     public Machine(World world, int cores, double speed) {
         this.world = world;
+        this.cores = cores;
         this.idleCores = cores;
         this.speed = speed;
     }

@@ -33,6 +33,7 @@ final class SimEnv extends SimThread implements Env {
         super(node, process, process.code(Math.min(self.slot(), Address.FIRST_HOST)));
         this.self = self;
         this.random = world.random().split();
+        addHelpers(self.slot() == Address.FIRST_HOST ? node.machine().cores / 2 - 1 : 0);
     }
 
     void start(Actor constructed) {

@@ -17,6 +17,7 @@ public class SimThread {
     /** Tasks that send nothing are paid for together, up to this much. */
     private static final long MOST_OWED_NANOS = 500_000;
 
+    private static final double BUSY_TO_BE_HELPED = 0.25;
     private static final long SLICE_NANOS = World.millis(2);
 
     final SimNode node;
@@ -27,6 +28,7 @@ public class SimThread {
 
     private final SimNode.Code code;
     private final Machine.Worker worker;
+    private final List<Machine.Worker> helpers = new ArrayList<>();
     private final ArrayDeque<Runnable> mailbox = new ArrayDeque<>();
     private final List<Runnable> effects = new ArrayList<>();
     private boolean waking;
@@ -65,6 +67,13 @@ public class SimThread {
             owedNanos += (long) (work.nanos() * slowness);
             bulkNanos += (long) (work.bulkNanos() * slowness);
             code.ranNanos += work.nanos() + work.bulkNanos();
+        }
+    }
+
+    /** Lets so many more threads share its work while it is busy. */
+    void addHelpers(int count) {
+        for (int i = 0; i < count; i++) {
+            helpers.add(node.machine().new Worker());
         }
     }
 
@@ -133,14 +142,21 @@ public class SimThread {
     private void pay(Runnable next) {
         long nanos = owedNanos;
         owedNanos = 0;
-        worker.work(
-                nanos,
-                () -> process.run(() -> {
+        List<Machine.Worker> helping = busy.get() > BUSY_TO_BE_HELPED ? helpers : List.of();
+        int[] working = {1 + helping.size()};
+        long share = nanos / working[0];
+        Runnable done = () -> {
+            if (--working[0] == 0) {
+                process.run(() -> {
                     account(1, (long) (nanos / node.machine().speed));
                     effects.forEach(Runnable::run);
                     effects.clear();
                     next.run();
-                }));
+                });
+            }
+        };
+        helping.forEach(helper -> helper.work(share, done));
+        worker.work(share, done);
     }
 
     /** Takes the span that has just ended, in which the thread was awake or not. */

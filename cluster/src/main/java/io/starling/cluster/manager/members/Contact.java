@@ -114,12 +114,8 @@ public final class Contact {
         return Math.max(0, madeMicros - host.getReport().getSnapshot());
     }
 
+    /** A node has one host, whose report stands for each of its threads. */
     private @Nullable NumberedHostReport numbered(int thread) {
-        for (NumberedHostReport host : beat.getHostsList()) {
-            if (host.getHost() == thread) {
-                return host;
-            }
-        }
-        return null;
+        return thread < node().getHosts() && beat.getHostsCount() > 0 ? beat.getHosts(0) : null;
     }
 }
