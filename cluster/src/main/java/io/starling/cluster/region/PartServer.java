@@ -2,6 +2,7 @@ package io.starling.cluster.region;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Stage;
 import io.starling.cluster.wire.RegionMessage;
 import io.starling.index.QueryCost;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -9,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,8 @@ final class PartServer {
     private final Crew.Shift loading;
     private final Strain strain;
     private final DoubleConsumer evictions;
+    private final LongConsumer fed;
+    private final LongConsumer indexed;
     private long snapshot;
     private float load;
     private long searchNanos;
@@ -63,6 +67,8 @@ final class PartServer {
                 (region, sink) -> region.load(snapshot, LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
         strain = new Strain(env.nanos());
         evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
+        fed = Stage.FED.meter(env);
+        indexed = Stage.INDEXED.meter(env);
         dearReportNanos = env.nanos();
     }
 
@@ -82,6 +88,7 @@ final class PartServer {
     boolean reach(long next) {
         long beganNanos = env.nanos();
         snapshot = next;
+        fed.accept(next);
         for (GatewaySession session : sessions.all()) {
             session.frame.moveTo(next);
         }
@@ -98,6 +105,7 @@ final class PartServer {
         for (GatewaySession session : sessions.all()) {
             session.sendAfterSnapshot(load);
         }
+        indexed.accept(next);
         standingBy.run();
         long now = env.nanos();
         upkeepNanos = Math.max(0, now - beganNanos - searchedNanos);
