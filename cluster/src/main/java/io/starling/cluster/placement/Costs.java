@@ -19,7 +19,7 @@ final class Costs {
     /** A host's other threads get boxes of their own only once these would take more than the share below. */
     private static final int FIRST_THREADS = 2;
 
-    private static final double EASY_BUSY = 0.25;
+    private static final double EASY_BUSY = 0.12;
 
     /** The counts of the whole fleet weigh as much as this share of each of the first threads. */
     private static final double COUNTED_BUSY = 0.04;
