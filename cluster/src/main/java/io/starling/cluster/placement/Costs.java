@@ -17,7 +17,7 @@ final class Costs {
     static final double BOXES_PER_THREAD = 2;
 
     /** A host's other threads get boxes of their own only once these would take more than the share below. */
-    private static final int FIRST_THREADS = 2;
+    private static final int FIRST_THREADS = 4;
 
     private static final double EASY_BUSY = 0.12;
 

@@ -218,7 +218,8 @@ final class Levelling {
     }
 
     private boolean isWorth(double gain, double seconds) {
-        return gain > costs.fairLevel() * costs.tolerance() / 3 && Budget.paysOff(gain * costs.threadsPerHost(), seconds);
+        return gain > costs.fairLevel() * costs.tolerance() / 3
+                && Budget.paysOff(gain * costs.threadsPerHost(), seconds);
     }
 
     private void take(Step step) {

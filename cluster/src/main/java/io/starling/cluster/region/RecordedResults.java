@@ -37,7 +37,8 @@ final class RecordedResults implements PartialSink {
             int count = in.getInt();
             double lastMeters = in.getDouble();
             int length = in.getInt();
-            sink.partial(tag, count, lastMeters, kind == COMPLETE, in.array(), in.position(), length);
+            sink.partial(
+                    tag, count, lastMeters, kind == COMPLETE, in.array(), in.arrayOffset() + in.position(), length);
             in.position(in.position() + length);
         }
         if (in.clear().capacity() > KEPT_BYTES) {
@@ -47,7 +48,8 @@ final class RecordedResults implements PartialSink {
 
     private ByteBuffer reserve(int changeBytes) {
         if (records.remaining() < HEADER_BYTES + changeBytes) {
-            records = allocate(2 * records.position() + HEADER_BYTES + changeBytes).put(records.flip());
+            records = allocate(2 * records.position() + HEADER_BYTES + changeBytes)
+                    .put(records.flip());
         }
         return records;
     }

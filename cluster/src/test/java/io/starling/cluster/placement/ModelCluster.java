@@ -290,13 +290,15 @@ final class ModelCluster {
                 member.work = 0;
                 member.longest = 0;
                 HostReport.Builder report = HostReport.newBuilder();
-                byOwner.getOrDefault(member, List.of()).forEach(region -> report.addRegions(work(region, member, boxes)));
+                byOwner.getOrDefault(member, List.of())
+                        .forEach(region -> report.addRegions(work(region, member, boxes)));
                 member.busy = member.work / threads;
                 // A host that is asked for more than it has falls behind, and reports only what it did.
                 float done = (float) Math.min(1, 1 / member.elapsed());
                 report.getRegionsBuilderList()
                         .forEach(r -> r.setBusy(done * r.getBusy()).setRowsBusy(done * r.getRowsBusy()));
-                member.report = report.setBusy((float) (done * member.elapsed())).build();
+                member.report =
+                        report.setBusy((float) (done * member.elapsed())).build();
                 member.heard = true;
             }
         }

@@ -37,7 +37,7 @@ class PlacementTest {
         cluster.run(0.5);
         cluster.traffic.city(0, scale * 3_600_000, 0);
         cluster.run(1.5);
-        assertThat(cluster.boxes()).hasSizeBetween(nodes * Math.min(2, threads) * 3 / 2, hosts * 5 / 2);
+        assertThat(cluster.boxes()).hasSizeBetween(hosts * 3 / 2, hosts * 5 / 2);
 
         cluster.traffic.city(0, 0, scale * 300_000);
         cluster.run(15);

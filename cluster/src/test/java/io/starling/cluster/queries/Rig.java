@@ -179,7 +179,8 @@ final class Rig {
                                         env.send(to, message);
                                     }
                                 },
-                                 1, hostHeapBytes));
+                                1,
+                                hostHeapBytes));
     }
 
     Box firstBox() {
