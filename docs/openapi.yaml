@@ -104,6 +104,7 @@ paths:
                   speed: {type: number}
                   heading: {type: number}
                   expires: {$ref: "#/components/schemas/Snapshot"}
+                  markHolders: {type: object, additionalProperties: {type: string}}
                   markExpires: {type: object, additionalProperties: {$ref: "#/components/schemas/Snapshot"}}
                   snapshot: {$ref: "#/components/schemas/Snapshot"}
         default: {$ref: "#/components/responses/Error"}
@@ -227,13 +228,16 @@ components:
         seq: {$ref: "#/components/schemas/Count"}
     Mark:
       type: object
-      required: [op, id, key]
+      description: It needs a `key`, unless a `holder` only drops or renews.
+      required: [op, id]
       additionalProperties: false
       properties:
         op: {const: mark}
         at: {$ref: "#/components/schemas/At"}
         id: {$ref: "#/components/schemas/Id"}
         key: {type: string, minLength: 1, maxLength: 128}
+        holder: {type: string, minLength: 1, maxLength: 128}
+        renew: {type: boolean}
         add: {$ref: "#/components/schemas/Tags"}
         drop: {$ref: "#/components/schemas/Tags"}
         if: {$ref: "#/components/schemas/Filter"}
@@ -247,6 +251,8 @@ components:
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         epoch: {$ref: "#/components/schemas/Count"}
         seq: {$ref: "#/components/schemas/Count"}
+        expires: {$ref: "#/components/schemas/Snapshot"}
+        reason: {enum: [absent, filter, holder]}
         retryAfterMs: {type: integer}
         error: {type: string}
     Query:

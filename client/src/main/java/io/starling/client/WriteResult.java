@@ -1,6 +1,7 @@
 package io.starling.client;
 
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteDetail;
 
 /**
  * What became of one write, after any retries.
@@ -10,8 +11,15 @@ import io.starling.api.v1.Outcome;
  * @param epoch for {@code SUPERSEDED}, the stored epoch
  * @param seq for {@code SUPERSEDED}, the stored sequence number
  * @param error for {@code INVALID}, {@code REFUSED} and {@code UNKNOWN}, the cause
+ * @param expires for a holder's claim or renewal, the first snapshot that lacks one of its marks, or 0 for never
+ * @param reason for a mark's {@code CONFLICT}, what stood in its way
  */
-public record WriteResult(Outcome outcome, long snapshot, long epoch, long seq, String error) {
+public record WriteResult(
+        Outcome outcome, long snapshot, long epoch, long seq, String error, long expires, WriteDetail.Reason reason) {
+    public WriteResult(Outcome outcome, long snapshot, long epoch, long seq, String error) {
+        this(outcome, snapshot, epoch, seq, error, 0, WriteDetail.Reason.NO_REASON);
+    }
+
     /** Whether the cluster holds this write, from this attempt or an earlier one. */
     public boolean isApplied() {
         return outcome == Outcome.APPLIED || outcome == Outcome.DUPLICATE;

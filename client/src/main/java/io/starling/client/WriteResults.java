@@ -39,7 +39,13 @@ public final class WriteResults {
         WriteDetail detail =
                 Objects.requireNonNullElse(details == null ? null : details[index], WriteDetail.getDefaultInstance());
         return new WriteResult(
-                outcomes[index], snapshots[index], detail.getEpoch(), detail.getSeq(), detail.getError());
+                outcomes[index],
+                snapshots[index],
+                detail.getEpoch(),
+                detail.getSeq(),
+                detail.getError(),
+                detail.getExpires(),
+                detail.getReason());
     }
 
     void markUnknown(int index) {

@@ -44,8 +44,8 @@ public final class Writes {
     }
 
     /**
-     * Gives marks a new time to live, if the object is present and still has them all. Each renewal needs a key of its own.
-     * It cannot tell who added the mark, so make a claim with a second mark that names its holder, and renew both.
+     * Gives marks a new time to live, if the object still has them all. Each renewal needs a key of its own.
+     * It cannot tell who added the mark, so prefer {@link #hold} and {@link #renewHeld}.
      */
     public static Write renew(String id, List<String> marks, String key, Duration ttl) {
         var renewal = Mark.newBuilder().addAllAdd(marks).setKey(key);
@@ -56,7 +56,30 @@ public final class Writes {
         return mark.toBuilder().setTtlSeconds(ttl.toNanos() / 1e9).build();
     }
 
-    /** Drops a mark. The key must differ from that of the claim. */
+    /**
+     * A claim that belongs to a holder, such as a ride, and that goes by itself after this time unless it is renewed.
+     * The holder is its key too, so it is one attempt: to try the same object again, name another holder.
+     */
+    public static Write hold(String id, String mark, Filter.Builder condition, String holder, Duration ttl) {
+        var claim = Mark.newBuilder()
+                .addAdd(mark)
+                .setCondition(condition)
+                .setHolder(holder)
+                .setKey(holder);
+        return expiring(mark(id, claim), ttl);
+    }
+
+    /** Extends all the holder's marks, also on an absent object. A conflict means that it has none any more. */
+    public static Write renewHeld(String id, String holder, Duration ttl) {
+        return expiring(mark(id, Mark.newBuilder().setHolder(holder).setRenew(true)), ttl);
+    }
+
+    /** Drops a mark if it is the holder's, and so never a later claim. */
+    public static Write releaseHeld(String id, String mark, String holder) {
+        return mark(id, Mark.newBuilder().addDrop(mark).setHolder(holder));
+    }
+
+    /** Drops a mark, whoever holds it. The key must differ from that of the claim. */
     public static Write release(String id, String mark, String key) {
         return mark(id, Mark.newBuilder().addDrop(mark).setKey(key));
     }

@@ -5,6 +5,7 @@ import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail;
 import java.time.Duration;
 import java.util.List;
 
@@ -49,6 +50,7 @@ public final class WriteRules {
                 checkTtl(write);
                 forbid(write.hasStored(), "stored", "mark");
                 checkMark(write.getMark());
+                checkHolder(write.getMark(), write.hasTtlSeconds());
             }
             case Write.Op.RESTORE_VALUE -> {
                 forbidOrder(write, "restore");
@@ -87,6 +89,11 @@ public final class WriteRules {
 
     private static boolean isNear(long millis, long nowMillis) {
         return Math.abs(millis - nowMillis) <= TEN_YEARS_MILLIS;
+    }
+
+    /** A holder's drop or renewal does no harm when it is repeated. */
+    public static boolean needsKey(Mark mark) {
+        return mark.getHolder().isEmpty() || (mark.getAddCount() > 0 && !mark.getRenew());
     }
 
     public static void checkId(String id) {
@@ -145,8 +152,11 @@ public final class WriteRules {
     }
 
     private static void checkMark(Mark mark) {
-        require(!mark.getKey().isEmpty(), "key");
-        QueryRules.checkText("key", mark.getKey(), Limits.KEY_BYTES);
+        require(!mark.getHolder().isEmpty() || !mark.getRenew(), "holder");
+        if (needsKey(mark) || !mark.getKey().isEmpty()) {
+            require(!mark.getKey().isEmpty(), "key");
+            QueryRules.checkText("key", mark.getKey(), Limits.KEY_BYTES);
+        }
         checkLabels("add", mark.getAddList());
         checkLabels("drop", mark.getDropList());
         QueryRules.checkFilter(mark.getCondition());
@@ -154,6 +164,17 @@ public final class WriteRules {
             if (mark.getDropList().contains(added)) {
                 throw BadInput.of("%s is in both add and drop", BadInput.quote(added));
             }
+        }
+    }
+
+    private static void checkHolder(Mark mark, boolean hasTtl) {
+        if (mark.getHolder().isEmpty()) {
+            return;
+        }
+        QueryRules.checkText("holder", mark.getHolder(), Limits.KEY_BYTES);
+        require(hasTtl || !mark.getRenew(), "ttlSeconds");
+        if (!mark.getRenew() && mark.getAddCount() == 0 && mark.getDropCount() == 0) {
+            throw new BadInput("a holder needs add, drop or renew");
         }
     }
 
@@ -183,6 +204,12 @@ public final class WriteRules {
                 throw BadInput.of("%s is in stored.markExpires, but not in stored.marks", BadInput.quote(mark));
             }
         });
+        stored.getMarkHoldersMap().forEach((mark, holder) -> {
+            QueryRules.checkText("stored.markHolders", holder, Limits.KEY_BYTES);
+            if (!stored.getMarksList().contains(mark)) {
+                throw BadInput.of("%s is in stored.markHolders, but not in stored.marks", BadInput.quote(mark));
+            }
+        });
     }
 
     private static void checkKey(StoredObject stored) {
@@ -192,6 +219,9 @@ public final class WriteRules {
         MarkKey key = stored.getKey();
         QueryRules.checkText("stored.key.key", key.getKey(), Limits.KEY_BYTES);
         checkCount("stored.key.snapshot", key.getSnapshot());
+        if (key.getReason() == WriteDetail.Reason.UNRECOGNIZED) {
+            throw WriteFields.unknownField();
+        }
         if (!List.of(Outcome.APPLIED, Outcome.CONFLICT, Outcome.INVALID).contains(key.getOutcome())) {
             throw BadInput.of("stored.key.outcome must be APPLIED, CONFLICT or INVALID, but is %s", key.getOutcome());
         }
@@ -240,7 +270,7 @@ public final class WriteRules {
     }
 
     private static void forbidOthers(WriteFields write, String op) {
-        forbid(write.hasMark(), "add, drop, if or key", op);
+        forbid(write.hasMark(), "add, drop, if, key, holder or renew", op);
         forbid(write.hasStored(), "stored", op);
     }
 

@@ -16,6 +16,11 @@ final class Batch {
     /** The node that waits for the outcomes. */
     final String gateway;
 
+    /** As in {@link WriteBatch}. */
+    final int format;
+
+    final int limit;
+
     /** The shards whose rows are here, if only to know that there are none. */
     long shards;
     /** Those that are on disk too. */
@@ -29,6 +34,8 @@ final class Batch {
         number = part.getNumber();
         opened = part.getOpened();
         gateway = part.getGateway();
+        format = part.getFormat();
+        limit = part.getLimit();
     }
 
     /** Takes the part's shards that are new, and returns whether there were any. */
@@ -54,6 +61,8 @@ final class Batch {
                 .setNumber(number)
                 .setOpened(opened)
                 .setGateway(gateway)
+                .setFormat(format)
+                .setLimit(limit)
                 .setShards(wanted & shards);
         Masks.forEach(wanted & shards, shard -> part.addEntries(entries[shard]));
         return part.build();

@@ -2,12 +2,10 @@ package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.ledger.table.Applier;
+import io.starling.cluster.ledger.table.Entries;
 import io.starling.cluster.ledger.table.Table;
-import io.starling.cluster.wire.RowResult;
 import io.starling.cluster.wire.Step;
 import io.starling.model.Invariant;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -56,10 +54,10 @@ final class Copy {
     /**
      * Takes the next step.
      *
-     * @param onRows gets, for each batch with rows for the shard, those that were not simply applied
+     * @param onRows gets, for each batch with rows for the shard, the encoded results of those that were not simply applied
      * @return the number of rows
      */
-    int take(Step next, List<Batch> batches, Applier applier, BiConsumer<Batch, List<RowResult>> onRows) {
+    int take(Step next, List<Batch> batches, Applier applier, BiConsumer<Batch, ByteString> onRows) {
         Invariant.check(
                 next.getNumber() == step + 1 && next.getSnapshot() > snapshot,
                 "Shard %d is at step %d and snapshot %d, so step %d at %d cannot follow",
@@ -68,20 +66,9 @@ final class Copy {
                 snapshot,
                 next.getNumber(),
                 next.getSnapshot());
-        List<Batch> withRows = new ArrayList<>(batches.size());
-        List<ByteString> entries = new ArrayList<>(batches.size());
-        for (Batch batch : batches) {
-            if (!batch.entry(shard).isEmpty()) {
-                withRows.add(batch);
-                entries.add(batch.entry(shard));
-            }
-        }
         step = next.getNumber();
         snapshot = next.getSnapshot();
-        Iterator<Batch> applied = withRows.iterator();
-        return entries.isEmpty()
-                ? 0
-                : applier.apply(table, entries, snapshot, exceptions -> onRows.accept(applied.next(), exceptions));
+        return applier.apply(table, new OwnEntries(shard, batches, onRows), snapshot);
     }
 
     /** Goes on from a later table, which is on disk. */
@@ -98,5 +85,32 @@ final class Copy {
     void strand() {
         stranded = true;
         stored = NONE;
+    }
+
+    private record OwnEntries(int shard, List<Batch> batches, BiConsumer<Batch, ByteString> onRows) implements Entries {
+        @Override
+        public int count() {
+            return batches.size();
+        }
+
+        @Override
+        public ByteString rows(int entry) {
+            return batches.get(entry).entry(shard);
+        }
+
+        @Override
+        public int format(int entry) {
+            return batches.get(entry).format;
+        }
+
+        @Override
+        public int limit(int entry) {
+            return batches.get(entry).limit;
+        }
+
+        @Override
+        public void onApplied(int entry, ByteString exceptions) {
+            onRows.accept(batches.get(entry), exceptions);
+        }
     }
 }

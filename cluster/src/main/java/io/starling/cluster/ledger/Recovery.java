@@ -9,6 +9,7 @@ import io.starling.cluster.ledger.files.StoredFiles;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
@@ -68,11 +69,11 @@ final class Recovery {
 
     private void readCheckpoint(int shard) {
         String name = LedgerFiles.checkpoint(shard);
-        StoredFiles.readCheckpoint(disk, name, shard, hashSeed, (bytes, table) -> {
+        StoredFiles.readCheckpoint(disk, name, (bytes, parts) -> {
             CheckpointHead head = CheckpointHead.parseFrom(bytes);
             LedgerFiles.checkFormat(name, head.getFormat());
             Malformed.unless(head.getShard() == shard, "it is another shard's");
-            Copy copy = new Copy(shard, table, head.getStep(), head.getSnapshot());
+            Copy copy = new Copy(shard, TableImage.load(shard, hashSeed, parts), head.getStep(), head.getSnapshot());
             copy.saved = copy.step;
             copies.set(shard, copy);
         });

@@ -136,8 +136,8 @@ final class Stepper {
                         job.steps.get(i),
                         job.batches.get(i),
                         applier,
-                        (batch, exceptions) -> applied.add(
-                                new Outcomes.Applied(batch, copy.shard, snapshot, List.copyOf(exceptions))));
+                        (batch, exceptions) ->
+                                applied.add(new Outcomes.Applied(batch, copy.shard, snapshot, exceptions)));
                 copy.table.reach(snapshot, watcher);
                 copy.table.followed.onStepTaken(snapshot);
                 watcher.reached(copy.shard, snapshot);

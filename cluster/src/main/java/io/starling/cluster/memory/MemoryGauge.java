@@ -16,10 +16,14 @@ public final class MemoryGauge {
     /** Up to this, the fleet that is there can change its tags and be claimed, even in a full cluster that lost a node. */
     private static final double CEILING_SHARE = 1.4;
 
+    /** From here on, by what a node holds and not by what it may get, no absent object may come back. */
+    private static final double EMERGENCY_SHARE = 1.6;
+
     private static final int REGION_COPIES = 2;
     private static final String LOPSIDED = "One shard has far more data than the others, and is at or near its share of"
             + " the memory. Look for one object that gets very many marks.";
 
+    private static final String NO_RETURNS = " Until then, objects that have expired or were removed are refused too.";
     private static final int KEPT_WEIGHTS = 300;
 
     /** The tables' mean weight, by snapshot. */
@@ -57,6 +61,12 @@ public final class MemoryGauge {
             }
         }
         int room = GrowthLimit.of((long) ceiling, share < 1);
+        for (NodeMemory node : members) {
+            if (node.takesData() && node.measuredBytes() >= EMERGENCY_SHARE * node.budgetBytes()) {
+                String problem = describe(node.name(), node.measuredBytes() / node.budgetBytes());
+                return new Fullness(share, GrowthLimit.withoutReturns(room), List.of(problem + NO_RETURNS));
+            }
+        }
         if (share >= WARNING_SHARE) {
             return new Fullness(share, room, List.of(describe(fullest, share)));
         }

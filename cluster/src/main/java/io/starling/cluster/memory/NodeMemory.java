@@ -60,6 +60,11 @@ public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport
         return hosts == 0 ? 0 : bytesOfRegions(true) + Math.max(oneMore, bytesOfRegions(false));
     }
 
+    /** What it holds now, with no allowance for what may come. */
+    double measuredBytes() {
+        return ledgerBytes() + bytesOfRegions(true) + bytesOfRegions(false);
+    }
+
     double largestRegionBytes() {
         return (double) regions().mapToLong(RegionReport::getBytes).max().orElse(0);
     }

@@ -20,7 +20,7 @@ import java.util.List;
 final class EncodedReply {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MOST_HEADER_BYTES = 6;
-    /** GrowthLimit for the request's number, which is all that a usual reply has besides. */
+    /** Room for the request's number, which is all that a usual reply has besides. */
     private static final int USUAL_REST_BYTES = 11;
 
     private final WriteReply.Builder rest;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.LedgerMessage;
@@ -35,6 +36,7 @@ final class GatewayLog {
     /** Null while it waits for the cutter to open a log. */
     private @Nullable WriterRecord log;
 
+    private int limit = GrowthLimit.ANY;
     private long ended;
     private long sent;
     /** Results have been called fresh without waiting for what reached this machine before this time. */
@@ -70,6 +72,11 @@ final class GatewayLog {
         }
     }
 
+    /** Takes a {@link GrowthLimit}. A new leader knows of none at first, and the last one then stays. */
+    void onLimit(int newLimit) {
+        limit = newLimit == GrowthLimit.ANY ? limit : newLimit;
+    }
+
     void onOutcome(BatchOutcome outcome) {
         for (Iterator<OpenBatch> all = open.iterator(); all.hasNext(); ) {
             OpenBatch batch = all.next();
@@ -99,7 +106,7 @@ final class GatewayLog {
                 }
             }
             if (!requests.isEmpty()) {
-                open.addLast(new OpenBatch(own, ++sent, requests, bytes));
+                open.addLast(new OpenBatch(own, ++sent, limit, requests, bytes));
                 post(open.getLast());
             }
         }

@@ -2,11 +2,13 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.Cursor;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.wire.BatchOutcome;
-import io.starling.cluster.wire.RowResult;
 import io.starling.cluster.wire.ShardExceptions;
 import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriterRecord;
@@ -24,11 +26,13 @@ final class OpenBatch {
 
     private final ByteString[] entries = new ByteString[Shards.COUNT];
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
+    private final int limit;
     private long unanswered;
 
-    OpenBatch(WriterRecord writer, long number, List<PackedRequest> requests, int bytes) {
+    OpenBatch(WriterRecord writer, long number, int limit, List<PackedRequest> requests, int bytes) {
         this.writer = writer;
         this.number = number;
+        this.limit = limit;
         this.requests = requests;
         byte[] rows = new byte[bytes];
         int end = 0;
@@ -49,6 +53,8 @@ final class OpenBatch {
                 .setOpened(writer.getOpened())
                 .setGateway(writer.getNode())
                 .setNumber(number)
+                .setFormat(Row.FORMAT)
+                .setLimit(limit)
                 .setShards(shards);
         Masks.forEach(shards, shard -> part.addEntries(entries[shard]));
         return part.build();
@@ -78,14 +84,16 @@ final class OpenBatch {
     /** The results count rows through all requests, in rising order. */
     private void except(ShardExceptions ofShard) {
         int shard = ofShard.getShard();
+        byte[] bytes = ofShard.getRows().toByteArray();
+        Cursor in = new Cursor().open(bytes, 0, bytes.length);
+        var result = new RowResult();
+        boolean more = result.read(in);
         int first = 0;
-        int next = 0;
         for (PackedRequest request : requests) {
             int end = first + request.rows(shard);
-            for (; next < ofShard.getRowsCount() && ofShard.getRows(next).getRow() < end; next++) {
-                RowResult result = ofShard.getRows(next);
-                if (result.getRow() >= first) {
-                    request.except(shard, result.getRow() - first, result);
+            for (; more && result.row < end; more = result.read(in)) {
+                if (result.row >= first) {
+                    request.except(shard, result.row - first, result);
                 }
             }
             first = end;

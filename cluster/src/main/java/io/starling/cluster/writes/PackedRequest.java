@@ -2,13 +2,12 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
-import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
-import io.starling.cluster.wire.RowResult;
 import java.util.function.Consumer;
 
 /** An admitted request, with its rows in the order of their shards. They all go into one batch, and share its fate. */
@@ -108,14 +107,10 @@ final class PackedRequest {
     /** Gives another to one of the shard's rows. */
     void except(int shard, int row, RowResult result) {
         int index = writeOfRow[firstRows[shard] + row];
-        outcomes.set(index, result.getOutcomeValue(), result.getSnapshot());
-        if (result.getOutcome() == Outcome.SUPERSEDED || result.getOutcome() == Outcome.INVALID) {
-            outcomes.add(WriteDetail.newBuilder()
-                    .setIndex(index)
-                    .setEpoch(result.getEpoch())
-                    .setSeq(result.getSeq())
-                    .setError(result.getError()));
-        } else if (result.getOutcome() == Outcome.REFUSED) {
+        outcomes.set(index, result.outcome.getNumber(), result.snapshot);
+        if (result.hasDetail()) {
+            outcomes.add(result.detail().setIndex(index));
+        } else if (result.outcome == Outcome.REFUSED) {
             outcomes.setFailure(GrowthLimit.REFUSAL, GrowthLimit.RETRY_AFTER_MS);
         }
     }

@@ -2,7 +2,6 @@ package io.starling.cluster.writes;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
-import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
@@ -24,20 +23,15 @@ final class Packer {
     static final class Pool {
         private final BlockingDeque<Packer> idle = new LinkedBlockingDeque<>(KEPT_PACKERS);
 
-        private volatile int room = GrowthLimit.ANY;
         private volatile long snapshot;
 
-        /** A new leader knows of no room at first, and the last one then stays. */
-        void onCut(long newSnapshot, int newRoom) {
+        void onCut(long newSnapshot) {
             snapshot = newSnapshot;
-            if (newRoom != GrowthLimit.ANY) {
-                room = newRoom;
-            }
         }
 
         Packer take() {
             Packer packer = Objects.requireNonNullElseGet(idle.pollFirst(), Packer::new);
-            packer.rows.allow(room);
+
             packer.snapshot = snapshot;
             return packer;
         }

@@ -121,7 +121,7 @@ final class RequestQueue implements PackedRequest.Listener {
 
     /** Comes before the lease has had the cut, and so before any request is let in. */
     void prepare(Turn turn) {
-        packers.onCut(turn.getSnapshot(), turn.getRoom());
+        packers.onCut(turn.getSnapshot());
     }
 
     /** Comes after the lease has had the cut. */

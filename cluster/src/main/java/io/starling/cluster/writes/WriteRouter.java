@@ -118,6 +118,7 @@ public final class WriteRouter implements Actor, WritePort {
         step = turn.getNumber();
         Cut cut = times.onTurn(turn, env.nanos());
         env.send(local(Address.QUERIES), Envelope.newBuilder().setCut(cut).build());
+        writer.onLimit(turn.getRoom());
         writer.onRecord(turn.getWriter());
         writer.resend(false);
         inbox.prepare(turn);

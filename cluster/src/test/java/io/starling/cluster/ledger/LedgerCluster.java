@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Four ledger nodes, of which three vote, and a gateway under a steady load, with a record of all that was sent, answered and applied. */
 final class LedgerCluster {
@@ -57,6 +58,7 @@ final class LedgerCluster {
     private final Map<Report, Sent> sent = new HashMap<>();
     private final ArrayDeque<Sent> unsettled = new ArrayDeque<>();
     private long nextSeq;
+    private int unanswered;
 
     private record Report(String id, long seq) {}
 
@@ -112,12 +114,18 @@ final class LedgerCluster {
     }
 
     ClusterStatus awaitHealth() {
+        return awaitHealthBut(problem -> false);
+    }
+
+    ClusterStatus awaitHealthBut(Predicate<String> expected) {
         for (int i = 0; ; i++) {
             run(500); // What the leader says may rest on reports this old.
             ClusterStatus status = this.<ClusterStatus>ask(admin::status)
                     .exceptionally(failure -> null)
                     .join();
-            if (status != null && status.getNodesCount() == 5 && status.getProblemsCount() == 0) {
+            if (status != null
+                    && status.getNodesCount() == 5
+                    && status.getProblemsList().stream().allMatch(expected)) {
                 return status;
             }
             assertThat(i)
@@ -184,6 +192,8 @@ final class LedgerCluster {
     void finish() {
         loaded = false;
         run(1000);
+        // A gateway waits three seconds for the outcomes of a batch, which its copies may all have lost.
+        world.runUntil(() -> unanswered == 0, World.millis(2200));
         awaitHealth();
         checkExport();
         assertThat(unsettled).isEmpty();
@@ -230,7 +240,9 @@ final class LedgerCluster {
         }
         unsettled.addAll(writes);
         long sentNanos = world.nanos();
+        unanswered++;
         router.write(request.build(), reply -> {
+            unanswered--;
             longestAckNanos = Math.max(longestAckNanos, world.nanos() - sentNanos);
             for (int i = 0; i < writes.size(); i++) {
                 assertThat(writes.get(i).outcome).isEqualTo(Outcome.UNRECOGNIZED);

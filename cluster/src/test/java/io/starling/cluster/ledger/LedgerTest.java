@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,7 @@ class LedgerTest {
             default -> {
                 // Only one disk at a time may forget.
                 Runnable rollBack = node.backUp();
-                cluster.awaitHealth();
+                cluster.awaitHealthBut(problem -> problem.startsWith("The link")); // Messages are still being lost.
                 List.<Runnable>of(rollBack, node::wipe, node::corrupt)
                         .get(random.nextInt(3))
                         .run();
@@ -161,7 +162,7 @@ class LedgerTest {
                 update, claim("ride-1"), update.toBuilder().setLat(Double.NaN).build(), claim("ride-2"));
         assertThat(first.getOutcomesList())
                 .containsExactly(Outcome.APPLIED, Outcome.APPLIED, Outcome.INVALID, Outcome.CONFLICT);
-        assertThat(first.getDetailsList()).extracting(WriteDetail::getIndex).containsExactly(2);
+        assertThat(first.getDetailsList()).extracting(WriteDetail::getIndex).containsExactly(2, 3);
         cluster.run(2500);
         for (String node : LEDGERS) {
             cluster.world.node(node).wipe();
@@ -226,6 +227,29 @@ class LedgerTest {
         }
         cluster.world.network().loss(0);
         cluster.finish();
+    }
+
+    @Test
+    void outcomesComeInMessagesOfBoundedSize() {
+        var cluster = new LedgerCluster(4);
+        cluster.loaded = false;
+        var largest = new AtomicInteger();
+        cluster.tap = (from, to, message) -> {
+            largest.accumulateAndGet(message.getLedger().getOutcomes().getSerializedSize(), Math::max);
+            return message;
+        };
+        Write[] late = IntStream.range(0, 150_000)
+                .mapToObj(i -> Write.newBuilder()
+                        .setId("id-" + i % 1000)
+                        .setEpoch(Long.MAX_VALUE - i)
+                        .setSeq(Long.MAX_VALUE)
+                        .setLon(1)
+                        .setLat(2)
+                        .build())
+                .toArray(Write[]::new);
+
+        assertThat(cluster.write(late).getDetailsCount()).isEqualTo(149_000);
+        assertThat(largest.get()).isBetween(Mail.ENOUGH_BYTES / 2, Mail.ENOUGH_BYTES * 5 / 4);
     }
 
     @Test

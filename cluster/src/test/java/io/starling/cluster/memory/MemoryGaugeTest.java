@@ -50,6 +50,16 @@ class MemoryGaugeTest {
     }
 
     @Test
+    void onlyWhatANodeReallyHoldsKeepsAbsentObjectsOut() {
+        assertThat(GrowthLimit.allowsReturns(
+                        gauge.review(List.of(ledger(64, 6400), host("a", 600))).room()))
+                .isTrue();
+        Fullness crowded = gauge.review(List.of(ledger(64, 640), host("a", 650), host("b", 0)));
+        assertThat(GrowthLimit.allowsReturns(crowded.room())).isFalse();
+        assertThat(crowded.problems()).singleElement().asString().contains("Node a", "have expired");
+    }
+
+    @Test
     void theCeilingWaitsForAHostThatHasNotCountedWhatWasWritten() {
         for (long weightMb : List.of(64, 128, 256)) {
             NodeMemory ledger = ledger(weightMb, 0);

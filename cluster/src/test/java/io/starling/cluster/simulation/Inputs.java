@@ -10,7 +10,9 @@ import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -29,6 +31,7 @@ final class Inputs {
     };
     private static final List<String> TAGS = List.of("free", "car", "van");
     private static final List<String> LABELS = List.of("free", "car", "van", "claimed", "rare");
+
     private static final int REACH = 6;
 
     private record Site(long lonE7, long latE7, long lonStepE7, long latStepE7) {
@@ -47,6 +50,7 @@ final class Inputs {
     private final List<Site> sites = new ArrayList<>();
     private Site crowded;
     private int crowdReach = REACH;
+    private final Map<String, List<String>> holders = new HashMap<>();
     private int keys;
     private int queries;
 
@@ -102,7 +106,7 @@ final class Inputs {
         return write.build();
     }
 
-    /** A claim, a release, or a mark with the name of a tag. Half of what is added expires. */
+    /** A claim, a renewal, a release, or a mark with the name of a tag. Half of what is added expires, and half of the claims have a holder. */
     Write mark(String id, boolean claim) {
         var mark = Mark.newBuilder().setKey("key-" + keys++);
         if (claim) {
@@ -115,11 +119,33 @@ final class Inputs {
                 mark.setCondition(filter());
             }
         }
+        List<String> earlier = holders.computeIfAbsent(id, unused -> new ArrayList<>(List.of("nobody")));
+        String recent = earlier.get(Math.max(0, earlier.size() - random.nextInt(1, 4)));
+        if (!claim && random.nextInt(3) == 0) {
+            return renewal(id, recent);
+        } else if (mark.getAddCount() == 0 && random.nextBoolean()) {
+            mark.setHolder(recent).clearKey();
+        } else if (mark.getAddCount() > 0 && random.nextBoolean()) {
+            earlier.add(mark.setHolder("ride-" + keys).getHolder());
+            if (claim && random.nextBoolean()) {
+                mark.getConditionBuilder().clearNone();
+            }
+        }
         var write = Write.newBuilder().setOp(Write.Op.MARK).setId(id).setMark(mark);
         if (mark.getAddCount() > 0 && random.nextBoolean()) {
             write.setTtlSeconds(random.nextInt(1, 64) / 64.0);
         }
         return write.build();
+    }
+
+    private Write renewal(String id, String holder) {
+        var mark = Mark.newBuilder().setHolder(holder).setRenew(true).addAllAdd(some(List.of("claimed")));
+        return Write.newBuilder()
+                .setOp(Write.Op.MARK)
+                .setId(id)
+                .setMark(mark)
+                .setTtlSeconds(random.nextInt(1, 128) / 64.0)
+                .build();
     }
 
     Query query() {

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +26,20 @@ final class Timeline {
     /** A write that took effect, or a mark that conflicted, at a snapshot. */
     record Event(Write write, long snapshot, boolean applied) {}
 
-    /** A report with no tags or expiry, which applied at some snapshot after this one, or never. */
+    /** A report with no tags or expiry or a mark with no key, which applied at some snapshot after this one, or never. */
     record Doubt(Write report, long afterSnapshot) {}
+
+    /** A mark's expiry and holder. */
+    record Tenure(long expiry, String holder) {}
+
+    /** Stands for the expiry that a renewal in doubt has given. */
+    private static final long LINGERING = Long.MAX_VALUE - 1;
 
     /** Stands for the snapshot of a report in doubt. */
     static final long SOMETIME = -1;
 
     /** The spot is null until the first report and after a removal. */
-    record State(Write report, long reported, @Nullable Spot spot, Set<String> tags, Map<String, Long> expiries) {
+    record State(Write report, long reported, @Nullable Spot spot, Set<String> tags, Map<String, Tenure> expiries) {
         /** From when its age counts. */
         long taken() {
             return report.hasFixTime() ? Math.min(reported, report.getFixTime() * 1000) : reported;
@@ -47,10 +55,20 @@ final class Timeline {
 
         /** Without the marks that have expired. */
         State at(long snapshot) {
-            Map<String, Long> left = new TreeMap<>(expiries);
-            return left.values().removeIf(expiry -> expiry <= snapshot)
+            Map<String, Tenure> left = new TreeMap<>(expiries);
+            return left.values().removeIf(tenure -> tenure.expiry <= snapshot)
                     ? new State(report, reported, spot, tags, left)
                     : this;
+        }
+
+        State withMarks(Map<String, Tenure> marks) {
+            return new State(report, reported, spot, tags, marks);
+        }
+
+        List<String> heldBy(String holder) {
+            return marks().stream()
+                    .filter(mark -> expiries.get(mark).holder.equals(holder))
+                    .toList();
         }
 
         boolean matches(Filter filter) {
@@ -83,12 +101,14 @@ final class Timeline {
     private final String id;
     private final List<Event> events;
     private final List<Doubt> doubts;
+    private final List<Doubt> doubtedMarks;
     private final Map<Doubt, Event> sightings = new LinkedHashMap<>();
 
     Timeline(String id, List<Event> events, List<Doubt> doubts) {
         this.id = id;
         this.events = events;
-        this.doubts = doubts;
+        this.doubts = doubts.stream().filter(doubt -> !doubt.report.hasMark()).toList();
+        doubtedMarks = doubts.stream().filter(doubt -> doubt.report.hasMark()).toList();
         states.put(0L, List.of(new State(Write.getDefaultInstance(), 0, null, Set.of(), Map.of())));
         Map<Long, List<Event>> bySnapshot = new TreeMap<>();
         events.forEach(event -> bySnapshot
@@ -96,7 +116,7 @@ final class Timeline {
                 .add(event));
         bySnapshot.forEach((snapshot, racing) -> {
             Set<State> after = new LinkedHashSet<>();
-            states.floorEntry(snapshot).getValue().forEach(before -> explain(before.at(snapshot), racing, after));
+            states.floorEntry(snapshot).getValue().forEach(before -> explain(before, snapshot, racing, after));
             if (after.isEmpty()) {
                 throw new Violation(
                         Promise.DURABLE, "no order explains the outcomes " + racing + " of " + id + " " + at(snapshot));
@@ -107,7 +127,8 @@ final class Timeline {
 
     List<State> at(long snapshot) {
         List<State> certain = states.floorEntry(snapshot).getValue().stream()
-                .map(state -> state.at(snapshot))
+                .flatMap(state -> variants(state, snapshot).stream())
+                .distinct()
                 .toList();
         if (doubts.isEmpty()) {
             return certain;
@@ -147,24 +168,51 @@ final class Timeline {
         return new Timeline(
                 id,
                 known,
-                doubts.stream().filter(doubt -> !sightings.containsKey(doubt)).toList());
+                Stream.concat(doubts.stream(), doubtedMarks.stream())
+                        .filter(doubt -> !sightings.containsKey(doubt))
+                        .toList());
     }
 
     static boolean newer(Write one, long epoch, long seq) {
         return one.getEpoch() != epoch ? one.getEpoch() > epoch : one.getSeq() > seq;
     }
 
-    private void explain(State state, List<Event> left, Set<State> ends) {
-        if (left.isEmpty()) {
-            ends.add(state);
-        }
-        for (int i = 0; i < left.size(); i++) {
-            List<Event> rest = new ArrayList<>(left);
-            State next = step(state, rest.remove(i));
-            if (next != null) {
-                explain(next, rest, ends);
+    private void explain(State before, long snapshot, List<Event> left, Set<State> ends) {
+        for (State state : variants(before, snapshot)) {
+            if (left.isEmpty()) {
+                ends.add(state);
+            }
+            for (int i = 0; i < left.size(); i++) {
+                List<Event> rest = new ArrayList<>(left);
+                State next = step(state, rest.remove(i));
+                if (next != null) {
+                    explain(next, snapshot, rest, ends);
+                }
             }
         }
+    }
+
+    /** What the state may have become by this snapshot, through expiries, and through drops and renewals in doubt. */
+    private Set<State> variants(State state, long snapshot) {
+        Set<State> variants = new LinkedHashSet<>(List.of(state));
+        for (Doubt doubt : doubtedMarks) {
+            Mark mark = doubt.report.getMark();
+            for (State known : snapshot > doubt.afterSnapshot ? List.copyOf(variants) : List.<State>of()) {
+                for (String name : known.heldBy(mark.getHolder())) {
+                    Map<String, Tenure> marks = new TreeMap<>(known.expiries);
+                    long expiry = marks.remove(name).expiry;
+                    if (mark.getRenew() && expiry < LINGERING) {
+                        marks.put(name, new Tenure(LINGERING, mark.getHolder()));
+                    }
+                    if (!mark.getRenew() || expiry <= LINGERING) {
+                        variants.add(known.withMarks(marks));
+                    }
+                }
+            }
+        }
+        return variants.stream()
+                .map(variant -> variant.at(snapshot))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     private static long expiry(Write write, long from) {
@@ -178,25 +226,41 @@ final class Timeline {
                         snapshot > doubt.afterSnapshot && step(state, new Event(doubt.report, SOMETIME, true)) != null);
     }
 
+    private @Nullable State mark(State state, Event event) {
+        Mark mark = event.write.getMark();
+        List<String> own = state.heldBy(mark.getHolder());
+        List<String> added = mark.getRenew() && mark.getAddCount() == 0 ? own : mark.getAddList();
+        boolean entitled = mark.getRenew()
+                ? !added.isEmpty() && own.containsAll(added)
+                : added.stream()
+                        .allMatch(name -> own.contains(name) || !state.marks().contains(name));
+        boolean needsPresence = mark.hasCondition() && !state.marks().containsAll(added);
+        boolean due = entitled
+                && state.matches(mark.getCondition())
+                && (!needsPresence
+                        || state.present(event.snapshot)
+                        || (event.applied && mayBeBack(state, event.snapshot)));
+        if (due != event.applied) {
+            return null;
+        }
+        Map<String, Tenure> marks = new TreeMap<>(state.expiries);
+        if (event.applied) {
+            for (String name : added) {
+                long least = mark.getRenew() ? marks.get(name).expiry : 0;
+                marks.put(name, new Tenure(Math.max(least, expiry(event.write, event.snapshot)), mark.getHolder()));
+            }
+            mark.getDropList().stream()
+                    .filter(name -> mark.getHolder().isEmpty() || own.contains(name))
+                    .forEach(marks::remove);
+        }
+        return state.withMarks(marks);
+    }
+
     /** Returns null if the event could not have had its outcome in this state. */
     private @Nullable State step(State state, Event event) {
         Write write = event.write;
         if (write.getOp() == Write.Op.MARK) {
-            Mark mark = write.getMark();
-            boolean needsPresence = mark.hasCondition() && !state.marks().containsAll(mark.getAddList());
-            boolean due = state.matches(mark.getCondition())
-                    && (!needsPresence
-                            || state.present(event.snapshot)
-                            || (event.applied && mayBeBack(state, event.snapshot)));
-            if (due != event.applied) {
-                return null;
-            }
-            Map<String, Long> marks = new TreeMap<>(state.expiries);
-            if (event.applied) {
-                mark.getAddList().forEach(added -> marks.put(added, expiry(write, event.snapshot)));
-                mark.getDropList().forEach(marks::remove);
-            }
-            return new State(state.report, state.reported, state.spot, state.tags, marks);
+            return mark(state, event);
         } else if (state.reported != 0 && !newer(write, state.report.getEpoch(), state.report.getSeq())) {
             return null;
         } else if (write.getOp() == Write.Op.REMOVE) {

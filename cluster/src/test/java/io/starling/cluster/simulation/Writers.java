@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Phones that report and services that mark. Each write is retried until it has an outcome, so the outcomes tell when
- * it applied. The exception is a plain report, which a phone's next one may overtake.
+ * it applied. The exception is a plain report, which a phone's next one may overtake. A mark without a key may apply
+ * at each attempt, so it gets only one.
  */
 final class Writers {
     private static final long TIMEOUT_NANOS = World.millis(700);
@@ -49,6 +50,10 @@ final class Writers {
 
         Errand(Write write) {
             this.write = write;
+        }
+
+        boolean lacksKey() {
+            return write.hasMark() && write.getMark().getKey().isEmpty();
         }
     }
 
@@ -152,7 +157,9 @@ final class Writers {
 
     /** Sends another mark with the key of this write, if that is a recent mark. */
     private void reuseKey(Errand used) {
-        if (used.write.hasMark() && used.snapshot > Math.max(0, history.newestSnapshot() - KEY_MICROS)) {
+        if (used.write.hasMark()
+                && !used.lacksKey()
+                && used.snapshot > Math.max(0, history.newestSnapshot() - KEY_MICROS)) {
             var other = used.write.toBuilder();
             other.getMarkBuilder().addAdd("rare");
             phones.get(other.getId()).openMarks++;
@@ -195,6 +202,10 @@ final class Writers {
         phones.values().forEach(this::checkOrder);
         int applied = 0;
         for (Errand errand : errands) {
+            if (errand.lacksKey()
+                    && (errand.hiddenAttempts || (errand.snapshot == 0 && errand.unrefusedAttempts > 0))) {
+                history.doubted(new Timeline.Doubt(errand.write, errand.bornAfter));
+            }
             if (errand.snapshot != 0) {
                 if (errand.arrivals.isEmpty()) {
                     throw broken(errand, "was called a duplicate, but no attempt can have applied it");
@@ -306,7 +317,9 @@ final class Writers {
         }
 
         private void requeue(Errand errand) {
-            if (errand.open && !errand.queued) {
+            if (errand.lacksKey()) {
+                close(errand);
+            } else if (errand.open && !errand.queued) {
                 errand.queued = true;
                 queue.add(errand);
             }

@@ -99,6 +99,31 @@ class RealNodeTest {
     }
 
     @Test
+    void aClaimBelongsToItsHolder() throws Exception {
+        String mark = "{'op':'mark','id':'held','holder':";
+        String body = String.join(
+                "\n",
+                "{'op':'update','id':'held','seq':1,'lon':-20,'lat':-70}",
+                mark + "'a','add':['claimed'],'key':'a','ttlSeconds':60}",
+                mark + "'b','add':['claimed'],'key':'b'}",
+                mark + "'b','drop':['claimed']}",
+                mark + "'a','renew':true,'ttlSeconds':600}",
+                mark + "'a','add':['more']}",
+                mark + "'','drop':['claimed'],'key':'c'}");
+        List<String> lines =
+                served.post("/v1/write", body.replace('\'', '"')).body().lines().toList();
+
+        long snapshot = Long.parseLong(lines.get(0).replaceAll("\\D", ""));
+        assertThat(lines.get(1)).endsWith("\"expires\":" + (snapshot + 60_000_000) + "}");
+        assertThat(lines.get(2)).contains("conflict").endsWith("\"reason\":\"holder\"}");
+        assertThat(lines.get(3)).contains("applied");
+        assertThat(lines.get(4)).endsWith("\"expires\":" + (snapshot + 600_000_000) + "}");
+        assertThat(lines.get(5)).contains("invalid", "key is missing");
+        assertThat(lines.get(6)).contains("invalid", "holder");
+        assertThat(served.get("/v1/objects/held").body()).contains("\"markHolders\":{\"claimed\":\"a\"}");
+    }
+
+    @Test
     void aMalformedEntryOfAGrpcRequestFailsAlone() throws Exception {
         ByteString good = Write.newBuilder()
                 .setId("whole")

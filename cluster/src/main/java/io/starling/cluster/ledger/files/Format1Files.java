@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.Malformed;
-import io.starling.cluster.ledger.table.Applier;
+import io.starling.cluster.ledger.table.Format1Table;
 import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.Format1Adopted;
 import io.starling.cluster.wire.Format1CheckpointHead;
 import io.starling.cluster.wire.Format1Cut;
@@ -31,11 +32,11 @@ public final class Format1Files {
 
     private final Disk disk;
     private final long hashSeed;
-    private final Applier applier = new Applier(null);
+
     private final Map<Integer, OldCopy> copies = new HashMap<>();
     private List<String> names = List.of();
 
-    private final class OldCopy {
+    private static final class OldCopy {
         final Table table;
         final List<ByteString> unapplied = new ArrayList<>();
         long epoch;
@@ -68,7 +69,7 @@ public final class Format1Files {
         void take(long from, long to, long snapshot) {
             if (from == table.applied() && to > from && to <= length()) {
                 List<ByteString> entries = unapplied.subList(0, (int) (to - from));
-                applier.apply(table, entries, snapshot, exceptions -> {});
+                new Format1Table(table).apply(entries, snapshot);
                 entries.clear();
             }
         }
@@ -122,7 +123,9 @@ public final class Format1Files {
     }
 
     private void readCheckpoint(int shard, String name) {
-        StoredFiles.readCheckpoint(disk, name, shard, hashSeed, (bytes, table) -> {
+        StoredFiles.readCheckpoint(disk, name, (bytes, parts) -> {
+            Table table = TableImage.load(
+                    shard, hashSeed, parts.stream().map(Format1Table::convert).toList());
             Format1Entries tail = Format1CheckpointHead.parseFrom(bytes).getTail();
             Malformed.unless(tail.getShard() == shard, "it is another shard's");
             var copy = new OldCopy(table);

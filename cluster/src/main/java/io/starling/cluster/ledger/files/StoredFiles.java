@@ -3,8 +3,6 @@ package io.starling.cluster.ledger.files;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.rows.Malformed;
-import io.starling.cluster.ledger.table.Table;
-import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.ImagePart;
 import java.nio.ByteBuffer;
@@ -17,9 +15,9 @@ import org.slf4j.LoggerFactory;
 public final class StoredFiles {
     private static final Logger LOG = LoggerFactory.getLogger(StoredFiles.class);
 
-    /** Takes a checkpoint's first record and its table. */
+    /** Takes a checkpoint's first record and the parts of its image. */
     public interface CheckpointReader {
-        void read(ByteBuffer head, Table table) throws InvalidProtocolBufferException;
+        void read(ByteBuffer head, List<ImagePart> parts) throws InvalidProtocolBufferException;
     }
 
     /** Takes one record of a segment, and returns whether more should follow. */
@@ -30,7 +28,7 @@ public final class StoredFiles {
     private StoredFiles() {}
 
     /** A checkpoint that is damaged is set aside. */
-    public static void readCheckpoint(Disk disk, String name, int shard, long hashSeed, CheckpointReader into) {
+    public static void readCheckpoint(Disk disk, String name, CheckpointReader into) {
         try (Disk.File file = disk.open(name)) {
             var reader = new Records.Reader(file, 0);
             ByteBuffer head = reader.next();
@@ -41,7 +39,7 @@ public final class StoredFiles {
             for (ByteBuffer record = reader.next(); record != null; record = reader.next()) {
                 parts.add(ImagePart.parseFrom(record));
             }
-            into.read(head, TableImage.load(shard, hashSeed, parts));
+            into.read(head, parts);
         } catch (Malformed | InvalidProtocolBufferException e) {
             LOG.error(
                     "The checkpoint {} is damaged ({}). It is set aside, and the shard must come from another node.",

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.rows;
 
 import io.starling.cluster.env.Shards;
+import io.starling.model.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -43,25 +44,27 @@ public final class Ids {
         return fold(hash);
     }
 
-    /** Compares four words at a time, of which the last overlap. A loop's end would be guessed wrong for most ids. */
+    /** The words that it compares may overlap. A loop's end would be guessed wrong for most ids. */
     public static boolean equal(byte[] a, int aOffset, byte[] b, int bOffset, int length) {
-        if (length < Long.BYTES) {
+        if (length < Long.BYTES || length > Limits.ID_BYTES) {
             return Arrays.equals(a, aOffset, aOffset + length, b, bOffset, bOffset + length);
         }
         int last = length - Long.BYTES;
-        long difference = difference(a, aOffset + last, b, bOffset + last);
-        for (int from = 0; from < last; from += 4 * Long.BYTES) {
-            for (int word = 0; word < 4; word++) {
-                int beyond = from + word * Long.BYTES - last;
-                int at = last + (beyond & beyond >> 31);
-                difference |= difference(a, aOffset + at, b, bOffset + at);
-            }
+        long difference = difference(a, aOffset, b, bOffset, 0)
+                | difference(a, aOffset, b, bOffset, Math.min(8, last))
+                | difference(a, aOffset, b, bOffset, Math.min(16, last))
+                | difference(a, aOffset, b, bOffset, Math.min(24, last))
+                | difference(a, aOffset, b, bOffset, last);
+        if (last > 32) {
+            difference |= difference(a, aOffset, b, bOffset, 32)
+                    | difference(a, aOffset, b, bOffset, Math.min(40, last))
+                    | difference(a, aOffset, b, bOffset, Math.min(48, last));
         }
         return difference == 0;
     }
 
-    private static long difference(byte[] a, int aOffset, byte[] b, int bOffset) {
-        return (long) LONG.get(a, aOffset) ^ (long) LONG.get(b, bOffset);
+    private static long difference(byte[] a, int aOffset, byte[] b, int bOffset, int at) {
+        return (long) LONG.get(a, aOffset + at) ^ (long) LONG.get(b, bOffset + at);
     }
 
     private static long fold(long value) {

@@ -2,11 +2,9 @@ package io.starling.cluster.ledger.rows;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import io.starling.api.Cursor;
 import io.starling.api.v1.Write;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
-import io.starling.model.geo.Box;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -15,47 +13,50 @@ import java.nio.ByteOrder;
  * One packed write, as read from an array. An instance is refilled for each row.
  *
  * <pre>
- * row:     flags (the op in the low two bits), the id's length, the id, more flags and the {@link GrowthLimit} in two bytes, body
- * update:  seq, epoch?, lon, lat, speed?, heading?, ttl?, fix time?, payload? (the tags, as a LabelRecord)
- * remove:  seq, epoch?
- * mark:    ttl?, payload (a Mark, with sorted lists)
- * restore: payload (a StoredObject)
- * forget:  payload (a Forget); the op's bits are those of a restore, and the id means nothing
+ * head:    flags 1 (the op in the low bits), the id's length 1, seq 6, lon 4, lat 4, speed 4, heading 4, ttl 4
+ * then:    the id, and as the flags say: epoch 8 and seq 8, ttl 8, fix time 8, a payload's length 4 and the payload
+ * payload: an update's tags as a LabelRecord, a Mark with sorted lists, a StoredObject or a Forget
  * </pre>
  *
- * Places, speeds and headings take four bytes each. Other numbers, and a payload's length, are varints. A row of
- * format 1 lacks the two bytes, and the flag that announces them.
+ * A usual report is a head and an id, so it is found and read without a branch. What an op lacks is 0, and a forget's
+ * id means nothing.
  */
 public final class Row {
+    /** That of the rows that this class reads and {@link RowWriter} writes. */
+    public static final int FORMAT = 3;
+
     /** Later than any snapshot. */
     public static final long NO_FIX_TIME = Long.MAX_VALUE / 1000;
 
-    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    static final int EPOCH = 4;
-    static final int SPEED = 8;
-    static final int HEADING = 16;
-    /** On a mark, which has no speed. */
-    static final int SINCE_FORMAT_3 = SPEED;
+    /** Where a row's id starts. */
+    public static final int ID = 28;
 
-    static final int TTL = 32;
+    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    static final int SEQ_SHIFT = 16;
+    static final int PLACE = 8;
+    static final int MOTION = 16;
+    static final int TTL = 24;
+
+    static final int WIDE_ORDER = 8;
+    static final int WIDE_TTL = 16;
+    static final int FIX_TIME = 32;
     static final int PAYLOAD = 64;
-    static final int MORE = 128;
-    static final int FIX_TIME = 1 << (Byte.SIZE + GrowthLimit.BITS);
-    static final int FORGET = FIX_TIME << 1;
-    private static final int OP_MASK = 3;
+
+    private static final int OP = 7;
     private static final int HALF_TURN_E7 = 1_800_000_000;
     private static final long MOST_TTL_MICROS = Limits.TTL_SECONDS * 1_000_000L;
+
+    /** A row means what it meant in the release that logged it. Like the limit, this is set by the row's batch. */
+    public int format = FORMAT;
+
+    /** A {@link GrowthLimit}. */
+    public int limit;
 
     /** The number of a {@link Write.Op}. */
     public int op;
 
-    /** It is of format 1, and so means what it meant in the release that logged it. */
-    public boolean old;
-
-    /** A mark of format 2 adds nothing to an absent object if it has a condition, not even what that has already. */
-    public boolean mayRenewAbsent;
-
-    public int room;
     public int idOffset;
     public int idLength;
     public long epoch;
@@ -64,10 +65,8 @@ public final class Row {
     public int latE7;
     public int speedMicros;
     public int headingE7;
-
     /** 0 for none. */
     public long ttlMicros;
-
     /** Milliseconds since 1970, or {@link #NO_FIX_TIME}. */
     public long fixTime;
 
@@ -75,41 +74,63 @@ public final class Row {
     public int payloadOffset;
     public int payloadLength;
 
-    /**
-     * Reads the next row. The offsets that it sets are those of the cursor's array.
-     *
-     * @throws Cursor.Broken if no whole row follows
-     */
-    public void read(Cursor in) {
-        int flags = Byte.toUnsignedInt(in.oneByte());
-        idLength = in.oneByte();
-        idOffset = in.skip(idLength);
-        old = (flags & MORE) == 0;
-        if (!old) {
-            flags |= Byte.toUnsignedInt(in.oneByte()) << 8 | Byte.toUnsignedInt(in.oneByte()) << 16;
+    public static int idLength(byte[] bytes, int row) {
+        return bytes[row + 1];
+    }
+
+    public static boolean hasPayload(byte[] bytes, int row) {
+        return (bytes[row] & PAYLOAD) != 0;
+    }
+
+    /** Where the row that starts here ends, or -1 unless it is whole by {@code limit}. */
+    public static int end(byte[] bytes, int row, int limit) {
+        if (limit - row <= ID) {
+            return -1;
         }
-        op = (flags & FORGET) == 0 ? flags & OP_MASK : Write.Op.FORGET_VALUE;
-        room = flags >> Byte.SIZE & ((1 << GrowthLimit.BITS) - 1);
-        mayRenewAbsent = (flags & SINCE_FORMAT_3) != 0;
+        int flags = bytes[row];
+        int idLength = idLength(bytes, row);
+        int end = row + ID + idLength;
+        if ((flags & ~OP) != 0 && idLength > 0) {
+            end += (flags & WIDE_ORDER) * 2 + (flags & WIDE_TTL) / 2 + (flags & FIX_TIME) / 4;
+            if ((flags & PAYLOAD) != 0) {
+                int length = end + Integer.BYTES <= limit ? (int) INT.get(bytes, end) : -1;
+                end = length >= 0 && length <= limit - end ? end + Integer.BYTES + length : Integer.MAX_VALUE;
+            }
+        }
+        return idLength >= 1 && idLength <= Limits.ID_BYTES && end <= limit ? end : -1;
+    }
+
+    /** Reads a row that has an {@link #end}. The offsets that it sets are those of the array. */
+    public void read(byte[] bytes, int row) {
+        long first = (long) LONG.get(bytes, row);
+        long place = (long) LONG.get(bytes, row + PLACE);
+        long motion = (long) LONG.get(bytes, row + MOTION);
+        int flags = (byte) first;
+        op = flags & OP;
+        idOffset = row + ID;
+        idLength = (byte) (first >> Byte.SIZE);
         epoch = 0;
-        seq = 0;
-        if (op == Write.Op.UPDATE_VALUE || op == Write.Op.REMOVE_VALUE) {
-            seq = in.varint();
-            epoch = (flags & EPOCH) == 0 ? 0 : in.varint();
+        seq = first >>> SEQ_SHIFT;
+        lonE7 = (int) place;
+        latE7 = (int) (place >> Integer.SIZE);
+        speedMicros = (int) motion;
+        headingE7 = (int) (motion >> Integer.SIZE);
+        ttlMicros = Integer.toUnsignedLong((int) INT.get(bytes, row + TTL));
+        fixTime = NO_FIX_TIME;
+        hasPayload = false;
+        payloadLength = 0;
+        if ((flags & ~OP) != 0) {
+            readRest(bytes, flags);
         }
-        boolean inRange = idLength >= 1 && idLength <= Limits.ID_BYTES && (seq | epoch) >= 0;
-        if (op == Write.Op.UPDATE_VALUE) {
-            inRange &= readReport(in, flags);
-        }
-        ttlMicros = (flags & TTL) == 0 ? 0 : in.varint();
-        fixTime = (flags & FIX_TIME) == 0 ? NO_FIX_TIME : in.varint();
-        if (!inRange || (ttlMicros | fixTime) < 0 || ttlMicros > MOST_TTL_MICROS || fixTime > NO_FIX_TIME) {
-            throw new Cursor.Broken("a field is out of range");
-        }
-        hasPayload = (flags & PAYLOAD) != 0;
-        long length = hasPayload ? in.varint() : 0;
-        payloadOffset = in.skip(length);
-        payloadLength = (int) length;
+    }
+
+    /** No gateway writes one that is not. */
+    public boolean isInRange() {
+        return (seq | epoch | ttlMicros | fixTime | (MOST_TTL_MICROS - ttlMicros) | (NO_FIX_TIME - fixTime)) >= 0
+                && isWithin(lonE7, -HALF_TURN_E7, HALF_TURN_E7)
+                && isWithin(latE7, -HALF_TURN_E7 / 2, HALF_TURN_E7 / 2)
+                && isWithin(speedMicros, ObjectState.NO_SPEED, Limits.STORED_SPEED * 1_000_000)
+                && (isWithin(headingE7, -HALF_TURN_E7, HALF_TURN_E7) || headingE7 == ObjectState.NO_HEADING);
     }
 
     /** Parses the payload, in the array that the row was read from. Throws {@link Malformed} if it cannot. */
@@ -121,14 +142,29 @@ public final class Row {
         }
     }
 
-    /** Returns whether all is in range. */
-    private boolean readReport(Cursor in, int flags) {
-        lonE7 = in.fixed32();
-        latE7 = in.fixed32();
-        speedMicros = (flags & SPEED) == 0 ? ObjectState.NO_SPEED : in.fixed32();
-        headingE7 = (flags & HEADING) == 0 ? ObjectState.NO_HEADING : in.fixed32();
-        return Box.GLOBE.contains(lonE7, latE7)
-                && ((flags & SPEED) == 0 || (speedMicros >= 0 && speedMicros <= Limits.STORED_SPEED * 1_000_000))
-                && ((flags & HEADING) == 0 || (headingE7 >= -HALF_TURN_E7 && headingE7 <= HALF_TURN_E7));
+    private void readRest(byte[] bytes, int flags) {
+        int at = idOffset + idLength;
+        if ((flags & WIDE_ORDER) != 0) {
+            epoch = (long) LONG.get(bytes, at);
+            seq = (long) LONG.get(bytes, at + Long.BYTES);
+            at += 2 * Long.BYTES;
+        }
+        if ((flags & WIDE_TTL) != 0) {
+            ttlMicros = (long) LONG.get(bytes, at);
+            at += Long.BYTES;
+        }
+        if ((flags & FIX_TIME) != 0) {
+            fixTime = (long) LONG.get(bytes, at);
+            at += Long.BYTES;
+        }
+        if ((flags & PAYLOAD) != 0) {
+            hasPayload = true;
+            payloadLength = (int) INT.get(bytes, at);
+            payloadOffset = at + Integer.BYTES;
+        }
+    }
+
+    private static boolean isWithin(int value, int least, int most) {
+        return value >= least && value <= most;
     }
 }

@@ -1,7 +1,6 @@
 package io.starling.cluster.ledger.rows;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Varints;
@@ -12,8 +11,10 @@ import io.starling.api.v1.Write;
 import io.starling.cluster.env.Shards;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
+import io.starling.model.ObjectState;
 import io.starling.model.TagFields;
 import io.starling.model.WriteFields;
+import io.starling.model.WriteRules;
 import io.starling.model.geo.Degrees;
 import java.util.Arrays;
 import java.util.TreeSet;
@@ -24,9 +25,9 @@ public final class RowWriter {
     private static final int MOST_FIXED_BYTES = 128;
 
     private static final int USUAL_ROW_BYTES = 64;
+    private static final int MOST_TAG_BYTES = 3 + Limits.TAG_BYTES;
     private static final int TAG_FIELD = Member.TAGS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-    private int room = GrowthLimit.ANY;
     private byte[] bytes;
     private int size;
 
@@ -48,11 +49,6 @@ public final class RowWriter {
         size = 0;
     }
 
-    /** Gives the rows that follow this {@link GrowthLimit}. */
-    public void allow(int newRoom) {
-        room = newRoom;
-    }
-
     public int add(Write write) {
         return add(WriteFields.of(write));
     }
@@ -66,17 +62,14 @@ public final class RowWriter {
         boolean forget = write.getOpValue() == Write.Op.FORGET_VALUE;
         int shard = forget ? shardOf(write.getForget()) : Ids.shard(write.bytes(), write.idStart(), write.idLength());
         reserve(MOST_FIXED_BYTES);
-        int start = size;
-        int idBytes = forget ? 1 : write.idLength();
-        bytes[start + 1] = (byte) idBytes;
-        bytes[start + 2] = 0;
-        System.arraycopy(write.bytes(), write.idStart(), bytes, start + 2, write.idLength());
-        int more = start + 2 + idBytes;
-        size = more + 2;
-        int flags = Row.MORE | room << Byte.SIZE | putBody(write);
-        bytes[start] = (byte) flags;
-        bytes[more] = (byte) (flags >> 8);
-        bytes[more + 1] = (byte) (flags >> 16);
+        int row = size;
+        int idBytes = Math.max(1, write.idLength());
+        bytes[row + Row.ID] = 0;
+        System.arraycopy(write.bytes(), write.idStart(), bytes, row + Row.ID, write.idLength());
+        size = row + Row.ID + idBytes;
+        putReport(row, write);
+        long flags = write.getOpValue() | putOrder(write) | putTimes(row, write) | putPayload(write);
+        Row.LONG.set(bytes, row, write.getSeq() << Row.SEQ_SHIFT | (long) idBytes << Byte.SIZE | flags);
         return shard;
     }
 
@@ -87,22 +80,65 @@ public final class RowWriter {
         return forget.getShard();
     }
 
-    /** Like the methods that it calls, it returns the flags of what it has put. */
-    private int putBody(WriteFields write) {
-        int op = write.getOpValue();
-        return switch (op) {
-            case Write.Op.UPDATE_VALUE -> op | putOrder(write) | putReport(write);
-            case Write.Op.REMOVE_VALUE -> op | putOrder(write);
-            case Write.Op.MARK_VALUE -> op | Row.SINCE_FORMAT_3 | putTtl(write) | putPayload(sorted(write.getMark()));
-            case Write.Op.RESTORE_VALUE -> op | putPayload(write.getStored());
-            default -> Write.Op.RESTORE_VALUE | Row.FORGET | putPayload(write.getForget());
+    private void putReport(int row, WriteFields write) {
+        int speedMicros = write.hasSpeed()
+                ? (int) Math.round(Math.min(write.getSpeed(), Limits.STORED_SPEED) * 1e6)
+                : ObjectState.NO_SPEED;
+        int headingE7 = Degrees.toE7(write.getHeading() - 360 * pastHalfTurn(write.getHeading()));
+        Row.INT.set(bytes, row + Row.PLACE, Degrees.toE7(write.getLon()));
+        Row.INT.set(bytes, row + Row.PLACE + Integer.BYTES, Degrees.toE7(write.getLat()));
+        Row.INT.set(bytes, row + Row.MOTION, speedMicros);
+        Row.INT.set(bytes, row + Row.MOTION + Integer.BYTES, write.hasHeading() ? headingE7 : ObjectState.NO_HEADING);
+    }
+
+    /** 1 or 0, without a branch, which would be guessed wrong for every other report. */
+    private static int pastHalfTurn(double heading) {
+        return (int) (Double.doubleToRawLongBits(180 - heading) >>> (Long.SIZE - 1));
+    }
+
+    /** Like the methods that follow, it returns the flags of what it has appended. */
+    private int putOrder(WriteFields write) {
+        if ((write.getEpoch() | write.getSeq() >>> (Long.SIZE - Row.SEQ_SHIFT)) == 0) {
+            return 0;
+        }
+        putLong(write.getEpoch());
+        putLong(write.getSeq());
+        return Row.WIDE_ORDER;
+    }
+
+    private int putTimes(int row, WriteFields write) {
+        int flags = 0;
+        long ttlMicros = write.hasTtlSeconds() ? Math.max(1, Math.round(write.getTtlSeconds() * 1e6)) : 0;
+        Row.INT.set(bytes, row + Row.TTL, (int) ttlMicros);
+        if (ttlMicros >>> Integer.SIZE != 0) {
+            flags |= Row.WIDE_TTL;
+            putLong(ttlMicros);
+        }
+        if (write.hasFixTime()) {
+            flags |= Row.FIX_TIME;
+            putLong(Math.min(write.getFixTime(), Row.NO_FIX_TIME));
+        }
+        return flags;
+    }
+
+    private int putPayload(WriteFields write) {
+        if (write.getOpValue() == Write.Op.UPDATE_VALUE) {
+            return write.hasTags() ? putTags(write.bytes(), write.tags()) : 0;
+        }
+        return switch (write.getOpValue()) {
+            case Write.Op.MARK_VALUE -> putMessage(sorted(write.getMark()));
+            case Write.Op.RESTORE_VALUE -> putMessage(write.getStored());
+            case Write.Op.FORGET_VALUE -> putMessage(write.getForget());
+            default -> 0;
         };
     }
 
     /** A retry then has the same bytes, in whatever order its sender lists things. */
     private static Mark sorted(Mark mark) {
         var sorted = Mark.newBuilder()
-                .setKey(mark.getKey())
+                .setKey(WriteRules.needsKey(mark) ? mark.getKey() : "")
+                .setHolder(mark.getHolder())
+                .setRenew(mark.getRenew())
                 .addAllAdd(new TreeSet<>(mark.getAddList()))
                 .addAllDrop(new TreeSet<>(mark.getDropList()));
         if (mark.hasCondition()) {
@@ -114,78 +150,34 @@ public final class RowWriter {
         return sorted.build();
     }
 
-    private int putOrder(WriteFields write) {
-        putCount(write.getSeq());
-        if (write.getEpoch() == 0) {
-            return 0;
-        }
-        putCount(write.getEpoch());
-        return Row.EPOCH;
-    }
-
-    private int putReport(WriteFields write) {
-        int flags = 0;
-        putInt(Degrees.toE7(write.getLon()));
-        putInt(Degrees.toE7(write.getLat()));
-        if (write.hasSpeed()) {
-            flags |= Row.SPEED;
-            putInt((int) Math.round(Math.min(write.getSpeed(), Limits.STORED_SPEED) * 1e6));
-        }
-        if (write.hasHeading()) {
-            flags |= Row.HEADING;
-            double heading = write.getHeading();
-            putInt(Degrees.toE7(heading > 180 ? heading - 360 : heading));
-        }
-        flags |= putTtl(write);
-        if (write.hasFixTime()) {
-            flags |= Row.FIX_TIME;
-            putCount(Math.min(write.getFixTime(), Row.NO_FIX_TIME));
-        }
-        return write.hasTags() ? flags | putTags(write.bytes(), write.tags()) : flags;
-    }
-
-    private int putTtl(WriteFields write) {
-        if (!write.hasTtlSeconds()) {
-            return 0;
-        }
-        putCount(Math.max(1, Math.round(write.getTtlSeconds() * 1e6)));
-        return Row.TTL;
-    }
-
     private int putTags(byte[] source, TagFields tags) {
-        int total = 0;
+        reserve(Integer.BYTES + tags.count() * MOST_TAG_BYTES);
+        int start = size + Integer.BYTES;
+        int at = start;
         for (int tag = 0; tag < tags.count(); tag++) {
             int length = tags.end(tag) - tags.start(tag);
-            total += 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length;
+            bytes[at] = TAG_FIELD;
+            at = Varints.put(bytes, at + 1, length);
+            System.arraycopy(source, tags.start(tag), bytes, at, length);
+            at += length;
         }
-        putCount(total);
-        reserve(total);
-        for (int tag = 0; tag < tags.count(); tag++) {
-            int length = tags.end(tag) - tags.start(tag);
-            bytes[size++] = TAG_FIELD;
-            putCount(length);
-            System.arraycopy(source, tags.start(tag), bytes, size, length);
-            size += length;
-        }
+        Row.INT.set(bytes, size, at - start);
+        size = at;
         return Row.PAYLOAD;
     }
 
-    private int putPayload(MessageLite message) {
+    private int putMessage(MessageLite message) {
         ByteString payload = message.toByteString();
-        putCount(payload.size());
-        reserve(payload.size());
-        payload.copyTo(bytes, size);
-        size += payload.size();
+        reserve(Integer.BYTES + payload.size());
+        Row.INT.set(bytes, size, payload.size());
+        payload.copyTo(bytes, size + Integer.BYTES);
+        size += Integer.BYTES + payload.size();
         return Row.PAYLOAD;
     }
 
-    private void putInt(int value) {
-        Row.INT.set(bytes, size, value);
-        size += Integer.BYTES;
-    }
-
-    private void putCount(long value) {
-        size = Varints.put(bytes, size, value);
+    private void putLong(long value) {
+        Row.LONG.set(bytes, size, value);
+        size += Long.BYTES;
     }
 
     private void reserve(int count) {

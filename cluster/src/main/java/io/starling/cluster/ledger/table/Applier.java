@@ -3,11 +3,9 @@ package io.starling.cluster.ledger.table;
 import com.google.protobuf.ByteString;
 import io.starling.api.Cursor;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.wire.RowResult;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.Consumer;
+import io.starling.cluster.ledger.rows.RowResult;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,31 +13,39 @@ import org.jspecify.annotations.Nullable;
  * groups, across the ends of entries: first all their index cells are read, then all their records, then their tags.
  */
 public final class Applier {
-    private static final int GROUP_ROWS = 128;
+    private static final int GROUP_ROWS = 256;
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
-
-    // Two slots for each entry, but many at a time, which is one stream from memory.
-    private static final int ENTRIES_PER_SWEEP = 32;
-    private static final int SLOTS_PER_SWEEP = 64;
-
-    /** More than one, or a fleet of short-lived ids would outrun the sweep and the table would grow for ever. */
-    private static final int SWEPT_SLOTS_PER_NEW_ID = 4;
 
     private final @Nullable ShardWatcher watcher;
     private final Effects effects;
-    private final Cursor in = new Cursor();
+    private final Row row = new Row();
+
+    /** Entries are copied here, which fetches them quicker than reading them row by row would. */
     private final byte[] buffer = new byte[KEPT_BUFFER_BYTES];
-    private final Row[] rows = new Row[GROUP_ROWS];
+
+    // For each row of the group.
+    private final int[] starts = new int[GROUP_ROWS];
     private final int[] hashes = new int[GROUP_ROWS];
     private final int[] guesses = new int[GROUP_ROWS];
-    private final int[] numbers = new int[GROUP_ROWS];
-
-    /** For each entry that ends in the group, the number of the group's rows up to its end. */
-    private final int[] entryEnds = new int[GROUP_ROWS];
-
     private int rowCount;
-    private int entryCount;
-    private int idsBeforeEntry;
+
+    /** The rows of the group that have a payload. */
+    private final int[] laden = new int[GROUP_ROWS];
+
+    private int ladenCount;
+
+    // For each run of the group's rows that are of one entry: which, where the run ends, and how.
+    private final int[] runEntries = new int[GROUP_ROWS];
+    private final int[] runEnds = new int[GROUP_ROWS];
+    private final int[] runEndings = new int[GROUP_ROWS];
+    private int runCount;
+
+    private static final int GOES_ON = 0;
+    private static final int ENDS = 1;
+    private static final int BREAKS_OFF = 2;
+
+    private final int[] numbers = new int[GROUP_ROWS];
+    private int applied;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
     private int touched;
@@ -47,111 +53,115 @@ public final class Applier {
     public Applier(@Nullable ShardWatcher watcher) {
         this.watcher = watcher;
         effects = new Effects(watcher);
-        Arrays.setAll(rows, i -> new Row());
     }
 
     /**
      * Applies the table's next entries and returns their number of rows. A row that cannot be read is skipped with the
      * rest of its entry, since to stop would stop every copy for ever.
-     *
-     * @param onEntry gets, after each entry, those of its rows that were not simply applied, in a list that is used again
      */
-    public int apply(Table table, List<ByteString> entries, long snapshot, Consumer<List<RowResult>> onEntry) {
-        table.reach(snapshot, watcher);
-        table.snapshot = snapshot;
-        idsBeforeEntry = table.ids;
-        int applied = 0;
-        for (int from = 0, to; from < entries.size(); from = to) {
-            int size = entries.get(from).size();
-            for (to = from + 1; to < entries.size() && entries.get(to).size() <= buffer.length - size; to++) {
-                size += entries.get(to).size();
+    public int apply(Table table, Entries entries, long snapshot) {
+        applied = 0;
+        int size = 0;
+        boolean begun = false;
+        for (int entry = 0; entry < entries.count(); entry++) {
+            ByteString rows = entries.rows(entry);
+            if (rows.isEmpty()) {
+                continue;
+            } else if (!begun) {
+                begun = true;
+                table.beginEntries(snapshot, watcher);
             }
-            applied +=
-                    apply(table, entries.subList(from, to), size <= buffer.length ? buffer : new byte[size], onEntry);
+            if (rows.size() > buffer.length - size || entries.format(entry) != Row.FORMAT) {
+                applyGroup(table, entries, buffer);
+                size = 0;
+            }
+            if (entries.format(entry) != Row.FORMAT) {
+                applyEarlier(table, entries, entry);
+            } else if (rows.size() > buffer.length) {
+                byte[] own = rows.toByteArray();
+                gather(table, entries, entry, own, 0, own.length);
+                applyGroup(table, entries, own);
+            } else {
+                rows.copyTo(buffer, size);
+                gather(table, entries, entry, buffer, size, size + rows.size());
+                size += rows.size();
+            }
         }
+        applyGroup(table, entries, buffer);
         return applied;
     }
 
-    private int apply(Table table, List<ByteString> entries, byte[] bytes, Consumer<List<RowResult>> onEntry) {
-        int at = 0;
-        for (ByteString entry : entries) {
-            entry.copyTo(bytes, at);
-            at += entry.size();
-        }
-        int applied = 0;
-        at = 0;
-        for (ByteString entry : entries) {
-            in.open(bytes, at, at + entry.size());
-            at += entry.size();
-            try {
-                while (!readRows(table)) {
-                    applied += applyGroup(table, onEntry);
-                }
-            } catch (Cursor.Broken e) {
-                applied += applyGroup(table, onEntry);
-                effects.outcomes.invalid("a row cannot be read: " + e.getMessage());
+    /** Adds an entry's rows to the group, and applies that whenever it is full. */
+    private void gather(Table table, Entries entries, int entry, byte[] bytes, int from, int to) {
+        int at = from;
+        do {
+            at = findRows(table.index, bytes, at, to);
+            runEntries[runCount] = entry;
+            runEnds[runCount] = rowCount;
+            runEndings[runCount++] = at < 0 ? BREAKS_OFF : at == to ? ENDS : GOES_ON;
+            if (rowCount == GROUP_ROWS || runCount == GROUP_ROWS) {
+                applyGroup(table, entries, bytes);
             }
-            entryEnds[entryCount++] = rowCount;
-            if (entryCount == entryEnds.length) {
-                applied += applyGroup(table, onEntry);
-            }
-        }
-        return applied + applyGroup(table, onEntry);
+        } while (at >= 0 && at < to);
     }
 
-    /** Returns whether the rest of the entry has fitted into the group. */
-    private boolean readRows(Table table) {
-        for (; in.hasMore() && rowCount < GROUP_ROWS; rowCount++) {
-            Row row = rows[rowCount];
-            row.read(in);
-            hashes[rowCount] = table.index.hash(in.bytes(), row.idOffset, row.idLength);
-        }
-        return !in.hasMore();
-    }
-
-    private int applyGroup(Table table, Consumer<List<RowResult>> onEntry) {
+    /** Returns where it stopped, or -1 at a row that is not whole. */
+    private int findRows(IdIndex index, byte[] bytes, int from, int to) {
+        int at = from;
         int count = rowCount;
-        fetch(table, count);
-        int from = 0;
-        for (int entry = 0; entry < entryCount; entry++) {
-            applyRows(table, from, entryEnds[entry]);
-            from = entryEnds[entry];
-            endEntry(table, onEntry);
+        while (at < to && count < GROUP_ROWS) {
+            int start = at;
+            at = Row.end(bytes, start, to);
+            if (at < 0) {
+                break;
+            } else if (Row.hasPayload(bytes, start)) {
+                laden[ladenCount++] = count;
+            }
+            starts[count] = start;
+            hashes[count++] = index.hash(bytes, start + Row.ID, Row.idLength(bytes, start));
         }
-        applyRows(table, from, count);
+        rowCount = count;
+        return at;
+    }
+
+    private void applyGroup(Table table, Entries entries, byte[] bytes) {
+        fetch(table, rowCount);
+        for (int run = 0; run < runCount; run++) {
+            row.limit = entries.limit(runEntries[run]);
+            applyRows(table, bytes, run == 0 ? 0 : runEnds[run - 1], runEnds[run]);
+            if (runEndings[run] != GOES_ON) {
+                endEntry(table, entries, runEntries[run], runEndings[run] == ENDS);
+            }
+        }
+        applied += rowCount;
         rowCount = 0;
-        entryCount = 0;
-        return count;
+        ladenCount = 0;
+        runCount = 0;
     }
 
     /** Each loop is short and has no branch that waits for memory, so that many of its reads are under way at once. */
     private void fetch(Table table, int count) {
-        int sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += table.index.touch(hashes[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            guesses[i] = table.index.guess(hashes[i]);
-        }
+        int sum = table.index.touch(hashes, count);
         int known = 0;
         for (int i = 0; i < count; i++) {
-            numbers[known] = guesses[i];
-            known += ~guesses[i] >>> 31;
+            int guess = table.index.guess(hashes[i]);
+            guesses[i] = guess;
+            numbers[known] = guess;
+            known += ~guess >>> 31;
         }
         sum += table.pages.touch(numbers, known);
         int sets = 0;
-        for (int i = 0; i < count; i++) {
-            if (rows[i].hasPayload && guesses[i] != IdIndex.ABSENT) {
-                numbers[sets++] = table.pages.record(guesses[i]).labels();
+        for (int i = 0; i < ladenCount; i++) {
+            if (guesses[laden[i]] != IdIndex.ABSENT) {
+                numbers[sets++] = table.pages.record(guesses[laden[i]]).labels();
             }
         }
         touched = sum + table.labelSets.touch(numbers, sets);
     }
 
-    private void applyRows(Table table, int from, int to) {
-        byte[] bytes = in.bytes();
+    private void applyRows(Table table, byte[] bytes, int from, int to) {
         for (int i = from; i < to; i++) {
-            Row row = rows[i];
+            row.read(bytes, starts[i]);
             int slot = guesses[i];
             if (slot == IdIndex.ABSENT || !table.pages.record(slot).hasId(bytes, row.idOffset, row.idLength)) {
                 slot = table.index.find(hashes[i], bytes, row.idOffset, row.idLength);
@@ -160,12 +170,26 @@ public final class Applier {
         }
     }
 
-    private void endEntry(Table table, Consumer<List<RowResult>> onEntry) {
-        table.applied++;
-        table.sweep((table.applied % ENTRIES_PER_SWEEP == 0 ? SLOTS_PER_SWEEP : 0)
-                + (table.ids - idsBeforeEntry) * SWEPT_SLOTS_PER_NEW_ID);
-        idsBeforeEntry = table.ids;
-        onEntry.accept(effects.outcomes.exceptions);
-        effects.outcomes.nextEntry();
+    private void applyEarlier(Table table, Entries entries, int entry) {
+        byte[] bytes = entries.rows(entry).toByteArray();
+        var earlier = new Row();
+        boolean whole = true;
+        try {
+            for (Cursor in = new Cursor().open(bytes, 0, bytes.length); in.hasMore(); applied++) {
+                EarlierRows.read(in, earlier);
+                effects.apply(table, table.index.find(bytes, earlier.idOffset, earlier.idLength), earlier, bytes);
+            }
+        } catch (Cursor.Broken broken) {
+            whole = false;
+        }
+        endEntry(table, entries, entry, whole);
+    }
+
+    private void endEntry(Table table, Entries entries, int entry, boolean whole) {
+        if (!whole) {
+            effects.exceptions.invalid(RowResult.Fault.UNREADABLE);
+        }
+        table.endEntry();
+        entries.onApplied(entry, effects.exceptions.take());
     }
 }

@@ -6,43 +6,52 @@ import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowResult;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each row its effect, which depends on nothing but the table, the row and its snapshot. */
 final class Effects {
-    final Outcomes outcomes = new Outcomes();
+    final Exceptions exceptions = new Exceptions();
 
     private final Reports reports;
     private final Marks marks;
     private final Restores restores;
 
     Effects(@Nullable ShardWatcher watcher) {
-        reports = new Reports(outcomes, watcher);
-        marks = new Marks(outcomes, watcher);
-        restores = new Restores(outcomes, reports, watcher);
+        reports = new Reports(exceptions, watcher);
+        marks = new Marks(exceptions, watcher);
+        restores = new Restores(exceptions, reports, watcher);
     }
 
     /** Applies the entry's next row, which lies in these bytes, and whose id has this slot or is {@link IdIndex#ABSENT}. */
     void apply(Table table, int slot, Row row, byte[] bytes) {
+        if (row.op != Write.Op.UPDATE_VALUE || !row.isInRange() || !reports.move(table, slot, row, bytes)) {
+            applyUnusual(table, slot, row, bytes);
+        }
+        exceptions.nextRow();
+    }
+
+    private void applyUnusual(Table table, int slot, Row row, byte[] bytes) {
         try {
+            Malformed.unless(row.isInRange(), "a field is out of range");
             switch (row.op) {
                 case Write.Op.UPDATE_VALUE -> reports.update(table, slot, row, bytes);
                 case Write.Op.REMOVE_VALUE -> reports.remove(table, slot, row, bytes);
                 case Write.Op.MARK_VALUE -> marks.mark(table, slot, row, bytes);
                 case Write.Op.RESTORE_VALUE -> restores.restore(table, slot, row, bytes);
-                default -> forget(table, row.payload(bytes, Forget.parser()));
+                case Write.Op.FORGET_VALUE -> forget(table, row.payload(bytes, Forget.parser()));
+                default -> throw new Malformed("the op is unknown");
             }
         } catch (Malformed e) {
-            outcomes.invalid(String.valueOf(e.getMessage()));
+            exceptions.invalid(RowResult.Fault.UNREADABLE);
         }
-        outcomes.nextRow();
     }
 
     private void forget(Table table, Forget forget) {
         long goneBefore = table.snapshot - TimeUnit.SECONDS.toMicros(forget.getGoneSeconds());
         if (!table.forget(Integer.toUnsignedLong(forget.getPart()), goneBefore)) {
-            outcomes.give(Outcome.CONFLICT, table.snapshot);
+            exceptions.give(Outcome.CONFLICT, table.snapshot);
         }
     }
 }

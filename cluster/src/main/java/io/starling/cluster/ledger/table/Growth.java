@@ -12,6 +12,9 @@ import io.starling.cluster.ledger.rows.Row;
 final class Growth {
     static final int ID_WEIGHT = 330;
 
+    /** A set that can take no more than this in a region weighs the same however many objects have it. */
+    static final int LIGHT_SET_BYTES = 1024;
+
     /** About one tag more in a set. */
     private static final int SLIGHT_BYTES = 256;
 
@@ -29,18 +32,31 @@ final class Growth {
         return 160 + 2 * encodedBytes + 100 * labels;
     }
 
+    /** For a further region that keeps a set, with the length and number of its tags and marks. */
+    static int weightOfCopy(int shownBytes, int labels) {
+        return Math.max(0, 110 + 2 * shownBytes + 80 * labels - LIGHT_SET_BYTES);
+    }
+
     static boolean allowsId(Row row) {
-        return GrowthLimit.allowsNewIds(row.room);
+        return GrowthLimit.allowsNewIds(row.limit);
+    }
+
+    /** For a row that gives its id a place. */
+    static boolean allowsPlace(Table table, int found, Row row) {
+        return GrowthLimit.allowsReturns(row.limit) || table.isPresent(found);
     }
 
     /** For a row that leaves its id with these labels, and adds a key of this weight. */
     static boolean allows(Table table, int found, Row row, LabelSet labels, int keyWeight) {
+        int before = found == IdIndex.ABSENT
+                ? LabelSets.EMPTY
+                : table.pages.record(found).labels();
+        long added = table.labelSets.weightOfChange(before, labels)
+                + (weighsCopies(row) ? table.labelSets.copiesWeightOfChange(before, labels) : 0)
+                + keyWeight;
         if (found == IdIndex.ABSENT) {
-            long added = ID_WEIGHT + table.labelSets.weightOfChange(LabelSets.EMPTY, labels) + keyWeight;
-            return allowsId(row) && fits(table, row, added, false);
+            return allowsId(row) && fits(table, row, ID_WEIGHT + added, false);
         }
-        int before = table.pages.record(found).labels();
-        long added = table.labelSets.weightOfChange(before, labels) + keyWeight;
         return fits(table, row, added, keyWeight == 0 && added <= SLIGHT_BYTES && table.labelSets.hasOneHolder(before));
     }
 
@@ -48,13 +64,18 @@ final class Growth {
         return fits(table, row, keyWeight, false);
     }
 
-    /** For a mark that only takes marks away. Otherwise a full cluster would keep its drivers claimed. */
+    /** For a mark that only renews marks or takes some away. Otherwise a full cluster would keep its drivers claimed. */
     static boolean allowsRelease(Table table, Row row, int keyWeight) {
         return fits(table, row, keyWeight, true);
     }
 
     private static boolean fits(Table table, Row row, long added, boolean mayOverdraw) {
-        long ceiling = GrowthLimit.ceilingBytes(row.room);
-        return added <= 0 || table.weight() + added - (mayOverdraw ? ceiling / OVERDRAFT_PARTS : 0) <= ceiling;
+        long ceiling = GrowthLimit.ceilingBytes(row.limit);
+        long weight = table.weight() - (weighsCopies(row) ? 0 : table.labelSets.copiesWeight());
+        return added <= 0 || weight + added - (mayOverdraw ? ceiling / OVERDRAFT_PARTS : 0) <= ceiling;
+    }
+
+    private static boolean weighsCopies(Row row) {
+        return row.format >= 3;
     }
 }

@@ -14,7 +14,7 @@ final class IdIndex {
     private static final int FIRST_CELLS = 8;
 
     private final Names names;
-    private final long seed;
+    private final SecretHash secret;
     private final long[][] parts = new long[1 << PART_BITS][];
     private final int[] sizes = new int[1 << PART_BITS];
     private long cellCount = FIRST_CELLS << PART_BITS;
@@ -30,18 +30,22 @@ final class IdIndex {
 
     IdIndex(Names names, long seed) {
         this.names = names;
-        this.seed = seed;
+        this.secret = new SecretHash(seed);
         Arrays.setAll(parts, part -> new long[FIRST_CELLS]);
     }
 
     int hash(byte[] id, int offset, int length) {
-        return Ids.hash(id, offset, length, seed);
+        return secret.of(id, offset, length);
     }
 
-    /** Reads the cell at which a search starts. */
-    int touch(int hash) {
-        long[] cells = parts[part(hash)];
-        return (int) cells[hash & (cells.length - 1)];
+    /** Reads the cells at which these searches start. */
+    int touch(int[] hashes, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            long[] cells = parts[part(hashes[i])];
+            sum += (int) cells[hashes[i] & (cells.length - 1)];
+        }
+        return sum;
     }
 
     /** The first slot with this hash, which is nearly always the id's, without a look at its record. */

@@ -11,13 +11,16 @@ import io.starling.model.ObjectState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** A {@link LabelSet} taken apart, to be read or changed. */
 final class LabelDraft {
-    /** Each with the first snapshot that lacks it, or {@link ObjectState#NEVER}. */
-    final Map<String, Long> marks = new TreeMap<>();
+    /** The first snapshot that lacks a mark, or {@link ObjectState#NEVER}, and its holder, which is empty for nobody. */
+    private record Tenure(long expires, String holder) {}
+
+    private final Map<String, Tenure> marks = new TreeMap<>();
 
     private final TreeSet<String> dropped;
     private Collection<String> tags;
@@ -35,7 +38,9 @@ final class LabelDraft {
         for (int i = 0; i < record.getMarksCount(); i++) {
             marks.put(
                     record.getMarks(i),
-                    i < record.getMarkExpiresCount() ? record.getMarkExpires(i) : ObjectState.NEVER);
+                    new Tenure(
+                            i < record.getMarkExpiresCount() ? record.getMarkExpires(i) : ObjectState.NEVER,
+                            i < record.getMarkHoldersCount() ? record.getMarkHolders(i) : ""));
         }
         dropped = new TreeSet<>(record.getDroppedList());
         drops = record.getDrops();
@@ -49,8 +54,19 @@ final class LabelDraft {
                 .addAllDropped(dropped)
                 .setDrops(drops)
                 .setKeptFrom(keptFrom);
-        if (marks.values().stream().anyMatch(expires -> expires != ObjectState.NEVER)) {
-            record.addAllMarkExpires(marks.values());
+        boolean expiring = false;
+        boolean held = false;
+        for (Tenure tenure : marks.values()) {
+            expiring |= tenure.expires != ObjectState.NEVER;
+            held |= !tenure.holder.isEmpty();
+        }
+        for (Tenure tenure : marks.values()) {
+            if (expiring) {
+                record.addMarkExpires(tenure.expires);
+            }
+            if (held) {
+                record.addMarkHolders(tenure.holder);
+            }
         }
         return LabelSet.of(record.build().toByteString());
     }
@@ -70,14 +86,55 @@ final class LabelDraft {
                 && filter.getNoneList().stream().noneMatch(this::has);
     }
 
-    /** Takes out the marks that this snapshot lacks. */
-    LabelDraft at(long snapshot) {
-        marks.values().removeIf(expires -> expires <= snapshot);
-        return this;
+    int markCount() {
+        return marks.size();
+    }
+
+    boolean hasMarks(List<String> names) {
+        return marks.keySet().containsAll(names);
+    }
+
+    List<String> heldBy(String holder) {
+        return marks.keySet().stream().filter(name -> !isAnothers(name, holder)).toList();
+    }
+
+    boolean isAnyAnothers(List<String> names, String holder) {
+        return names.stream().anyMatch(name -> isAnothers(name, holder));
+    }
+
+    /** Returns when the first of them expires. */
+    long add(List<String> names, String holder, long expires) {
+        names.forEach(name -> marks.put(name, new Tenure(expires, holder)));
+        return names.isEmpty() ? ObjectState.NEVER : expires;
+    }
+
+    /** It never shortens, since a late copy of an earlier renewal may follow. Returns when the first of them expires. */
+    long renew(List<String> names, long expires) {
+        long first = ObjectState.NEVER;
+        for (String name : names) {
+            Tenure before = Objects.requireNonNull(marks.get(name));
+            marks.put(name, new Tenure(Math.max(before.expires, expires), before.holder));
+            first = Math.min(first, Math.max(before.expires, expires));
+        }
+        return first;
+    }
+
+    /** A holder drops only its own marks, and nobody any. */
+    void drop(List<String> names, String holder) {
+        List<String> own = holder.isEmpty()
+                ? names
+                : names.stream().filter(name -> !isAnothers(name, holder)).toList();
+        own.forEach(marks::remove);
+        noteDrops(own);
+    }
+
+    /** Takes out these marks, whoever holds them, and leaves no trace. */
+    void erase(List<String> names) {
+        names.forEach(marks::remove);
     }
 
     /** No restore may add these marks any more. */
-    void noteDrops(List<String> names) {
+    private void noteDrops(List<String> names) {
         if (drops == Drops.LISTED && dropped.addAll(names) && dropped.size() > Limits.TAGS) {
             dropped.clear();
             drops = Drops.UNKNOWN;
@@ -86,11 +143,11 @@ final class LabelDraft {
 
     /** Adds a backup's marks, but for those that were dropped. Returns false, and adds none, if it cannot. */
     boolean addMarksOf(StoredObject stored, long snapshot) {
-        Map<String, Long> missing = new TreeMap<>();
+        Map<String, Tenure> missing = new TreeMap<>();
         for (String mark : stored.getMarksList()) {
             long expires = stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER);
             if (expires > snapshot && drops != Drops.ALL && !dropped.contains(mark) && !marks.containsKey(mark)) {
-                missing.put(mark, expires);
+                missing.put(mark, new Tenure(expires, stored.getMarkHoldersOrDefault(mark, "")));
             }
         }
         if (!missing.isEmpty() && (drops == Drops.UNKNOWN || marks.size() + missing.size() > Limits.TAGS)) {
@@ -101,13 +158,21 @@ final class LabelDraft {
     }
 
     StoredObject addTo(StoredObject.Builder stored) {
-        marks.forEach((mark, expires) -> {
+        marks.forEach((mark, tenure) -> {
             stored.addMarks(mark);
-            if (expires != ObjectState.NEVER) {
-                stored.putMarkExpires(mark, expires);
+            if (tenure.expires != ObjectState.NEVER) {
+                stored.putMarkExpires(mark, tenure.expires);
+            }
+            if (!tenure.holder.isEmpty()) {
+                stored.putMarkHolders(mark, tenure.holder);
             }
         });
         return stored.addAllTags(tags).build();
+    }
+
+    private boolean isAnothers(String name, String holder) {
+        Tenure tenure = marks.get(name);
+        return tenure != null && !tenure.holder.equals(holder);
     }
 
     private boolean has(String label) {

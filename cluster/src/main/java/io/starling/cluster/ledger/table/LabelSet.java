@@ -55,6 +55,24 @@ final class LabelSet {
         return set;
     }
 
+    /** The set without the marks that this snapshot lacks. It is what a {@link LabelDraft} would build, but quickly. */
+    LabelSet at(long snapshot) {
+        long gone = 0;
+        boolean expiring = false;
+        boolean held = false;
+        var field = new Fields(bytes, head(MARKS_END), bytes.length);
+        for (int expiries = 0, holders = 0; field.next(); ) {
+            if (field.number() == LabelRecord.MARK_EXPIRES_FIELD_NUMBER) {
+                gone |= field.value() <= snapshot ? 1L << expiries : 0;
+                expiring |= field.value() > snapshot && field.value() != ObjectState.NEVER;
+                expiries++;
+            } else if (field.number() == LabelRecord.MARK_HOLDERS_FIELD_NUMBER) {
+                held |= (gone >>> holders++ & 1) == 0 && field.end() > field.start();
+            }
+        }
+        return gone == 0 ? this : without(gone, expiring ? gone : -1, held ? gone : -1);
+    }
+
     boolean hasTags(byte[] tags, int offset, int length) {
         return head(TAGS_END) == HEAD + length && Ids.equal(bytes, HEAD, tags, offset, length);
     }
@@ -90,17 +108,47 @@ final class LabelSet {
         return least(LabelRecord.KEPT_FROM_FIELD_NUMBER, Long.MIN_VALUE);
     }
 
+    /** Its tags and marks. */
+    int count() {
+        return head(COUNT);
+    }
+
+    int shownBytes() {
+        return head(MARKS_END) - HEAD;
+    }
+
     int heldBytes() {
         return OVERHEAD_BYTES + bytes.length;
     }
 
     /** What it takes in a region, besides its labels' own bytes. */
     int indexedBytes() {
-        return (int) IndexBytes.ofSets(1, head(MARKS_END) - HEAD, head(COUNT));
+        return (int) IndexBytes.ofSets(1, shownBytes(), count());
     }
 
     int weight() {
         return Growth.weightOfSet(bytes.length - HEAD, head(COUNT));
+    }
+
+    /** Each argument has a bit for every element to leave out of that list. */
+    private LabelSet without(long marks, long expiries, long holders) {
+        byte[] rest = bytes.clone();
+        int size = head(TAGS_END);
+        var field = new Fields(bytes, size, bytes.length);
+        for (int previous = 0, index = 0; field.next(); previous = field.number()) {
+            index = field.number() == previous ? index + 1 : 0;
+            long gone = switch (field.number()) {
+                case LabelRecord.MARKS_FIELD_NUMBER -> marks;
+                case LabelRecord.MARK_EXPIRES_FIELD_NUMBER -> expiries;
+                case LabelRecord.MARK_HOLDERS_FIELD_NUMBER -> holders;
+                default -> 0;
+            };
+            if ((gone >>> index & 1) == 0) {
+                System.arraycopy(bytes, field.fieldStart(), rest, size, field.end() - field.fieldStart());
+                size += field.end() - field.fieldStart();
+            }
+        }
+        return withHead(Arrays.copyOf(rest, size));
     }
 
     private int head(int field) {

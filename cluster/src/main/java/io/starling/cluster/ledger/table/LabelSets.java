@@ -10,6 +10,7 @@ final class LabelSets implements IdIndex.Names {
 
     private final IdIndex index;
     private final DistinctLabels distinctLabels;
+    private final SetCopies copies = new SetCopies();
     private final BitSet unused = new BitSet();
     private byte[][] sets = {LabelSet.EMPTY.bytes};
     private int[] holders = new int[1];
@@ -18,6 +19,7 @@ final class LabelSets implements IdIndex.Names {
     private long heldBytes;
     private long indexedBytes;
     private long weight;
+    private long labels;
 
     LabelSets(long hashSeed) {
         index = new IdIndex(this, hashSeed);
@@ -56,16 +58,29 @@ final class LabelSets implements IdIndex.Names {
                 - (known != from && hasOneHolder(from) ? get(from).weight() : 0);
     }
 
+    /** The same for {@link #copiesWeight}. */
+    long copiesWeightOfChange(int from, LabelSet to) {
+        int known = find(to);
+        return known == from
+                ? 0
+                : (known == IdIndex.ABSENT ? 0 : SetCopies.weightOfNext(to, holders[known]))
+                        - SetCopies.weightOfNext(get(from), holders[from] - 1);
+    }
+
     /** Returns the set's number, which stays valid until it is released. */
     int hold(LabelSet set) {
         int known = find(set);
         int number = known != IdIndex.ABSENT ? known : add(set);
-        holders[number]++;
+        copies.count(set, holders[number]++, 1);
         return number;
     }
 
     void release(int number) {
-        if (number != EMPTY && --holders[number] == 0) {
+        if (number == EMPTY) {
+            return;
+        }
+        copies.count(get(number), --holders[number], -1);
+        if (holders[number] == 0) {
             count(get(number), -1);
             index.remove(number);
             sets[number] = LabelSet.EMPTY.bytes;
@@ -83,11 +98,17 @@ final class LabelSets implements IdIndex.Names {
     }
 
     long indexedBytes() {
-        return indexedBytes + distinctLabels.indexedBytes();
+        long ofLabels = distinctLabels.indexedBytes();
+        return indexedBytes + ofLabels + copies.indexedBytes((double) ofLabels / (double) Math.max(1, labels));
     }
 
     long weight() {
         return weight;
+    }
+
+    /** See {@link SetCopies}. */
+    long copiesWeight() {
+        return copies.weight();
     }
 
     /** The bytes of each {@link LabelSet}, by number. */
@@ -136,5 +157,6 @@ final class LabelSets implements IdIndex.Names {
         heldBytes += (long) sign * set.heldBytes();
         indexedBytes += (long) sign * set.indexedBytes();
         weight += (long) sign * set.weight();
+        labels += (long) sign * set.count();
     }
 }

@@ -2,43 +2,113 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.model.ObjectState;
-import java.util.Comparator;
-import java.util.TreeSet;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Takes marks off their objects when their time has come. It holds the earliest such time of each object. */
+/** Takes marks off their objects when their time has come. It is a binary heap of each object's earliest such time. */
 final class MarkExpiry {
-    private static final int BYTES_PER_OBJECT = 64;
+    private static final int LEAST_ENTRIES = 16;
 
-    private final TreeSet<Due> queue =
-            new TreeSet<>(Comparator.comparingLong(Due::micros).thenComparingInt(Due::slot));
+    private long[] times = {};
+    private int[] slots = {};
+    private int size;
 
-    private record Due(long micros, int slot) {}
+    /** For each slot, its place in the heap plus one, or 0. */
+    private int[] places = {};
 
-    void onChange(int slot, LabelSet before, LabelSet after) {
-        if (before.hasMarks()) {
-            queue.remove(new Due(before.due(), slot));
-        }
-        if (after.hasMarks() && after.due() != ObjectState.NEVER) {
-            queue.add(new Due(after.due(), slot));
+    void onChange(int slot, LabelSet after) {
+        long due = after.hasMarks() ? after.due() : ObjectState.NEVER;
+        int place = slot < places.length ? places[slot] - 1 : -1;
+        if (place < 0 && due != ObjectState.NEVER) {
+            makeRoom(slot);
+            sift(size++, slot, due);
+        } else if (place >= 0 && due != ObjectState.NEVER) {
+            sift(place, slot, due);
+        } else if (place >= 0) {
+            places[slot] = 0;
+            if (place < --size) {
+                sift(place, slots[size], times[size]);
+            }
         }
     }
 
     /** Returns whether any mark expired. */
     boolean expire(Table table, long snapshot, @Nullable ShardWatcher watcher) {
-        boolean any = isDue(snapshot);
-        while (isDue(snapshot)) {
-            int slot = queue.first().slot; // New labels take it off the queue.
-            table.relabel(slot, new LabelDraft(table.labels(slot)).at(snapshot).build(), snapshot, watcher);
+        if (size == 0 || times[0] > snapshot) {
+            return false;
         }
-        return any;
+        // Marks that expire together were often added together, and then share their sets.
+        var afterByBefore = new IdentityHashMap<byte[], LabelSet>();
+        for (int slot : takeDue(snapshot)) {
+            LabelSet after =
+                    afterByBefore.computeIfAbsent(table.labels(slot).bytes, set -> new LabelSet(set).at(snapshot));
+            table.relabel(slot, after, snapshot, watcher);
+        }
+        if (size == 0) {
+            times = new long[0];
+            slots = new int[0];
+            places = new int[0];
+        }
+        return true;
+    }
+
+    /** How many objects lose a mark by this snapshot. */
+    int countDue(long snapshot) {
+        return countDue(0, snapshot);
     }
 
     long bytes() {
-        return (long) queue.size() * BYTES_PER_OBJECT;
+        return (long) times.length * (Long.BYTES + Integer.BYTES) + (long) places.length * Integer.BYTES;
     }
 
-    private boolean isDue(long micros) {
-        return !queue.isEmpty() && queue.first().micros <= micros;
+    private int countDue(int place, long snapshot) {
+        return place >= size || times[place] > snapshot
+                ? 0
+                : 1 + countDue(2 * place + 1, snapshot) + countDue(2 * place + 2, snapshot);
+    }
+
+    /** In the order of the slots, which is that of their records in memory. */
+    private int[] takeDue(long snapshot) {
+        int[] due = new int[countDue(snapshot)];
+        for (int i = 0; i < due.length; i++) {
+            due[i] = slots[0];
+            onChange(slots[0], LabelSet.EMPTY);
+        }
+        Arrays.sort(due);
+        return due;
+    }
+
+    private void makeRoom(int slot) {
+        if (size == times.length) {
+            times = Arrays.copyOf(times, LEAST_ENTRIES + size + size / 2);
+            slots = Arrays.copyOf(slots, times.length);
+        }
+        if (slot >= places.length) {
+            places = Arrays.copyOf(places, LEAST_ENTRIES + slot + slot / 2);
+        }
+    }
+
+    /** Puts the slot into the heap, whose given place is vacant. */
+    private void sift(int vacant, int slot, long time) {
+        int place = vacant;
+        for (; place > 0 && times[(place - 1) / 2] > time; place = (place - 1) / 2) {
+            put(place, slots[(place - 1) / 2], times[(place - 1) / 2]);
+        }
+        for (int child = 2 * place + 1; child < size; child = 2 * place + 1) {
+            child += child + 1 < size && times[child + 1] < times[child] ? 1 : 0;
+            if (times[child] >= time) {
+                break;
+            }
+            put(place, slots[child], times[child]);
+            place = child;
+        }
+        put(place, slot, time);
+    }
+
+    private void put(int place, int slot, long time) {
+        times[place] = time;
+        slots[place] = slot;
+        places[slot] = place + 1;
     }
 }

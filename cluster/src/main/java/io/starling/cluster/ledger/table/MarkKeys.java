@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ClaimRecord;
 import io.starling.cluster.wire.ImageClaims;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The first outcome of each mark of the last ten minutes, by object and key.
  *
  * <p>They lie in pages in the order of their age, so that millions cost the collector nothing. A record is the snapshot
- * and the operation's hash in eight bytes each, the outcome, the name's length and the name.
+ * and the operation's hash in eight bytes each, the outcome and its reason in one, the name's length and the name.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every page is allocated here.
 final class MarkKeys implements IdIndex.Names {
@@ -34,6 +35,7 @@ final class MarkKeys implements IdIndex.Names {
     private static final int OUTCOME = 16;
     private static final int NAME_LENGTH = 17;
     private static final int NAME = 18;
+    private static final int REASON_SHIFT = 4;
 
     /** A record's slot is its page's number and its offset. The numbers wrap around, so that slots fit an int. */
     private static final int PAGE_NUMBERS = Integer.MAX_VALUE / PAGE_BYTES;
@@ -46,7 +48,7 @@ final class MarkKeys implements IdIndex.Names {
     private int firstOffset;
     private long weight;
 
-    record Claim(long snapshot, Outcome outcome, long operation) {}
+    record FirstUse(long snapshot, Outcome outcome, WriteDetail.Reason reason, long operation) {}
 
     MarkKeys(long hashSeed) {
         index = new IdIndex(this, hashSeed);
@@ -62,20 +64,21 @@ final class MarkKeys implements IdIndex.Names {
     }
 
     @Nullable
-    Claim find(byte[] name, long snapshot) {
+    FirstUse find(byte[] name, long snapshot) {
         int slot = index.find(name, 0, name.length);
         if (slot == IdIndex.ABSENT || isExpired(slot, snapshot)) {
             return null;
         }
         int at = slot % PAGE_BYTES;
-        return new Claim(
+        return new FirstUse(
                 page(slot).getLong(at),
-                Outcome.forNumber(page(slot).get(at + OUTCOME)),
+                Outcome.forNumber(outcomeIn(page(slot).get(at + OUTCOME))),
+                WriteDetail.Reason.forNumber(page(slot).get(at + OUTCOME) >> REASON_SHIFT),
                 page(slot).getLong(at + OPERATION));
     }
 
     /** Takes the place of an expired claim with the same name. */
-    void add(byte[] name, Claim claim) {
+    void add(byte[] name, FirstUse claim) {
         int expired = index.find(name, 0, name.length);
         if (expired != IdIndex.ABSENT) {
             index.remove(expired);
@@ -87,7 +90,7 @@ final class MarkKeys implements IdIndex.Names {
         int slot = (firstPageNumber + pages.size() - 1) % PAGE_NUMBERS * PAGE_BYTES + page.position();
         weight += Growth.weightOfKey(name.length);
         page.putLong(claim.snapshot()).putLong(claim.operation()).put((byte)
-                claim.outcome().getNumber());
+                (claim.outcome().getNumber() | claim.reason().getNumber() << REASON_SHIFT));
         page.put((byte) name.length).put(name);
         index.add(slot);
     }
@@ -140,7 +143,8 @@ final class MarkKeys implements IdIndex.Names {
             claims.addClaims(ClaimRecord.newBuilder()
                     .setSnapshot(records.getLong())
                     .setOperation(records.getLong())
-                    .setOutcomeValue(records.get())
+                    .setOutcomeValue(outcomeIn(records.get(records.position())))
+                    .setReasonValue(records.get() >> REASON_SHIFT)
                     .setName(ByteString.copyFrom(records, Byte.toUnsignedInt(records.get()))));
         }
         return claims.build();
@@ -157,7 +161,8 @@ final class MarkKeys implements IdIndex.Names {
                         .setKeyBytes(name.substring(idEnd))
                         .setSnapshot(claim.getSnapshot())
                         .setOperation(claim.getOperation())
-                        .setOutcome(claim.getOutcome());
+                        .setOutcome(claim.getOutcome())
+                        .setReason(claim.getReason());
                 keys.add(StoredObject.newBuilder()
                         .setIdBytes(name.substring(1, idEnd))
                         .setKey(key)
@@ -170,9 +175,12 @@ final class MarkKeys implements IdIndex.Names {
     void load(ClaimRecord claim) {
         Malformed.unless(
                 claim.getName().size() <= 1 + Limits.ID_BYTES + Limits.KEY_BYTES
-                        && claim.getOutcome() != Outcome.UNRECOGNIZED,
+                        && claim.getOutcome() != Outcome.UNRECOGNIZED
+                        && claim.getReason() != WriteDetail.Reason.UNRECOGNIZED,
                 "a claim is out of range");
-        add(claim.getName().toByteArray(), new Claim(claim.getSnapshot(), claim.getOutcome(), claim.getOperation()));
+        add(
+                claim.getName().toByteArray(),
+                new FirstUse(claim.getSnapshot(), claim.getOutcome(), claim.getReason(), claim.getOperation()));
     }
 
     @Override
@@ -188,6 +196,10 @@ final class MarkKeys implements IdIndex.Names {
     @Override
     public int idLength(int slot) {
         return Byte.toUnsignedInt(page(slot).get(slot % PAGE_BYTES + NAME_LENGTH));
+    }
+
+    private static int outcomeIn(byte packed) {
+        return packed & ((1 << REASON_SHIFT) - 1);
     }
 
     private ByteBuffer page(int slot) {

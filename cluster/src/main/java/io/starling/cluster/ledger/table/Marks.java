@@ -2,76 +2,125 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteDetail.Reason;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Ids;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
+import io.starling.model.WriteRules;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a mark means. Each method takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
 final class Marks {
-    private final Outcomes outcomes;
+    private final Exceptions exceptions;
     private final @Nullable ShardWatcher watcher;
 
-    Marks(Outcomes outcomes, @Nullable ShardWatcher watcher) {
-        this.outcomes = outcomes;
+    /** The expiry is the earliest among the marks that it added or renewed. */
+    private record Verdict(Outcome outcome, Reason reason, long expires) {
+        static Verdict of(Outcome outcome) {
+            return new Verdict(outcome, Reason.NO_REASON, ObjectState.NEVER);
+        }
+    }
+
+    Marks(Exceptions exceptions, @Nullable ShardWatcher watcher) {
+        this.exceptions = exceptions;
         this.watcher = watcher;
     }
 
     void mark(Table table, int found, Row row, byte[] bytes) {
         Mark mark = row.payload(bytes, Mark.parser());
-        byte[] name = MarkKeys.name(bytes, row.idOffset, row.idLength, mark.getKeyBytes());
-        long operation = row.old
-                ? MarkKeys.ANY_OPERATION
-                : Ids.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
-        MarkKeys.Claim claim = table.keys.find(name, table.snapshot);
-        if (claim == null) {
-            Outcome outcome = markOnce(table, found, row, bytes, mark, Growth.weightOfKey(name.length));
-            if (outcome == Outcome.REFUSED) {
-                outcomes.refuse();
-                return;
-            }
-            claim = new MarkKeys.Claim(table.snapshot, outcome, operation);
-            table.keys.add(name, claim);
-        } else if (!row.old && claim.operation() != operation && claim.operation() != MarkKeys.ANY_OPERATION) {
-            outcomes.invalid("key was used for a different mark on this object in the last ten minutes;"
-                    + " give each operation a key of its own");
+        if (!WriteRules.needsKey(mark)) {
+            answer(table, mark, markOnce(table, found, row, bytes, mark, 0), table.snapshot);
             return;
         }
-        if (claim.outcome() == Outcome.INVALID) {
-            outcomes.invalid("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first");
-        } else if (claim.outcome() != Outcome.APPLIED || claim.snapshot() != table.snapshot) {
-            outcomes.give(claim.outcome(), claim.snapshot());
+        byte[] name = MarkKeys.name(bytes, row.idOffset, row.idLength, mark.getKeyBytes());
+        long operation = Ids.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
+        MarkKeys.FirstUse first = table.keys.find(name, table.snapshot);
+        if (first == null) {
+            Verdict verdict = markOnce(table, found, row, bytes, mark, Growth.weightOfKey(name.length));
+            if (verdict.outcome != Outcome.REFUSED) {
+                table.keys.add(name, new MarkKeys.FirstUse(table.snapshot, verdict.outcome, verdict.reason, operation));
+            }
+            answer(table, mark, verdict, table.snapshot);
+        } else if (first.operation() == operation || first.operation() == MarkKeys.ANY_OPERATION) {
+            long expires = mark.getAddCount() == 0 ? ObjectState.NEVER : expiry(row, first.snapshot());
+            answer(table, mark, new Verdict(first.outcome(), first.reason(), expires), first.snapshot());
+        } else {
+            exceptions.invalid(RowResult.Fault.KEY_REUSED);
         }
     }
 
-    /** The condition sees the labels of an absent object too, so that its claim can be renewed or released. */
-    private Outcome markOnce(Table table, int found, Row row, byte[] bytes, Mark mark, int keyWeight) {
+    private void answer(Table table, Mark mark, Verdict verdict, long snapshot) {
+        switch (verdict.outcome) {
+            case REFUSED -> exceptions.refuse();
+            case INVALID -> exceptions.invalid(RowResult.Fault.TOO_MANY_MARKS);
+            case CONFLICT -> exceptions.conflict(verdict.reason, snapshot);
+            default -> {
+                if (!mark.getHolder().isEmpty() && verdict.expires != ObjectState.NEVER) {
+                    exceptions.held(snapshot, verdict.expires);
+                } else if (snapshot != table.snapshot) {
+                    exceptions.give(Outcome.APPLIED, snapshot);
+                }
+            }
+        }
+    }
+
+    private Verdict markOnce(Table table, int found, Row row, byte[] bytes, Mark mark, int keyWeight) {
         boolean present = table.isPresent(found);
         var labels = new LabelDraft(table.labels(found));
-        boolean addsNothing =
-                row.mayRenewAbsent ? labels.marks.keySet().containsAll(mark.getAddList()) : mark.getAddCount() == 0;
-        boolean claimsTheAbsent = mark.hasCondition() && !addsNothing && !present && !row.old;
-        if (claimsTheAbsent || !labels.matches(mark.getCondition())) {
-            return Growth.allowsKey(table, row, keyWeight) ? Outcome.CONFLICT : Outcome.REFUSED;
+        Reason obstacle = obstacle(row, mark, labels, present);
+        if (obstacle != Reason.NO_REASON) {
+            return Growth.allowsKey(table, row, keyWeight)
+                    ? new Verdict(Outcome.CONFLICT, obstacle, ObjectState.NEVER)
+                    : Verdict.of(Outcome.REFUSED);
         }
-        boolean releases = labels.marks.keySet().removeAll(mark.getDropList()) && mark.getAddCount() == 0;
-        long expires = row.ttlMicros == 0 ? ObjectState.NEVER : table.snapshot + row.ttlMicros;
-        mark.getAddList().forEach(added -> labels.marks.put(added, expires));
-        if (labels.marks.size() > Limits.TAGS) {
-            return Growth.allowsKey(table, row, keyWeight) ? Outcome.INVALID : Outcome.REFUSED;
-        }
-        if (mark.getDropCount() > 0 && !row.old) {
-            labels.noteDrops(mark.getDropList());
+        int marksBefore = labels.markCount();
+        if (mark.getDropCount() > 0) {
+            labels.drop(mark.getDropList(), mark.getHolder());
             labels.keepFrom(present ? 0 : table.snapshot);
+        }
+        boolean addsNothing = mark.getRenew() || (mark.getAddCount() == 0 && labels.markCount() < marksBefore);
+        long expires = mark.getRenew()
+                ? labels.renew(renewed(mark, labels), expiry(row, table.snapshot))
+                : labels.add(mark.getAddList(), mark.getHolder(), expiry(row, table.snapshot));
+        if (labels.markCount() > Limits.TAGS) {
+            return Verdict.of(Growth.allowsKey(table, row, keyWeight) ? Outcome.INVALID : Outcome.REFUSED);
         }
         LabelSet after = labels.build();
         if (!Growth.allows(table, found, row, after, keyWeight)
-                && !(releases && Growth.allowsRelease(table, row, keyWeight))) {
-            return Outcome.REFUSED;
+                && !(addsNothing && Growth.allowsRelease(table, row, keyWeight))) {
+            return Verdict.of(Outcome.REFUSED);
         }
         table.relabel(table.slotFor(found, row, bytes), after, table.snapshot, watcher);
-        return Outcome.APPLIED;
+        return new Verdict(Outcome.APPLIED, Reason.NO_REASON, expires);
+    }
+
+    /** The condition sees the labels of an absent object too, so that its claim can be renewed or released. */
+    private static Reason obstacle(Row row, Mark mark, LabelDraft labels, boolean present) {
+        // In format 2, an absent object's claim could not be renewed.
+        boolean claims =
+                row.format < 3 ? mark.getAddCount() > 0 : !mark.getRenew() && !labels.hasMarks(mark.getAddList());
+        if (claims && mark.hasCondition() && !present) {
+            return Reason.ABSENT;
+        } else if (!labels.matches(mark.getCondition())) {
+            return Reason.FILTER;
+        } else if (mark.getRenew()) {
+            List<String> renewed = renewed(mark, labels);
+            return !renewed.isEmpty() && labels.heldBy(mark.getHolder()).containsAll(renewed)
+                    ? Reason.NO_REASON
+                    : Reason.HOLDER;
+        }
+        return labels.isAnyAnothers(mark.getAddList(), mark.getHolder()) ? Reason.HOLDER : Reason.NO_REASON;
+    }
+
+    private static List<String> renewed(Mark mark, LabelDraft labels) {
+        return mark.getAddCount() > 0 ? mark.getAddList() : labels.heldBy(mark.getHolder());
+    }
+
+    private static long expiry(Row row, long snapshot) {
+        return row.ttlMicros == 0 ? ObjectState.NEVER : snapshot + row.ttlMicros;
     }
 }

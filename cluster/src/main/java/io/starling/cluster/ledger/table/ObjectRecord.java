@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** A view of one slot's bytes, valid until the table next gets an id. The layout is part of the disk format. */
 final class ObjectRecord {
@@ -119,6 +120,7 @@ final class ObjectRecord {
 
     /** Gives a free slot to an unreported object without labels. */
     void occupy(byte[] id, int offset, int length) {
+        Arrays.fill(page, at, at + ID, (byte) 0);
         page[at + STATE] = UNREPORTED;
         page[at + ID_LENGTH] = (byte) length;
         System.arraycopy(id, offset, page, at + ID, length);

@@ -16,10 +16,6 @@ final class Pages implements IdIndex.Names {
     private static final int MOST_RECORD_BYTES = ObjectRecord.ID + Limits.ID_BYTES;
     private static final int PAGE_BITS = 8;
 
-    // In format 1 a record has no fix time, and an id that does not fit it lies in a second page.
-    private static final int OLD_RECORD_BYTES = 96;
-    private static final int OLD_ID = ObjectRecord.ID_LENGTH + 1;
-
     /** Stands for a page of free slots, all at its start. Nothing writes to it. */
     private final byte[] blank = new byte[MOST_RECORD_BYTES];
 
@@ -106,12 +102,7 @@ final class Pages implements IdIndex.Names {
         int page = pages.length;
         addPage();
         int size = image.getRecords().size();
-        if (!image.getFixedRecords().isEmpty()) {
-            loadOld(
-                    page,
-                    image.getFixedRecords().toByteArray(),
-                    image.getLongIds().toByteArray());
-        } else if (size > 0) {
+        if (size > 0) {
             Malformed.unless(
                     size % PAGE_SLOTS == 0
                             && size / PAGE_SLOTS >= ObjectRecord.ID
@@ -143,21 +134,6 @@ final class Pages implements IdIndex.Names {
 
     private int at(int slot) {
         return (slot & (PAGE_SLOTS - 1)) * strides[slot >>> PAGE_BITS];
-    }
-
-    private void loadOld(int page, byte[] records, byte[] longIds) {
-        Malformed.unless(records.length == PAGE_SLOTS * OLD_RECORD_BYTES, "a page has a wrong size");
-        for (int i = 0; i < PAGE_SLOTS; i++) {
-            int from = i * OLD_RECORD_BYTES;
-            int length = Byte.toUnsignedInt(records[from + ObjectRecord.ID_LENGTH]);
-            boolean inline = OLD_ID + length <= OLD_RECORD_BYTES;
-            Malformed.unless(
-                    inline || (length <= Limits.ID_BYTES && longIds.length == PAGE_SLOTS * Limits.ID_BYTES),
-                    "a record is out of range");
-            int slot = page * PAGE_SLOTS + i;
-            occupy(slot, inline ? records : longIds, inline ? from + OLD_ID : i * Limits.ID_BYTES, length);
-            System.arraycopy(records, from, idBytes(slot), at(slot), OLD_ID);
-        }
     }
 
     private void addPage() {

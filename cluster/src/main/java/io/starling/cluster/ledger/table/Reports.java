@@ -15,35 +15,42 @@ final class Reports {
             LabelRecord.newBuilder().setDrops(LabelRecord.Drops.ALL).build().toByteString());
     private static final double TURN_E7 = 3.6e9;
 
-    private final Outcomes outcomes;
+    private final Exceptions exceptions;
     private final @Nullable ShardWatcher watcher;
 
-    Reports(Outcomes outcomes, @Nullable ShardWatcher watcher) {
-        this.outcomes = outcomes;
+    Reports(Exceptions exceptions, @Nullable ShardWatcher watcher) {
+        this.exceptions = exceptions;
         this.watcher = watcher;
     }
 
+    /** Applies the usual update, a newer one of a present object with the tags that it has. Returns false for any other. */
+    boolean move(Table table, int found, Row row, byte[] bytes) {
+        if (found == IdIndex.ABSENT) {
+            return false;
+        }
+        ObjectRecord record = table.pages.record(found);
+        if (!record.isPresent(table.snapshot)
+                || record.compareTo(row.epoch, row.seq) <= 0
+                || changesTags(table, found, row, bytes)) {
+            return false;
+        }
+        report(table, found, row, false);
+        return true;
+    }
+
     void update(Table table, int found, Row row, byte[] bytes) {
-        int slot = found;
-        boolean labelsChanged = false;
         if (!isNewer(table, found, row)) {
             return;
         }
-        if (found == IdIndex.ABSENT
-                || (row.hasPayload && !table.labels(found).hasTags(bytes, row.payloadOffset, row.payloadLength))) {
-            slot = retag(table, found, row, bytes);
-            if (slot == IdIndex.ABSENT) {
-                outcomes.refuse();
-                return;
-            }
-            labelsChanged = row.hasPayload;
+        boolean retags = found == IdIndex.ABSENT || changesTags(table, found, row, bytes);
+        int slot = !Growth.allowsPlace(table, found, row)
+                ? IdIndex.ABSENT
+                : retags ? retag(table, found, row, bytes) : found;
+        if (slot == IdIndex.ABSENT) {
+            exceptions.refuse();
+        } else {
+            report(table, slot, row, retags && row.hasPayload);
         }
-        long taken = Math.min(row.fixTime * 1000, table.snapshot);
-        if (row.speedMicros == ObjectState.NO_SPEED && !row.old) {
-            row.speedMicros = ~derivedSpeed(table, slot, row, taken);
-        }
-        long expires = row.ttlMicros == 0 ? ObjectState.NEVER : taken + row.ttlMicros;
-        place(table, slot, row, table.snapshot, expires, labelsChanged);
     }
 
     void remove(Table table, int found, Row row, byte[] bytes) {
@@ -51,11 +58,11 @@ final class Reports {
             return;
         }
         if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, REMOVED, 0)) {
-            outcomes.refuse();
+            exceptions.refuse();
             return;
         }
         int slot = table.slotFor(found, row, bytes);
-        table.setLabels(slot, row.old ? LabelSet.EMPTY : REMOVED);
+        table.setLabels(slot, REMOVED);
         unplace(table, slot, row, table.snapshot);
     }
 
@@ -86,11 +93,24 @@ final class Reports {
         }
     }
 
+    private void report(Table table, int slot, Row row, boolean labelsChanged) {
+        long taken = Math.min(row.fixTime * 1000, table.snapshot);
+        if (row.speedMicros == ObjectState.NO_SPEED) {
+            row.speedMicros = ~derivedSpeed(table, slot, row, taken);
+        }
+        long expires = row.ttlMicros == 0 ? ObjectState.NEVER : taken + row.ttlMicros;
+        place(table, slot, row, table.snapshot, expires, labelsChanged);
+    }
+
+    private static boolean changesTags(Table table, int slot, Row row, byte[] bytes) {
+        return row.hasPayload && !table.labels(slot).hasTags(bytes, row.payloadOffset, row.payloadLength);
+    }
+
     /** Whether the report is newer than the stored one. If not, this gives it its outcome. */
     private boolean isNewer(Table table, int found, Row row) {
         int order = found == IdIndex.ABSENT ? 1 : table.pages.record(found).compareTo(row.epoch, row.seq);
         if (order <= 0) {
-            outcomes.passOver(order, table.pages.record(found), table.snapshot);
+            exceptions.passOver(order, table.pages.record(found), table.snapshot);
         }
         return order > 0;
     }

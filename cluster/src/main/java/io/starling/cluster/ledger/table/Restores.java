@@ -3,6 +3,7 @@ package io.starling.cluster.ledger.table;
 import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
@@ -11,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What it means to put back an exported object or key. */
 final class Restores {
-    private final Outcomes outcomes;
+    private final Exceptions exceptions;
     private final Reports reports;
     private final @Nullable ShardWatcher watcher;
 
-    Restores(Outcomes outcomes, Reports reports, @Nullable ShardWatcher watcher) {
-        this.outcomes = outcomes;
+    Restores(Exceptions exceptions, Reports reports, @Nullable ShardWatcher watcher) {
+        this.exceptions = exceptions;
         this.reports = reports;
         this.watcher = watcher;
     }
@@ -32,22 +33,23 @@ final class Restores {
         int order = found == IdIndex.ABSENT
                 ? 1
                 : table.pages.record(found).compareTo(stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq());
-        // A later removal takes the marks with it. In format 1 any later report did.
-        if (order <= 0 && (row.old || (order < 0 && table.pages.record(found).state() == ObjectRecord.REMOVED))) {
-            outcomes.passOver(order, table.pages.record(found), table.snapshot);
+        // A later removal takes the marks with it.
+        if (order < 0 && table.pages.record(found).state() == ObjectRecord.REMOVED) {
+            exceptions.passOver(order, table.pages.record(found), table.snapshot);
             return;
         }
-        var labels = new LabelDraft(row.old ? LabelSet.EMPTY : table.labels(found));
+        var labels = new LabelDraft(table.labels(found));
         boolean allMarks = labels.addMarksOf(stored, table.snapshot);
         if (order > 0) {
             labels.setTags(stored.getTagsList());
-            if (!row.old && table.isPresent(found) && (!stored.getPlaced() || expires(stored) <= table.snapshot)) {
+            if (table.isPresent(found) && (!stored.getPlaced() || expires(stored) <= table.snapshot)) {
                 labels.keepFrom(table.snapshot);
             }
         }
         LabelSet after = labels.build();
-        if (!Growth.allows(table, found, row, after, 0)) {
-            outcomes.refuse();
+        if (!Growth.allows(table, found, row, after, 0)
+                || (order > 0 && stored.getPlaced() && !Growth.allowsPlace(table, found, row))) {
+            exceptions.refuse();
             return;
         }
         int slot = table.slotFor(found, row, bytes);
@@ -57,13 +59,13 @@ final class Restores {
             table.relabel(slot, after, table.snapshot, watcher);
         }
         if (!allMarks) {
-            outcomes.give(Outcome.CONFLICT, table.snapshot);
+            exceptions.give(Outcome.CONFLICT, table.snapshot);
         } else if (order <= 0) {
-            outcomes.passOver(order, table.pages.record(slot), table.snapshot);
+            exceptions.passOver(order, table.pages.record(slot), table.snapshot);
         }
     }
 
-    private void restoreReport(Table table, int slot, Row row, StoredObject stored, boolean labelsChanged) {
+    void restoreReport(Table table, int slot, Row row, StoredObject stored, boolean labelsChanged) {
         row.epoch = stored.getEpoch();
         row.seq = stored.getSeq();
         long applied = Math.min(stored.getReported(), table.snapshot);
@@ -84,16 +86,19 @@ final class Restores {
     }
 
     private void restoreKey(Table table, Row row, byte[] bytes, MarkKey key) {
-        Malformed.unless(key.getOutcome() != Outcome.UNRECOGNIZED, "a key's outcome is out of range");
+        Malformed.unless(
+                key.getOutcome() != Outcome.UNRECOGNIZED && key.getReason() != WriteDetail.Reason.UNRECOGNIZED,
+                "a key's outcome is out of range");
         byte[] name = MarkKeys.name(bytes, row.idOffset, row.idLength, key.getKeyBytes());
-        MarkKeys.Claim known = table.keys.find(name, table.snapshot);
+        MarkKeys.FirstUse known = table.keys.find(name, table.snapshot);
         long snapshot = Math.min(key.getSnapshot(), table.snapshot);
         if (known != null) {
-            outcomes.give(Outcome.DUPLICATE, known.snapshot());
+            exceptions.give(Outcome.DUPLICATE, known.snapshot());
         } else if (Growth.allowsKey(table, row, Growth.weightOfKey(name.length))) {
-            table.keys.add(name, new MarkKeys.Claim(snapshot, key.getOutcome(), key.getOperation()));
+            table.keys.add(
+                    name, new MarkKeys.FirstUse(snapshot, key.getOutcome(), key.getReason(), key.getOperation()));
         } else {
-            outcomes.refuse();
+            exceptions.refuse();
         }
     }
 }

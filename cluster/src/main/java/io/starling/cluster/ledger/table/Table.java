@@ -3,6 +3,7 @@ package io.starling.cluster.ledger.table;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.wire.TableSize;
 import io.starling.model.IndexBytes;
@@ -20,6 +21,13 @@ public final class Table implements ShardWatcher.Contents {
     /** One write to forget looks at this many slots, which takes well under a millisecond. */
     private static final int PART_SLOTS = 8 * Pages.PAGE_SLOTS;
 
+    // Two slots for each entry, but many at a time, which is one stream from memory.
+    private static final int ENTRIES_PER_SWEEP = 32;
+    private static final int SLOTS_PER_SWEEP = 64;
+
+    /** More than one, or a fleet of short-lived ids would outrun the sweep and the table would grow for ever. */
+    private static final int SWEPT_SLOTS_PER_NEW_ID = 4;
+
     public final FollowedIds followed = new FollowedIds(this);
 
     final int shard;
@@ -34,6 +42,7 @@ public final class Table implements ShardWatcher.Contents {
     long applied;
     long snapshot;
 
+    private int idsBeforeEntry;
     private final MarkExpiry markExpiry = new MarkExpiry();
 
     /** The seed has no effect that can be seen from outside. */
@@ -78,8 +87,7 @@ public final class Table implements ShardWatcher.Contents {
     public Optional<StoredObject> present(byte[] id, long atSnapshot) {
         int slot = index.find(id, 0, id.length);
         return slot != IdIndex.ABSENT && pages.record(slot).isPresent(atSnapshot)
-                ? Optional.of(new LabelDraft(labels(slot))
-                        .at(atSnapshot)
+                ? Optional.of(new LabelDraft(labels(slot).at(atSnapshot))
                         .addTo(pages.record(slot).stored()))
                 : Optional.empty();
     }
@@ -93,6 +101,11 @@ public final class Table implements ShardWatcher.Contents {
         if (markExpiry.expire(this, committed, watcher)) {
             snapshot = committed;
         }
+    }
+
+    /** How many objects lose a mark when the table reaches this snapshot. */
+    public int expiring(long committed) {
+        return markExpiry.countDue(committed);
     }
 
     /** Copies the table, at about the speed of memory. */
@@ -139,9 +152,9 @@ public final class Table implements ShardWatcher.Contents {
         return slot * Shards.COUNT + shard;
     }
 
-    /** What a row's room limits. See {@link Growth}. */
+    /** What a row's {@link GrowthLimit} limits. See {@link Growth}. */
     long weight() {
-        return (long) ids * Growth.ID_WEIGHT + labelSets.weight() + keys.weight();
+        return (long) ids * Growth.ID_WEIGHT + labelSets.weight() + labelSets.copiesWeight() + keys.weight();
     }
 
     /** Gives the row's id the lowest free slot, if none was found for it. */
@@ -179,7 +192,7 @@ public final class Table implements ShardWatcher.Contents {
         LabelSet before = labelSets.get(number);
         record.setLabels(labelSets.hold(after));
         labelSets.release(number);
-        markExpiry.onChange(slot, before, after);
+        markExpiry.onChange(slot, after);
         followed.onWritten(slot);
         return !after.showsTheSameAs(before);
     }
@@ -192,8 +205,21 @@ public final class Table implements ShardWatcher.Contents {
         }
     }
 
+    void beginEntries(long committed, @Nullable ShardWatcher watcher) {
+        reach(committed, watcher);
+        snapshot = committed;
+        idsBeforeEntry = ids;
+    }
+
+    void endEntry() {
+        applied++;
+        sweep((applied % ENTRIES_PER_SWEEP == 0 ? SLOTS_PER_SWEEP : 0)
+                + (ids - idsBeforeEntry) * SWEPT_SLOTS_PER_NEW_ID);
+        idsBeforeEntry = ids;
+    }
+
     /** Looks at the next slots in turn, and frees those whose object has long been gone. */
-    void sweep(int count) {
+    private void sweep(int count) {
         for (int i = Math.min(count, slots); i > 0; i--) {
             sweepSlot = sweepSlot + 1 < slots ? sweepSlot + 1 : 0;
             freeIfGone(sweepSlot, snapshot - TOMBSTONE_MICROS);

@@ -41,9 +41,8 @@ public final class TableImage {
         ObjectRecord record = pages.record(slot);
         return record.state() == ObjectRecord.FREE
                 ? Optional.empty()
-                : Optional.of(new LabelDraft(new LabelSet(labels[record.labels()]))
-                        .at(snapshot)
-                        .addTo(record.stored()));
+                : Optional.of(
+                        new LabelDraft(new LabelSet(labels[record.labels()]).at(snapshot)).addTo(record.stored()));
     }
 
     public int keyRuns() {

@@ -11,11 +11,13 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.GrowthLimit;
-import io.starling.cluster.wire.RowResult;
+import io.starling.cluster.wire.TableSize;
 import io.starling.model.IndexBytes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,10 +31,10 @@ class GrowthTest {
     @Test
     void aCeilingIsRoundedUpALittle() {
         new SplittableRandom(1)
-                .doubles(10_000, 0, 41)
+                .doubles(10_000, 0, 40)
                 .mapToLong(power -> (long) Math.pow(2, power))
                 .forEach(bytes -> assertThat(GrowthLimit.ceilingBytes(GrowthLimit.of(bytes, bytes % 2 == 0)))
-                        .isBetween(bytes, bytes + 1024 + bytes / 256));
+                        .isBetween(bytes, bytes + 1024));
         assertThat(GrowthLimit.ceilingBytes(GrowthLimit.of(-5, true))).isEqualTo(1024);
         assertThat(GrowthLimit.allowsNewIds(GrowthLimit.of(Long.MAX_VALUE, true)))
                 .isTrue();
@@ -91,20 +93,54 @@ class GrowthTest {
         var twin = new TestTable();
         table.room = GrowthLimit.of(100_000, true);
         twin.room = table.room;
-        List<RowResult> all = new ArrayList<>();
+        List<Result> all = new ArrayList<>();
         for (int step = 0; step < 300; step++) {
             table.snapshot += random.nextLong(1, 10 * SECOND);
             table.table.reach(table.snapshot, null);
             table.snapshot += SECOND;
             twin.snapshot = table.snapshot;
             List<Write> writes = inputs.entry(step, table.snapshot);
-            List<RowResult> results = table.apply(writes);
+            List<Result> results = table.apply(writes);
             assertThat(twin.apply(writes)).isEqualTo(results);
             assertThat(table.table.weight()).isLessThan(115_000);
             all.addAll(results);
             table.reload();
         }
-        assertThat(all).extracting(RowResult::getOutcome).contains(APPLIED, REFUSED);
+        assertThat(all).extracting(Result::outcome).contains(APPLIED, REFUSED);
+    }
+
+    @Test
+    void aHeavySetCountsForEachRegionThatItMayReachAndALightOneOnce() {
+        String fat = IntStream.range(0, 64)
+                .mapToObj(i -> "'" + i + "x".repeat(120) + "'")
+                .collect(Collectors.joining(","));
+        String report = "id:'%d' seq:%d lon:1 lat:2 tags{values:[%s]}";
+        IntStream.range(0, 100).forEach(i -> table.write(report.formatted(i, 1, "'free','van'")));
+        TableSize light = table.table.size();
+        assertThat(light.getWeight()).isLessThan(100 * Growth.ID_WEIGHT + 1000);
+
+        table.room = GrowthLimit.of(light.getWeight() + 200_000, true);
+        List<Outcome> outcomes = table.write(IntStream.range(0, 100)
+                .mapToObj(i -> report.formatted(i, 2, fat))
+                .toArray(String[]::new));
+        assertThat(Collections.frequency(outcomes, APPLIED)).isEqualTo(9);
+        assertThat(table.table.size().getIndexed() - light.getIndexed()).isGreaterThan(9 * 7000);
+        long weight = table.table.weight();
+        table.reload();
+        assertThat(table.table.weight()).isEqualTo(weight);
+    }
+
+    @Test
+    void inAnEmergencyOnlyThePresentReport() {
+        table.write(CAR + "seq:1", trips(0, 1)[0]);
+        table.snapshot += SECOND;
+        table.room = GrowthLimit.withoutReturns(GrowthLimit.of(1 << 20, true));
+        assertThat(table.write(
+                        CAR + "seq:2",
+                        "id:'0' seq:2 lon:1 lat:2",
+                        "id:'0' op:RESTORE stored{seq:2 placed:true}",
+                        "id:'0' op:REMOVE seq:2"))
+                .containsExactly(APPLIED, REFUSED, REFUSED, APPLIED);
     }
 
     @Test

@@ -9,11 +9,14 @@ import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
-import io.starling.cluster.wire.RowResult;
 import io.starling.model.Limits;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,49 @@ class MarksTest {
         assertThat(table.write(renewal + "'1'}", renewal + "'2' add:'more'}")).containsExactly(APPLIED, CONFLICT);
         table.snapshot += 4 * SECOND;
         assertThat(table.write(REPORT + 2, CLAIM.replace("ride", "rival"))).containsExactly(APPLIED, CONFLICT);
+    }
+
+    @Test
+    void aHolderRenewsAndDropsOnlyItsOwnMarksAndKeepsNoKey() {
+        String hold = MARK + "ttl_seconds:5 mark{add:'claimed' condition{} holder:'%s' key:'%<s'}";
+        String renew = MARK + "ttl_seconds:%d mark{renew:true holder:'%s'}";
+        String drop = MARK + "mark{drop:'claimed' holder:'%s' key:'ignored'}";
+        List<Result> race = table.results(
+                hold.formatted("early"), REPORT + "1 ttl_seconds:1", hold.formatted("a"), hold.formatted("b"));
+        assertThat(race)
+                .extracting(result -> result.detail().getReason().name())
+                .containsExactly("ABSENT", "NO_REASON", "NO_REASON", "HOLDER");
+        assertThat(race.get(2).detail().getExpires()).isEqualTo(table.snapshot + 5 * SECOND);
+        long weightOfKeys = table.table.keys.weight();
+        table.snapshot += 4 * SECOND;
+        table.reload();
+
+        assertThat(table.results(hold.formatted("a"), hold.formatted("b"))).isEqualTo(race.subList(2, 4));
+        assertThat(table.results(renew.formatted(9, "a"), renew.formatted(1, "a")))
+                .allMatch(result -> result.detail().getExpires() == table.snapshot + 9 * SECOND);
+        assertThat(table.write(renew.formatted(9, "b"), drop.formatted("b"))).containsExactly(CONFLICT, APPLIED);
+        assertThat(table.object("car").getMarkHoldersMap()).isEqualTo(Map.of("claimed", "a"));
+        assertThat(table.write(drop.formatted("a"), renew.formatted(9, "a"))).containsExactly(APPLIED, CONFLICT);
+        assertThat(marks()).isEmpty();
+        assertThat(table.table.keys.weight()).isEqualTo(weightOfKeys);
+    }
+
+    @Test
+    void aRowOfFormatTwoKeepsItsMeaning() {
+        table.write(MARK + "mark{add:'claimed' key:'1'}");
+        Mark renewal =
+                TestTable.parse("mark{add:'claimed' condition{} key:'2'}").getMark();
+        byte[] head = {
+            (byte) (Write.Op.MARK_VALUE | 64 | 128), 3, 'c', 'a', 'r', 0, 0, (byte) renewal.getSerializedSize()
+        };
+        var entries = new TestEntries(
+                List.of(ByteString.copyFrom(head).concat(renewal.toByteString())), 0, 0, new ArrayList<>());
+        new Applier(null).apply(table.table, entries, ++table.snapshot);
+
+        assertThat(table.write(
+                        MARK + "mark{add:'claimed' condition{} key:'2'}",
+                        MARK + "mark{add:'claimed' condition{} key:'3'}"))
+                .containsExactly(CONFLICT, APPLIED);
     }
 
     @Test
@@ -143,7 +189,7 @@ class MarksTest {
         table.snapshot = source.snapshot + 300 * SECOND;
         Write restore = TestTable.restoring(keys.get(0));
         assertThat(table.apply(List.of(restore, restore, TestTable.parse(ride), TestTable.parse(CLAIM))))
-                .extracting(RowResult::getOutcome, RowResult::getSnapshot)
+                .extracting(Result::outcome, Result::snapshot)
                 .containsExactly(
                         tuple(APPLIED, table.snapshot),
                         tuple(DUPLICATE, source.snapshot),

@@ -5,7 +5,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
-import io.starling.cluster.wire.RowResult;
+import io.starling.api.v1.WriteDetail;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,21 +18,21 @@ final class PlainTable {
 
     private final Map<List<String>, Claim> claims = new HashMap<>();
 
-    private record Claim(Write write, RowResult result) {}
+    private record Claim(Write write, Result result) {}
 
     static boolean isPresent(StoredObject object, long snapshot) {
         return object.getPlaced() && (object.getExpires() == 0 || object.getExpires() > snapshot);
     }
 
     void reach(long snapshot) {
-        claims.values().removeIf(claim -> claim.result.getSnapshot() < snapshot - 630 * TestTable.SECOND);
+        claims.values().removeIf(claim -> claim.result.snapshot() < snapshot - 630 * TestTable.SECOND);
         objects.replaceAll((id, object) -> {
             var left = object.toBuilder().clearMarks();
             for (String mark : object.getMarksList()) {
                 if (object.getMarkExpiresOrDefault(mark, Long.MAX_VALUE) > snapshot) {
                     left.addMarks(mark);
                 } else {
-                    left.removeMarkExpires(mark);
+                    left.removeMarkExpires(mark).removeMarkHolders(mark);
                 }
             }
             return left.build();
@@ -40,25 +40,30 @@ final class PlainTable {
     }
 
     /** An invalid result has no error text. */
-    RowResult apply(Write write, long snapshot) {
+    Result apply(Write write, long snapshot) {
         StoredObject before = objects.getOrDefault(
                 write.getId(), StoredObject.newBuilder().setId(write.getId()).build());
-        if (write.hasMark()) {
+        if (write.hasMark() && write.getMark().getKey().isEmpty()) {
+            return mark(before, write, snapshot);
+        } else if (write.hasMark()) {
             Claim first = claims.computeIfAbsent(
                     List.of(write.getId(), write.getMark().getKey()),
-                    name -> new Claim(write, result(mark(before, write, snapshot), snapshot)));
-            return first.write.equals(write) ? first.result : result(Outcome.INVALID, 0);
+                    name -> new Claim(write, mark(before, write, snapshot)));
+            return first.write.equals(write) ? first.result : Result.of(Outcome.INVALID, 0);
         }
         int order = write.getEpoch() != before.getEpoch()
                 ? Long.compare(write.getEpoch(), before.getEpoch())
                 : Long.compare(write.getSeq(), before.getSeq());
         if (before.hasSeq() && order <= 0) {
             return order == 0
-                    ? result(Outcome.DUPLICATE, before.getReported())
-                    : result(Outcome.SUPERSEDED, snapshot).toBuilder()
-                            .setEpoch(before.getEpoch())
-                            .setSeq(before.getSeq())
-                            .build();
+                    ? Result.of(Outcome.DUPLICATE, before.getReported())
+                    : new Result(
+                            Outcome.SUPERSEDED,
+                            snapshot,
+                            WriteDetail.newBuilder()
+                                    .setEpoch(before.getEpoch())
+                                    .setSeq(before.getSeq())
+                                    .build());
         }
         var after = StoredObject.newBuilder()
                 .setId(write.getId())
@@ -69,7 +74,7 @@ final class PlainTable {
             place(after, before, write, snapshot);
         }
         objects.put(write.getId(), after.build());
-        return result(Outcome.APPLIED, snapshot);
+        return Result.of(Outcome.APPLIED, snapshot);
     }
 
     private static void place(StoredObject.Builder after, StoredObject before, Write write, long snapshot) {
@@ -84,7 +89,8 @@ final class PlainTable {
                 .setExpires(write.hasTtlSeconds() ? taken + (long) (write.getTtlSeconds() * 1e6) : 0)
                 .addAllTags(new TreeSet<>(write.hasTags() ? write.getTags().getValuesList() : before.getTagsList()))
                 .addAllMarks(before.getMarksList())
-                .putAllMarkExpires(before.getMarkExpiresMap());
+                .putAllMarkExpires(before.getMarkExpiresMap())
+                .putAllMarkHolders(before.getMarkHoldersMap());
         if (write.hasSpeed() && write.getSpeed() != -1) {
             after.setSpeedMicros((int) (write.getSpeed() * 1e6));
         }
@@ -93,35 +99,65 @@ final class PlainTable {
         }
     }
 
-    private Outcome mark(StoredObject before, Write write, long snapshot) {
+    private Result mark(StoredObject before, Write write, long snapshot) {
         Mark mark = write.getMark();
+        String holder = mark.getHolder();
         List<String> labels = Stream.concat(before.getTagsList().stream(), before.getMarksList().stream())
                 .toList();
+        List<String> own = before.getMarksList().stream()
+                .filter(name -> before.getMarkHoldersOrDefault(name, "").equals(holder))
+                .toList();
+        List<String> added = mark.getRenew() && mark.getAddCount() == 0 ? own : mark.getAddList();
         Filter filter = mark.getCondition();
-        if ((mark.hasCondition()
-                        && !before.getMarksList().containsAll(mark.getAddList())
-                        && !isPresent(before, snapshot))
-                || !labels.containsAll(filter.getAllList())
+        if (mark.hasCondition()
+                && !mark.getRenew()
+                && !before.getMarksList().containsAll(added)
+                && !isPresent(before, snapshot)) {
+            return conflict(WriteDetail.Reason.ABSENT, snapshot);
+        } else if (!labels.containsAll(filter.getAllList())
                 || filter.getNoneList().stream().anyMatch(labels::contains)
                 || (filter.getAnyCount() > 0 && filter.getAnyList().stream().noneMatch(labels::contains))) {
-            return Outcome.CONFLICT;
+            return conflict(WriteDetail.Reason.FILTER, snapshot);
+        } else if (mark.getRenew()
+                ? added.isEmpty() || !own.containsAll(added)
+                : added.stream().anyMatch(name -> before.getMarksList().contains(name) && !own.contains(name))) {
+            return conflict(WriteDetail.Reason.HOLDER, snapshot);
         }
         var after = before.toBuilder().clearMarks();
         var marks = new TreeSet<>(before.getMarksList());
-        for (String added : mark.getAddList()) {
-            marks.add(added);
-            after.removeMarkExpires(added);
-            if (write.hasTtlSeconds()) {
-                after.putMarkExpires(added, snapshot + (long) (write.getTtlSeconds() * 1e6));
+        long first = Long.MAX_VALUE;
+        for (String name : added) {
+            long expires = write.hasTtlSeconds() ? snapshot + (long) (write.getTtlSeconds() * 1e6) : Long.MAX_VALUE;
+            expires =
+                    mark.getRenew() ? Math.max(expires, before.getMarkExpiresOrDefault(name, Long.MAX_VALUE)) : expires;
+            first = Math.min(first, expires);
+            marks.add(name);
+            after.removeMarkExpires(name);
+            if (expires != Long.MAX_VALUE) {
+                after.putMarkExpires(name, expires);
+            }
+            if (!holder.isEmpty()) {
+                after.putMarkHolders(name, holder);
             }
         }
-        mark.getDropList().forEach(marks::remove);
-        mark.getDropList().forEach(after::removeMarkExpires);
+        for (String name : mark.getDropList()) {
+            if (holder.isEmpty() || own.contains(name)) {
+                marks.remove(name);
+                after.removeMarkExpires(name).removeMarkHolders(name);
+            }
+        }
         objects.put(before.getId(), after.addAllMarks(marks).build());
-        return Outcome.APPLIED;
+        long told = holder.isEmpty() || first == Long.MAX_VALUE ? 0 : first;
+        return new Result(
+                Outcome.APPLIED,
+                snapshot,
+                WriteDetail.newBuilder().setExpires(told).build());
     }
 
-    private static RowResult result(Outcome outcome, long snapshot) {
-        return RowResult.newBuilder().setOutcome(outcome).setSnapshot(snapshot).build();
+    private static Result conflict(WriteDetail.Reason reason, long snapshot) {
+        return new Result(
+                Outcome.CONFLICT,
+                snapshot,
+                WriteDetail.newBuilder().setReason(reason).build());
     }
 }

@@ -33,7 +33,8 @@ final class RandomWrites {
         if (random.nextInt(4) == 0) {
             return mark(write);
         }
-        write.setEpoch((step + random.nextInt(20)) / 100).setSeq(step % 100 + random.nextInt(4));
+        write.setEpoch((step + random.nextInt(20)) / 100)
+                .setSeq((long) (step % 100 + random.nextInt(4)) << (number % 7 == 0 ? 43 : 0));
         if (random.nextInt(8) == 0) {
             return write.setOp(Write.Op.REMOVE).build();
         }
@@ -42,7 +43,7 @@ final class RandomWrites {
             write.setSpeed(random.nextInt(-1, 100)).setHeading(random.nextInt(-1, 361));
         }
         if (random.nextBoolean()) {
-            write.setTtlSeconds(random.nextInt(1, 1000));
+            write.setTtlSeconds(random.nextInt(1, random.nextInt(9) == 0 ? 10_000 : 1000));
         }
         if (random.nextInt(3) == 0) {
             write.setFixTime(snapshot / 1000 + random.nextInt(-300_000, 100_000));
@@ -72,6 +73,15 @@ final class RandomWrites {
         }
         if (random.nextBoolean()) {
             write.setTtlSeconds(random.nextInt(1, 100));
+        }
+        if (random.nextBoolean() && mark.getAddCount() + mark.getDropCount() > 0) {
+            mark.setHolder("holder-" + random.nextInt(2));
+            if (add.isEmpty()) {
+                mark.clearKey();
+            }
+            if (write.hasTtlSeconds() && random.nextBoolean()) {
+                mark.setRenew(true).clearKey().clearDrop();
+            }
         }
         marks.add(write.setOp(Write.Op.MARK).setMark(mark).build());
         return marks.get(marks.size() - 1);

@@ -76,7 +76,7 @@ final class TableBenchmark {
         for (int first = 0; first < IDS; first += ENTRY_ROWS) {
             for (int shard = 0; shard < TABLES; shard++) {
                 List<ByteString> entry = List.of(pack(shard, IntStream.range(first, first + ENTRY_ROWS)));
-                applier.apply(tables.get(shard), entry, snapshot, exceptions -> {});
+                applier.apply(tables.get(shard), new TestEntries(entry, 0), snapshot);
             }
         }
         long heap = heapBytes() - heapBefore;
@@ -116,7 +116,7 @@ final class TableBenchmark {
         }
         long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         for (int shard = 0; shard < TABLES; shard++) {
-            applier.apply(tables.get(shard), steps.get(shard), snapshot, exceptions -> {});
+            applier.apply(tables.get(shard), new TestEntries(steps.get(shard), 0), snapshot);
         }
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
     }

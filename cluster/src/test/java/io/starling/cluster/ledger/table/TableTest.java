@@ -11,7 +11,6 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Ids;
-import io.starling.cluster.wire.RowResult;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import java.nio.charset.StandardCharsets;
@@ -43,10 +42,9 @@ class TableTest {
             twin.snapshot = one.snapshot;
             model.reach(one.snapshot);
             List<Write> writes = inputs.entry(step, one.snapshot);
-            List<RowResult> results = one.apply(writes);
+            List<Result> results = one.apply(writes);
             for (int i = 0; i < writes.size(); i++) {
-                assertThat(results.get(i).toBuilder().clearError().build())
-                        .isEqualTo(model.apply(writes.get(i), one.snapshot));
+                assertThat(results.get(i).withoutError()).isEqualTo(model.apply(writes.get(i), one.snapshot));
             }
             assertThat(twin.apply(writes)).isEqualTo(results);
             assertThat(twin.table.weight()).isEqualTo(one.table.weight());
@@ -137,8 +135,7 @@ class TableTest {
         for (int step = 1; step < 2000; step++) {
             one.snapshot += SECOND;
             twin.snapshot = one.snapshot;
-            byte[] bytes = TestTable.pack(inputs.entry(step, one.snapshot), GrowthLimit.ANY)
-                    .toByteArray();
+            byte[] bytes = TestTable.pack(inputs.entry(step, one.snapshot)).toByteArray();
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             List<ByteString> entry = List.of(ByteString.copyFrom(bytes, 0, bytes.length - random.nextInt(3)));
             assertThat(exceptionsOf(one, entry)).isEqualTo(exceptionsOf(twin, entry));
@@ -154,17 +151,17 @@ class TableTest {
         for (int step = 1; step < 30; step++) {
             one.snapshot += Table.TOMBSTONE_MICROS / 3;
             twin.snapshot = one.snapshot;
-            // Some steps outgrow the applier's buffer, and some hold more empty entries than its group has rows.
+            // Some steps outgrow the applier's buffer, and some hold more broken entries than its group has rows.
             List<ByteString> entries = new ArrayList<>();
             for (int i = random.nextInt(step % 5 == 0 ? 300 : 10); i >= 0; i--) {
                 ByteString whole = step % 10 == 0 && i > 3
-                        ? ByteString.EMPTY
-                        : TestTable.pack(inputs.entry(step * 10, one.snapshot), GrowthLimit.ANY);
+                        ? ByteString.copyFromUtf8("broken")
+                        : TestTable.pack(inputs.entry(step * 10, one.snapshot));
                 entries.add(random.nextInt(8) == 0 ? whole.substring(0, whole.size() / 2) : whole);
             }
             assertThat(exceptionsOf(one, entries))
                     .isEqualTo(entries.stream()
-                            .map(entry -> exceptionsOf(twin, List.of(entry)).get(0))
+                            .flatMap(entry -> exceptionsOf(twin, List.of(entry)).stream())
                             .toList());
             assertThat(one.slots()).isEqualTo(twin.slots());
         }
@@ -193,10 +190,10 @@ class TableTest {
                 .containsExactly(63, 14, 33);
     }
 
-    private static List<List<RowResult>> exceptionsOf(TestTable target, List<ByteString> entries) {
-        List<List<RowResult>> exceptions = new ArrayList<>();
-        new Applier(null).apply(target.table, entries, target.snapshot, each -> exceptions.add(List.copyOf(each)));
-        return exceptions;
+    private static List<ByteString> exceptionsOf(TestTable target, List<ByteString> entries) {
+        var step = new TestEntries(entries, GrowthLimit.ANY);
+        new Applier(null).apply(target.table, step, target.snapshot);
+        return step.exceptions();
     }
 
     private static StoredObject underived(StoredObject object) {

@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import io.starling.api.Cursor;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowWriter;
-import io.starling.cluster.wire.RowResult;
 import io.starling.model.WriteRules;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -37,9 +39,9 @@ final class TestTable implements ShardWatcher {
         }
     }
 
-    static ByteString pack(List<Write> writes, int room) {
+    static ByteString pack(List<Write> writes) {
         var writer = new RowWriter(1);
-        writer.allow(room);
+
         for (Write write : writes) {
             WriteRules.check(write);
             writer.add(write);
@@ -56,29 +58,30 @@ final class TestTable implements ShardWatcher {
     }
 
     /** Applies the writes as one entry, at the present snapshot. */
-    List<RowResult> apply(List<Write> writes) {
-        var applied = RowResult.newBuilder()
-                .setOutcome(Outcome.APPLIED)
-                .setSnapshot(snapshot)
-                .build();
-        List<RowResult> results =
-                new ArrayList<>(writes.stream().map(write -> applied).toList());
-        int rows = applier.apply(
-                table,
-                List.of(pack(writes, room)),
-                snapshot,
-                exceptions -> exceptions.forEach(row ->
-                        results.set(row.getRow(), row.toBuilder().clearRow().build())));
+    List<Result> apply(List<Write> writes) {
+        List<Result> results =
+                new ArrayList<>(Collections.nCopies(writes.size(), Result.of(Outcome.APPLIED, snapshot)));
+        var entries = new TestEntries(List.of(pack(writes)), room);
+        int rows = applier.apply(table, entries, snapshot);
+        byte[] exceptions = entries.exceptions().get(0).toByteArray();
+        var result = new RowResult();
+        for (Cursor in = new Cursor().open(exceptions, 0, exceptions.length); result.read(in); ) {
+            results.set(
+                    result.row,
+                    new Result(result.outcome, result.snapshot, result.detail().build()));
+        }
         assertThat(rows).isEqualTo(writes.size());
         return results;
     }
 
     /** The same a millisecond later. */
     List<Outcome> write(String... writes) {
+        return results(writes).stream().map(Result::outcome).toList();
+    }
+
+    List<Result> results(String... writes) {
         snapshot += 1000;
-        return apply(Stream.of(writes).map(TestTable::parse).toList()).stream()
-                .map(RowResult::getOutcome)
-                .toList();
+        return apply(Stream.of(writes).map(TestTable::parse).toList());
     }
 
     void reload() {

@@ -9,6 +9,7 @@ import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.Write;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
+import io.starling.model.QueryRules;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ public final class Lines {
         "id", "epoch", "seq", "lon", "lat", "speed", "heading", "tags", "ttlSeconds", "fixTime"
     };
     private static final String[] OTHER_NAMES = {
-        "op", "at", "add", "drop", "if", "key", "query", "version", "moves", "changes", "token"
+        "op", "at", "add", "drop", "if", "key", "holder", "renew", "query", "version", "moves", "changes", "token"
     };
     private static final FieldNames ALL = new FieldNames(ObjectArrays.concat(
             ObjectArrays.concat(OTHER_NAMES, UPDATE_NAMES, String.class), QueryReader.NAMES, String.class));
@@ -30,7 +31,7 @@ public final class Lines {
     private enum Op {
         UPDATE(ALL.setOf(UPDATE_NAMES), ALL.setOf("id", "seq", "lon", "lat")),
         REMOVE(ALL.setOf("id", "epoch", "seq"), ALL.setOf("id", "seq")),
-        MARK(ALL.setOf("id", "add", "drop", "if", "key", "ttlSeconds"), ALL.setOf("id", "key")),
+        MARK(ALL.setOf("id", "add", "drop", "if", "key", "holder", "renew", "ttlSeconds"), ALL.bit("id")),
         WATCH(ALL.setOf("query", "version", "moves", "changes") | ALL.setOf(QueryReader.NAMES), ALL.bit("query")),
         UNWATCH(ALL.bit("query"), ALL.bit("query")),
         PING(ALL.bit("token"), ALL.bit("token"));
@@ -138,6 +139,8 @@ public final class Lines {
             case "drop" -> write.getMarkBuilder().addAllDrop(in.texts(Limits.TAGS));
             case "if" -> write.getMarkBuilder().setCondition(QueryReader.filter(in));
             case "key" -> write.getMarkBuilder().setKey(in.text());
+            case "holder" -> write.getMarkBuilder().setHolder(holder());
+            case "renew" -> write.getMarkBuilder().setRenew(in.flag());
             case "query" -> watch().setName(in.text());
             case "version" -> watch().setVersion(in.whole(0, Long.MAX_VALUE));
             case "moves" -> watch().setMoves(in.flag());
@@ -145,6 +148,13 @@ public final class Lines {
             case "token" -> token = in.whole(0, Long.MAX_VALUE);
             default -> QueryReader.field(in, name, watch().getQueryBuilder());
         }
+    }
+
+    /** In the message an empty one would mean nobody, who may drop every mark. */
+    private String holder() throws IOException {
+        String holder = in.text();
+        QueryRules.checkText("holder", holder, Limits.KEY_BYTES);
+        return holder;
     }
 
     private Watch.Builder watch() {

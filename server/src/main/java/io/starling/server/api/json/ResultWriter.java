@@ -21,6 +21,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the public messages as JSON Lines. Numbers are plain decimals, never with an exponent. */
@@ -194,6 +195,13 @@ public final class ResultWriter {
             }
             json.writeEndObject();
         }
+        if (object.getMarkHoldersCount() > 0) {
+            json.writeObjectFieldStart("markHolders");
+            for (var mark : object.getMarkHoldersMap().entrySet()) {
+                json.writeStringField(mark.getKey(), mark.getValue());
+            }
+            json.writeEndObject();
+        }
         long taken = object.hasFixTime() ? object.getFixTime() * 1000 : object.getReported();
         json.writeNumberField("ageMs", MemberJson.ageMs(taken, reply.getSnapshot()));
         if (object.getExpires() != 0) {
@@ -222,6 +230,12 @@ public final class ResultWriter {
             json.writeStringField("error", reply.getReason());
         } else {
             json.writeNumberField("snapshot", reply.getSnapshots(index));
+        }
+        if (detail.getExpires() != 0) {
+            json.writeNumberField("expires", detail.getExpires());
+        }
+        if (detail.getReasonValue() != 0) {
+            json.writeStringField("reason", detail.getReason().name().toLowerCase(Locale.ROOT));
         }
         endLine();
     }

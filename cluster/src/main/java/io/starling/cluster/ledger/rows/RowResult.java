@@ -1,0 +1,112 @@
+package io.starling.cluster.ledger.rows;
+
+import io.starling.api.Cursor;
+import io.starling.api.Varints;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteDetail;
+import io.starling.model.Limits;
+import java.util.Objects;
+
+/**
+ * What became of a row that was not simply applied. An instance is refilled for each, since a fleet's backlog may bring
+ * millions.
+ *
+ * <p>Encoded, it is the row as a varint, a byte each for the outcome and its cause, the snapshot in eight, and three
+ * varints. It holds no text, so the results of a batch are never much larger than its rows.
+ */
+public final class RowResult {
+    public static final int MOST_BYTES = 5 + 2 + Long.BYTES + 3 * 10;
+
+    /** Why a table calls a row invalid. */
+    public enum Fault {
+        UNREADABLE("the write was damaged on its way to the ledger"),
+        KEY_REUSED("key was used for a different mark on this object in the last ten minutes;"
+                + " give each operation a key of its own"),
+        TOO_MANY_MARKS("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first");
+
+        private final String error;
+
+        Fault(String error) {
+            this.error = error;
+        }
+    }
+
+    private static final Fault[] FAULTS = Fault.values();
+
+    /** Its place among its shard's rows in the batch. */
+    public int row;
+
+    public Outcome outcome = Outcome.UNKNOWN;
+    public long snapshot;
+
+    /** Those that are stored, if it is superseded. */
+    public long epoch;
+
+    public long seq;
+
+    /** When a holder's marks expire, or 0. */
+    public long expires;
+
+    private int cause;
+
+    /** Starts the result of the same row anew. */
+    public RowResult set(Outcome newOutcome, long newSnapshot) {
+        outcome = newOutcome;
+        snapshot = newSnapshot;
+        epoch = 0;
+        seq = 0;
+        expires = 0;
+        cause = 0;
+        return this;
+    }
+
+    public void setReason(WriteDetail.Reason reason) {
+        cause = reason.getNumber();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Only nodes of one version exchange it.
+    public void setFault(Fault fault) {
+        cause = fault.ordinal();
+    }
+
+    /** Whether a reply needs a {@link WriteDetail} for it. */
+    public boolean hasDetail() {
+        return outcome == Outcome.SUPERSEDED || outcome == Outcome.INVALID || cause != 0 || expires != 0;
+    }
+
+    public WriteDetail.Builder detail() {
+        var detail = WriteDetail.newBuilder().setEpoch(epoch).setSeq(seq).setExpires(expires);
+        return outcome == Outcome.INVALID
+                ? detail.setError(FAULTS[cause < FAULTS.length ? cause : 0].error)
+                : detail.setReasonValue(cause);
+    }
+
+    /** Returns where it ends. */
+    public int write(byte[] bytes, int from) {
+        int at = Varints.put(bytes, from, row);
+        bytes[at] = (byte) outcome.getNumber();
+        bytes[at + 1] = (byte) cause;
+        Row.LONG.set(bytes, at + 2, snapshot);
+        at = Varints.put(bytes, at + 2 + Long.BYTES, epoch);
+        return Varints.put(bytes, Varints.put(bytes, at, seq), expires);
+    }
+
+    /** Returns whether a whole one followed. */
+    public boolean read(Cursor in) {
+        if (!in.hasMore()) {
+            return false;
+        }
+        try {
+            row = (int) in.varint();
+            outcome = Objects.requireNonNullElse(Outcome.forNumber(in.oneByte()), Outcome.UNKNOWN);
+            cause = Byte.toUnsignedInt(in.oneByte());
+            snapshot = in.fixed64();
+            epoch = in.varint();
+            seq = in.varint();
+            expires = in.varint();
+            return true;
+        } catch (Cursor.Broken broken) {
+            return false;
+        }
+    }
+}

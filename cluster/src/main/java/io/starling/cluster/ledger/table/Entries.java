@@ -1,0 +1,23 @@
+package io.starling.cluster.ledger.table;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowResult;
+
+/** What one step brings one table: the shard's rows of each batch, in the order in which they apply. */
+public interface Entries {
+    int count();
+
+    /** There may be none. */
+    ByteString rows(int entry);
+
+    /** See {@link Row#FORMAT}. */
+    int format(int entry);
+
+    /** A {@link GrowthLimit}. */
+    int limit(int entry);
+
+    /** Takes, for an entry with rows, the encoded {@link RowResult}s of those that were not simply applied. */
+    void onApplied(int entry, ByteString exceptions);
+}

@@ -1,0 +1,40 @@
+package io.starling.cluster.ledger.table;
+
+/**
+ * Counts what heavy sets of labels may take beyond their first copy. A table keeps a set once, but each region that
+ * holds one of its objects keeps it again, and objects may move anywhere.
+ */
+final class SetCopies {
+    /** About the most regions that a node has. */
+    private static final int MOST_COPIES = 32;
+
+    private long weight;
+    private long copies;
+    private long setBytes;
+    private long labels;
+
+    /** What a set with so many holders gains in weight by one more. */
+    static int weightOfNext(LabelSet set, int holders) {
+        return holders >= 1 && holders < MOST_COPIES ? Growth.weightOfCopy(set.shownBytes(), set.count()) : 0;
+    }
+
+    /** Counts a holder in with a sign of 1, or out with -1. The set has so many others. */
+    void count(LabelSet set, int others, int sign) {
+        int own = weightOfNext(set, others);
+        if (own > 0) {
+            weight += (long) sign * own;
+            copies += sign;
+            setBytes += (long) sign * set.indexedBytes();
+            labels += (long) sign * set.count();
+        }
+    }
+
+    long weight() {
+        return weight;
+    }
+
+    /** Takes what a label costs a region on average, which is little if many sets share it. */
+    long indexedBytes(double bytesPerLabel) {
+        return Math.max(0, setBytes + (long) ((double) labels * bytesPerLabel) - copies * Growth.LIGHT_SET_BYTES);
+    }
+}
