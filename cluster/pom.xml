@@ -39,6 +39,9 @@
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
         <configuration>
+          <!-- Otherwise the class of a message that has been deleted stays, and breaks the next build. -->
+          <incrementalCompilation>false</incrementalCompilation>
+          <cleanOutputDirectories>true</cleanOutputDirectories>
           <importPaths>
             <importPath>${project.basedir}/../api/src/main/protobuf</importPath>
           </importPaths>
