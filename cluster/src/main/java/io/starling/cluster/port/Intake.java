@@ -7,7 +7,10 @@ public interface Intake {
      * is bound to be refused. It never goes back. Any thread may ask, and never waits.
      *
      * <p>A thread that sleeps cannot vouch for its sockets, so asking also wakes those. On a quiet gateway the answer is
-     * therefore as old as the question before it.
+     * therefore about as old as the question before it.
      */
     long handedNanos();
+
+    /** Nothing that is handed over from now on leaves the gateway before this time, so it need not be hurried. */
+    default void expectBeat(long nanos) {}
 }

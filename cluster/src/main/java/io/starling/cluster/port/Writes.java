@@ -5,6 +5,7 @@ import io.starling.api.Cursor;
 import io.starling.api.Fields;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
+import io.starling.model.BadInput;
 
 /** An encoded {@link WriteRequest}. Its writes are only counted here, so that a request that is refused costs little. */
 public final class Writes {
@@ -13,10 +14,14 @@ public final class Writes {
         void read(int index, byte[] bytes, int from, int to);
     }
 
+    private static final int OP_TAG = Write.OP_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+
     private final byte[] bytes;
     private final int length;
     private long number;
     private int count;
+    private boolean startsWithAdminOp;
+    private boolean restricted;
 
     /** Throws {@link Cursor.Broken} if the bytes do not divide into entries. */
     public Writes(byte[] bytes, int length) {
@@ -25,6 +30,9 @@ public final class Writes {
         for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
             if (isEntry(field)) {
                 count++;
+                startsWithAdminOp |= field.end() - field.start() > 1
+                        && bytes[field.start()] == OP_TAG
+                        && needsAdmin(bytes[field.start() + 1]);
             } else if (field.number() == WriteRequest.NUMBER_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 number = field.value();
@@ -54,28 +62,25 @@ public final class Writes {
         }
     }
 
-    /** Whether any write names this op, which must not be the default. */
-    public boolean mentions(Write.Op op) {
-        Fields write = new Fields();
-        for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
-            if (isEntry(field) && mentions(field.inside(write), op)) {
-                return true;
-            }
-        }
-        return false;
+    /**
+     * Takes the ops that need the admin role away from this request.
+     *
+     * @return whether a write starts with such an op, which is where every encoder puts it
+     */
+    public boolean restrict() {
+        restricted = true;
+        return startsWithAdminOp;
     }
 
-    private static boolean mentions(Fields write, Write.Op op) {
-        try {
-            while (write.next()) {
-                if (write.number() == Write.OP_FIELD_NUMBER && (int) write.value() == op.getNumber()) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (Cursor.Broken invalid) {
-            return false; // The entry will be refused by itself.
+    /** Whoever reads the writes must ask for each. Throws {@link BadInput}. */
+    public void checkAllowed(int op) {
+        if (restricted && needsAdmin(op)) {
+            throw new BadInput("RESTORE and FORGET need a token with the role admin");
         }
+    }
+
+    private static boolean needsAdmin(int op) {
+        return op == Write.Op.RESTORE_VALUE || op == Write.Op.FORGET_VALUE;
     }
 
     private static boolean isEntry(Fields field) {

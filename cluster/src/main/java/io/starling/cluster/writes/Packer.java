@@ -61,7 +61,8 @@ final class Packer {
         rows.clear();
         request.forEach((index, bytes, from, to) -> {
             try {
-                WriteRules.check(write.read(bytes, from, to));
+                request.checkAllowed(write.read(bytes, from, to).getOpValue());
+                WriteRules.check(write);
                 if (live && write.hasFixTime()) {
                     WriteRules.checkLiveFixTime(write.getFixTime(), snapshot / 1000);
                 }

@@ -56,6 +56,11 @@ final class Rhythm {
         }
     }
 
+    /** When the next beat is due, if anything waits by then. */
+    long nextRoundNanos() {
+        return nextRoundNanos;
+    }
+
     private long roundAfter(long nanos) {
         return nanos + roundNanos - Math.floorMod(nanos - offsetNanos, roundNanos);
     }

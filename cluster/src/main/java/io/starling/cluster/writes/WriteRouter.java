@@ -181,6 +181,7 @@ public final class WriteRouter implements Actor, WritePort {
             env.send(cutter, Envelope.newBuilder().setCuts(message).build());
         }
         rhythm.onBeat(beat.getContinues());
+        intake.expectBeat(rhythm.nextRoundNanos());
         barrierWanted = false;
     }
 

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Serves HTTP and gRPC on one port. */
 public final class ApiServer implements AutoCloseable {
     private static final int WINDOW_BYTES = 4 << 20;
-    private static final int TICK_MS = 100;
 
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
@@ -82,7 +81,12 @@ public final class ApiServer implements AutoCloseable {
                 new HttpApi(ports, setup.access(), memory, workers, owners, setup.metricsText(), grpc::overHttp1);
         Standby standby = new Standby(ports.admin(), toNodes, workers, loops);
         SharedPort port = new SharedPort(
-                tls == null ? null : tls.fromClients(), mostConnections, http::install, standby, loops::nanos);
+                tls == null ? null : tls.fromClients(),
+                mostConnections,
+                http::install,
+                standby,
+                loops::nanos,
+                grpc::followReadiness);
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
                 .channelFactory(loops.listeners(port::setUp))
@@ -100,11 +104,6 @@ public final class ApiServer implements AutoCloseable {
                 .keepAliveTime(30, TimeUnit.SECONDS)
                 .permitKeepAliveTime(500, TimeUnit.MILLISECONDS)
                 .permitKeepAliveWithoutCalls(true);
-        Runnable tick = () -> {
-            grpc.followReadiness();
-            port.followDuty();
-        };
-        var unused = loops.acceptor().scheduleWithFixedDelay(tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
         return new ApiServer(grpc.build(builder).start(), port, loops, workers);
     }
 

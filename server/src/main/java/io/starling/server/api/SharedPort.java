@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -36,6 +37,7 @@ final class SharedPort {
     /** How the preface of HTTP/2 starts. No method of HTTP/1.1 has this name. */
     private static final int PRI = 0x50524920;
 
+    private static final int TICK_MS = 100;
     private static final int SILENT_SECONDS = 30;
     private static final int PARTING_SECONDS = 1;
     private static final String LINK = "link";
@@ -47,14 +49,19 @@ final class SharedPort {
     private final Consumer<ChannelPipeline> http;
     private final Standby standby;
     private final LongSupplier clock;
+    private final Runnable whileCalled;
     private boolean stoodBy;
+    private boolean ticking;
+    private boolean accepted;
 
     SharedPort(
             @Nullable SslContext tls,
             int mostConnections,
             Consumer<ChannelPipeline> http,
             Standby standby,
-            LongSupplier clock) {
+            LongSupplier clock,
+            Runnable whileCalled) {
+        this.whileCalled = whileCalled;
         this.clock = clock;
         this.standby = standby;
         this.tls = tls;
@@ -62,13 +69,29 @@ final class SharedPort {
         this.http = http;
     }
 
+    /** Called on the accepting loop. */
     void setUp(Connection connection) {
+        accepted = true;
+        if (!ticking) {
+            tick(connection.parent().eventLoop());
+        }
         connection.config().setKeepAlive(true);
         connection.pipeline().addLast(new FirstBytes(connection));
     }
 
-    /** Called now and then. A gateway that has come to stand by hangs up, so that its callers connect again. */
-    void followDuty() {
+    /** It runs only while there are connections, so that a node without callers sleeps. */
+    private void tick(EventLoop loop) {
+        whileCalled.run();
+        followDuty();
+        ticking = !connections.isEmpty() || accepted;
+        accepted = false;
+        if (ticking) {
+            loop.schedule(() -> tick(loop), TICK_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** A gateway that has come to stand by hangs up, so that its callers connect again. */
+    private void followDuty() {
         boolean standsBy = standby.isOn();
         if (standsBy && !stoodBy) {
             connections.stream()

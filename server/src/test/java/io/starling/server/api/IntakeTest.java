@@ -15,6 +15,7 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Arrival.Kind;
+import io.starling.server.api.intake.Loops;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -173,6 +174,29 @@ class IntakeTest {
     }
 
     @Test
+    void aRestingLoopStillAnswersAndReadsWhenItIsAskedForTheTime() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var call = call(served, null, null);
+            var acknowledgements = new LinkedBlockingQueue<Runnable>();
+            for (int i = 0; i < 5; i++) {
+                call.write(request(1));
+                call.read();
+            }
+            cluster.acknowledger = acknowledgements::add;
+            call.write(request(1));
+            Runnable acknowledge = acknowledgements.take();
+            cluster.intake.expectBeat(3600 * SECOND);
+            acknowledge.run();
+            assertThat(call.read().getOutcomesCount()).isEqualTo(1);
+            call.write(request(2));
+            while (acknowledgements.isEmpty()) {
+                passTo(cluster.nowNanos.get() + SECOND);
+            }
+            assertThat(cluster.writes).hasValue(8);
+        }
+    }
+
+    @Test
     void aMisspeltWishIsAnError() throws Exception {
         try (var served = new Served(cluster.ports())) {
             assertThat(served.post("/v1/write?live=no", line(1)).body()).contains("takes only ?live=false");
@@ -183,8 +207,9 @@ class IntakeTest {
     }
 
     /** Each step of the clock is one write, on an old connection or a new one, while three loops stop at random. */
-    @Test
-    void noTimeIsEverPastAWriteThatHasNotBeenHandedOver() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, Loops.FEW_CONNECTIONS})
+    void noTimeIsEverPastAWriteThatHasNotBeenHandedOver(int earlierConnections) throws Exception {
         Map<Long, Long> claimed = new ConcurrentHashMap<>();
         cluster.onWrite = (seq, arrival) -> {
             if (arrival.kind() == Kind.BULK) {
@@ -195,8 +220,12 @@ class IntakeTest {
         };
         var random = new Random(14);
         List<Socket> sockets = new ArrayList<>();
+        List<Socket> earlier = new ArrayList<>();
         int writes = 600;
         try (var served = new Served(cluster.ports(), 3)) {
+            for (int i = 0; i < earlierConnections; i++) {
+                earlier.add(served.connect());
+            }
             var stoppers =
                     List.of(call(served, "false", null), call(served, "false", null), call(served, "false", null));
             for (long seq = 1; seq <= writes; seq++) {
@@ -222,6 +251,7 @@ class IntakeTest {
             claimed.forEach(
                     (seq, nanos) -> assertThat(nanos).as("write %d", seq).isLessThanOrEqualTo(seq * SECOND));
         } finally {
+            sockets.addAll(earlier);
             for (Socket socket : sockets) {
                 socket.close();
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.Forget;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
@@ -14,10 +15,13 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Writes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -148,6 +152,20 @@ class RealNodeTest {
 
         call.write(requestOf(UnknownFieldSet.Field.newBuilder().addGroup(UnknownFieldSet.getDefaultInstance())));
         assertThatThrownBy(call::read).hasMessageContainingAll("INVALID_ARGUMENT", "no valid WriteRequest");
+    }
+
+    @Test
+    void anAdminsOpIsInvalidForOthersWhereverItStandsInItsWrite() throws Exception {
+        ByteString forget = Write.newBuilder()
+                .setForget(Forget.newBuilder().setGoneSeconds(60))
+                .build()
+                .toByteString()
+                .concat(Write.newBuilder().setOp(Write.Op.FORGET).build().toByteString());
+        var writes = Writes.of(requestOf(UnknownFieldSet.Field.newBuilder().addLengthDelimited(forget)));
+        assertThat(writes.restrict()).isFalse();
+        var reply = new CompletableFuture<ByteString>();
+        node.ports.writes().write(writes, Arrival.live(node.ports.writes().nanos()), reply::complete);
+        assertThat(WriteReply.parseFrom(reply.get()).getDetails(0).getError()).contains("the role admin");
     }
 
     private static WriteRequest requestOf(UnknownFieldSet.Field.Builder entries) {

@@ -7,7 +7,6 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.starling.api.WriteHeaders;
-import io.starling.api.v1.Write;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
@@ -87,7 +86,7 @@ final class WriteCall extends RepliedCall<Writes> {
 
     @Override
     void start(Writes request) {
-        if (!roles.contains(Role.ADMIN) && (request.mentions(Write.Op.RESTORE) || request.mentions(Write.Op.FORGET))) {
+        if (!roles.contains(Role.ADMIN) && request.restrict()) {
             fail(Status.PERMISSION_DENIED, "RESTORE and FORGET: " + Authority.denial(roles, Role.ADMIN));
         } else {
             Consumer<ByteString> reply = expectReply(request.count() + REQUEST_WEIGHT);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.HashSet;
@@ -110,6 +111,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
         if (queue.isKeptEmpty() || !isOpen()) {
             return OptionalLong.empty();
         }
+        if (reading) {
+            loop().hurry();
+        }
         long sinceNanos = reading ? queue.emptyNanos() : earliestNanos;
         // Before its first poll it has had no chance to show a writer.
         boolean impatient = firstTurn < loop().turn() && polledNanos - sinceNanos > patienceNanos();
@@ -143,12 +147,21 @@ public final class Connection extends NioSocketChannel implements Backlog {
         int room = into.writableBytes();
         long nowNanos = loop().clock.getAsLong();
         int count = super.doReadBytes(into);
+        loop().onRead();
         if (count < room) {
             queue.onEmptied(nowNanos, reading);
         } else {
             track(this);
         }
         return count;
+    }
+
+    @Override
+    protected void doWrite(ChannelOutboundBuffer unsent) throws Exception {
+        super.doWrite(unsent);
+        if (!unsent.isEmpty()) {
+            loop().hurry();
+        }
     }
 
     /** The earliest at which the bytes that were last read may have arrived. */

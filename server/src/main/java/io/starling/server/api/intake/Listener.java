@@ -1,25 +1,24 @@
 package io.starling.server.api.intake;
 
-import com.google.common.collect.Iterators;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Accepts connections, and answers for them while they wait in the kernel or for their loop. */
 final class Listener extends NioServerSocketChannel implements Backlog {
     private final Loop loop;
     private final KernelQueue queue;
     private final ArrayDeque<Connection> handingOver = new ArrayDeque<>();
-    private final Iterator<Loop> turns;
+    private final Supplier<Loop> readers;
     private final Consumer<Connection> setUp;
 
-    Listener(Loop loop, List<Loop> readers, Consumer<Connection> setUp) {
-        this.turns = Iterators.cycle(readers);
+    Listener(Loop loop, Supplier<Loop> readers, Consumer<Connection> setUp) {
+        this.readers = readers;
         this.setUp = setUp;
         this.loop = loop;
         queue = new KernelQueue(loop, loop.clock.getAsLong());
@@ -44,7 +43,9 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         var connection = new Connection(this, socket, queue.emptyNanos());
         handingOver.add(connection);
         setUp.accept(connection);
-        var unused = turns.next().register(connection); // A failure closes it.
+        Loop reader = readers.get();
+        reader.count(connection);
+        var unused = reader.register(connection); // A failure closes it.
         return 1;
     }
 

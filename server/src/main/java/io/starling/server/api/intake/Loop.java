@@ -11,9 +11,17 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** An event loop that says, after each poll, up to when its sockets' live writes have been handed over. */
+/**
+ * An event loop that says, after each poll, up to when its sockets' live writes have been handed over.
+ *
+ * <p>What comes early in a round has to wait for the gateway's next beat anyway. So a loop that is woken often <i>rests</i>
+ * until shortly before that beat: it wakes for tasks, and reads its sockets then, but does not wake for those.
+ */
 final class Loop extends SingleThreadIoEventLoop {
     /** The JDK takes 1,024 events from one epoll and 256 from one kqueue, its own wake-up included. */
     private static final int FULL_POLL = PlatformDependent.normalizedOs().equals("linux") ? 1023 : 255;
@@ -25,13 +33,26 @@ final class Loop extends SingleThreadIoEventLoop {
     private static final long MOST_CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** An answer that is younger than this is not worth a wake-up. */
-    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
+    /** A rest ends this long before the beat, which is time to wake and to pack a round's writes. */
+    private static final long LEAD_NANOS = TimeUnit.MICROSECONDS.toNanos(1200);
+
+    /** To end a rest takes a wake-up, so it pays only after a round with this many reads. */
+    private static final int LEAST_READS_TO_REST = 3;
 
     final LongSupplier clock;
     final Allowance allowance;
     private final Set<Backlog> backlogs = new LinkedHashSet<>();
     private final Queue<Runnable> chores = PlatformDependent.newMpscQueue();
+    private final AtomicInteger connections = new AtomicInteger();
     private long turn;
+    private long roundEndNanos;
+    private int reads;
+    private boolean readOften;
+    private boolean hurried;
+    private volatile long beatNanos;
+    private volatile @Nullable Thread resting;
     private long polledNanos;
     private long mostHandedNanos;
     private volatile long handedNanos;
@@ -50,6 +71,7 @@ final class Loop extends SingleThreadIoEventLoop {
         polledNanos = clock.getAsLong();
         handedNanos = polledNanos;
         mostHandedNanos = polledNanos;
+        beatNanos = polledNanos;
     }
 
     /** Any thread may ask. */
@@ -66,7 +88,7 @@ final class Loop extends SingleThreadIoEventLoop {
 
     void pollNow() {
         pollAgain();
-        wakeup(inEventLoop());
+        wake();
     }
 
     /** Keeps the next poll from sleeping. */
@@ -84,9 +106,9 @@ final class Loop extends SingleThreadIoEventLoop {
         return polledNanos;
     }
 
-    /** The latest that the intake's time can be, as long as a connection of this loop holds the allowance. */
-    long mostVouchedNanos() {
-        return allowance.mostVouchedNanos(mostHandedNanos);
+    /** The latest that the intake's time can be, as long as this connection holds the allowance. */
+    long mostVouchedNanos(Connection connection) {
+        return allowance.mostVouchedNanos(Math.max(mostHandedNanos, connection.openedNanos));
     }
 
     /** Counts the polls. */
@@ -97,15 +119,75 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Any thread may call. */
     void addChore(Runnable chore) {
         chores.add(chore);
-        wakeup(inEventLoop());
+        wake();
     }
 
     void track(Backlog backlog) {
         backlogs.add(backlog);
     }
 
+    /** Counts it until it closes. The accepting loop calls this before it hands the connection over. */
+    void count(Connection connection) {
+        connections.incrementAndGet();
+        var unused = connection.closeFuture().addListener(closed -> connections.decrementAndGet());
+    }
+
+    /** Any thread may ask. */
+    int connections() {
+        return connections.get();
+    }
+
+    /** Any thread may call. */
+    void expectBeat(long nanos) {
+        beatNanos = nanos;
+    }
+
+    void onRead() {
+        reads++;
+    }
+
+    /** A socket is full in one direction, so a rest would slow its flow. None begins in this round. */
+    void hurry() {
+        hurried = true;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        lazyExecute(task);
+        wake();
+    }
+
+    private void wake() {
+        Thread thread = resting;
+        if (thread == null) {
+            wakeup(inEventLoop());
+        } else {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    private void rest() {
+        long endNanos = beatNanos - LEAD_NANOS;
+        if (endNanos != roundEndNanos) {
+            roundEndNanos = endNanos;
+            readOften = reads >= LEAST_READS_TO_REST;
+            hurried = false;
+            reads = 0;
+        }
+        long restNanos = endNanos - clock.getAsLong();
+        if (restNanos > 0 && readOften && !hurried && !hasTasks()) {
+            resting = Thread.currentThread();
+            if (!hasTasks()) {
+                LockSupport.parkNanos(restNanos);
+            }
+            resting = null;
+            pollAgain();
+        }
+    }
+
     @Override
     protected int runIo() {
+        rest();
         turn++;
         boolean wanted = pollWanted;
         long startNanos = clock.getAsLong();

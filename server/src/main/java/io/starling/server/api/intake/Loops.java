@@ -11,6 +11,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.port.Intake;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,10 +20,13 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The public port's event loops. The first only accepts, so that the kernel's queue does not overflow while the others
- * are busy. It answers for a new connection until that one's own loop does, and so it is asked first.
+ * The public port's event loops. The first accepts, and answers for a new connection until that one's own loop does, so
+ * it is asked first. It also keeps the first few connections, which spares a gateway with few callers the wake-ups of
+ * other threads. A crowd goes to the others, so that the kernel's queue of new connections does not overflow.
  */
 public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
+    public static final int FEW_CONNECTIONS = 32;
+
     private final LongSupplier clock;
     private final List<Loop> loops = new ArrayList<>();
     private final AtomicLong handedNanos;
@@ -50,7 +55,13 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
      * from {@code setUp}, and reach the bootstrap only through {@link Connection#giveToBootstrap}.
      */
     public ChannelFactory<ServerChannel> listeners(Consumer<Connection> setUp) {
-        return () -> new Listener(loops.get(0), loops.subList(1, loops.size()), setUp);
+        return () -> new Listener(loops.get(0), this::loopForNext, setUp);
+    }
+
+    private Loop loopForNext() {
+        return loops.get(0).connections() < FEW_CONNECTIONS
+                ? loops.get(0)
+                : Collections.min(loops.subList(1, loops.size()), Comparator.comparingInt(Loop::connections));
     }
 
     /** The bootstrap gets connections that have their loop already. */
@@ -63,11 +74,21 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     public long handedNanos() {
         long nowNanos = clock.getAsLong();
         long leastNanos = nowNanos;
-        for (Loop loop : loops) {
-            leastNanos = Math.min(leastNanos, loop.handedNanos());
-            loop.pollSoon(nowNanos);
+        for (int i = 0; i < loops.size(); i++) {
+            Loop loop = loops.get(i);
+            if (i == 0 || loop.connections() > 0) {
+                leastNanos = Math.min(leastNanos, loop.handedNanos());
+                loop.pollSoon(nowNanos);
+            }
         }
         return handedNanos.accumulateAndGet(leastNanos - allowance.nanos(), Math::max);
+    }
+
+    @Override
+    public void expectBeat(long nanos) {
+        for (int i = 0; i < loops.size(); i++) {
+            loops.get(i).expectBeat(nanos);
+        }
     }
 
     /** The clock of arrivals. */
@@ -77,7 +98,9 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
 
     /** Has every loop poll, by which it can tell a quiet spell from a pause. */
     public void pollAll() {
-        loops.forEach(Loop::pollNow);
+        loops.stream()
+                .filter(loop -> loop.equals(acceptor()) || loop.connections() > 0)
+                .forEach(Loop::pollNow);
     }
 
     @Override

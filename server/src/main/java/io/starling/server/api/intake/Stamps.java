@@ -40,7 +40,7 @@ final class Stamps implements Backlog {
 
     /** Whether results may have been called fresh for a time after these bytes had reached the passing node. */
     boolean areLate() {
-        return stampNanos < connection.loop().mostVouchedNanos();
+        return stampNanos < connection.loop().mostVouchedNanos(connection);
     }
 
     @Override
