@@ -31,6 +31,7 @@ public final class Logs {
         sendTo(new ConsoleHandler());
         boolean debug = System.getenv("STARLING_DEBUG") != null;
         Held.STARLING.setLevel(debug ? Level.FINE : Level.INFO);
+        Held.KAFKA.setLevel(debug ? Level.INFO : Level.WARNING);
     }
 
     /** Writes {@code file.0}, and keeps the lines before those in {@code file.1}. */
@@ -62,6 +63,7 @@ public final class Logs {
     /** The JDK forgets a logger's level unless something refers to the logger. */
     private static final class Held {
         static final Logger STARLING = Logger.getLogger("io.starling");
+        static final Logger KAFKA = Logger.getLogger("org.apache.kafka");
     }
 
     private static final class OneLine extends Formatter {

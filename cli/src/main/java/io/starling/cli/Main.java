@@ -7,6 +7,7 @@ import io.starling.cli.remote.BackupCommand;
 import io.starling.cli.remote.DrainCommand;
 import io.starling.cli.remote.ForgetCommand;
 import io.starling.cli.remote.GetCommand;
+import io.starling.cli.remote.IngestCommand;
 import io.starling.cli.remote.QueryCommand;
 import io.starling.cli.remote.ReplayCommand;
 import io.starling.cli.remote.RestoreCommand;
@@ -62,6 +63,7 @@ public final class Main {
                 WatchCommand.class,
                 GetCommand.class,
                 ReplayCommand.class,
+                IngestCommand.class,
                 DrainCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,

@@ -54,7 +54,11 @@ final class ServerOptions {
 
     /** @param live false for writes that go as fast as the cluster takes them */
     StarlingClient connect(boolean live) {
-        var client = StarlingClient.connect(options().live(live).retryFor(Duration.ofSeconds(30)));
+        return connect(live, Duration.ofSeconds(30));
+    }
+
+    StarlingClient connect(boolean live, Duration retryFor) {
+        var client = StarlingClient.connect(options().live(live).retryFor(retryFor));
         try {
             await(client.status());
             return client;

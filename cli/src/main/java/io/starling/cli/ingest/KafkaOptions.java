@@ -1,0 +1,87 @@
+package io.starling.cli.ingest;
+
+import io.starling.model.BadInput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which brokers and topics to use. */
+public final class KafkaOptions {
+    @Option(names = "--kafka", paramLabel = "HOST:PORT", required = true, description = "One or more brokers.")
+    String brokers = "";
+
+    @Option(names = "--topic", paramLabel = "NAME", split = ",", required = true, description = "One or more to read.")
+    List<String> topics = List.of();
+
+    @Option(
+            names = "--group",
+            paramLabel = "NAME",
+            description = "Processes of one group share the partitions. Default: ${DEFAULT-VALUE}.")
+    String group = "starling";
+
+    @Option(
+            names = "--bad-topic",
+            paramLabel = "NAME",
+            description = "Where bad records go, with their causes. Default: ${DEFAULT-VALUE}.")
+    String badTopic = "starling-bad-records";
+
+    @Option(
+            names = "--kafka-config",
+            paramLabel = "FILE",
+            description = "Properties for Kafka's consumer and producer, such as those for TLS and SASL.")
+    @Nullable
+    Path config;
+
+    Consumer<byte[], byte[]> consumer() throws IOException {
+        if (topics.contains(badTopic)) {
+            throw BadInput.of("%s would get its own bad records again and again. Name another --bad-topic", badTopic);
+        }
+        Map<String, Object> settings = settings();
+        settings.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        settings.putIfAbsent(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        settings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4000);
+        settings.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+        // A killed process keeps its partitions for this long. Under the newer protocol only the broker may set it.
+        if (!"consumer".equalsIgnoreCase(String.valueOf(settings.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG)))) {
+            settings.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
+        }
+        settings.put(ConsumerConfig.GROUP_ID_CONFIG, group);
+        settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    Producer<byte[], byte[]> producer() throws IOException {
+        Map<String, Object> settings = settings();
+        settings.put(ProducerConfig.ACKS_CONFIG, "all");
+        return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    private Map<String, Object> settings() throws IOException {
+        var properties = new Properties();
+        if (config != null) {
+            try (var reader = Files.newBufferedReader(config)) {
+                properties.load(reader);
+            }
+        }
+        Map<String, Object> settings = new HashMap<>();
+        properties.stringPropertyNames().forEach(name -> settings.put(name, properties.getProperty(name)));
+        settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);
+        return settings;
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * Moves positions from Kafka to a cluster. Uses Kafka's client, Starling's client and the JSON reader, and keeps no
+ * state of its own: the consumer group's offsets say what is done.
+ */
+@NullMarked
+package io.starling.cli.ingest;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,51 @@
+package io.starling.cli.remote;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.starling.cli.ingest.Ingest;
+import io.starling.cli.ingest.KafkaOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "ingest", description = "Writes the positions in Kafka topics to the cluster, until it is stopped.")
+public final class IngestCommand implements Callable<Integer> {
+    private static final Duration TIME_TO_STOP = Duration.ofSeconds(10);
+
+    @Mixin
+    KafkaOptions kafka = new KafkaOptions();
+
+    @Option(names = "--until-caught-up", description = "Stop at the end of the partitions.")
+    boolean untilCaughtUp;
+
+    @Option(names = "--not-live", description = "The records are history, whose waits make nobody's results stale.")
+    boolean notLive;
+
+    @Mixin
+    ServerOptions server = new ServerOptions();
+
+    private volatile boolean stopped;
+
+    @Override
+    public Integer call() throws IOException {
+        var ended = new CountDownLatch(1);
+        // Leaving the group hands the partitions on at once. A process that cannot do that in time loses nothing.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            stopped = true;
+            if (!Uninterruptibles.awaitUninterruptibly(ended, TIME_TO_STOP)) {
+                System.err.println("Stopped before the last commit. The next run will repeat some records.");
+            }
+        }));
+        try {
+            // The client is not closed: after a failure that would wait for writes that the next run repeats anyway.
+            System.out.println(
+                    Ingest.run(kafka, server.connect(!notLive, Ingest.RETRY_FOR), untilCaughtUp, () -> stopped));
+        } finally {
+            ended.countDown();
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,66 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cli.local.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+
+/** A real broker in a process of its own. */
+final class KafkaBroker implements AutoCloseable {
+    final String address;
+    private final Path log;
+    private final Process process;
+
+    KafkaBroker(Path folder) throws Exception {
+        int port = FreePorts.find(2);
+        address = "127.0.0.1:" + port;
+        log = folder.resolve("kafka.log");
+        String config = Files.writeString(
+                        folder.resolve("kafka.properties"), """
+                process.roles=broker,controller
+                node.id=1
+                listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=1@127.0.0.1:%<d
+                log.dirs=%s
+                log.cleaner.dedupe.buffer.size=2000000
+                offsets.topic.replication.factor=1
+                offsets.topic.num.partitions=1
+                group.initial.rebalance.delay.ms=0
+                """.formatted(address, port + 1, folder.resolve("kafka")))
+                .toString();
+        Process format = java("kafka.tools.StorageTool", "format", "-c", config, "--cluster-id=" + Uuid.randomUuid());
+        assertThat(format.waitFor()).as(Files.readString(log)).isZero();
+        process = java("kafka.Kafka", config);
+    }
+
+    Map<String, Object> settings() {
+        return Map.of("bootstrap.servers", address);
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    private Process java(String... arguments) throws IOException {
+        var command = new ArrayList<>(List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xmx512m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path")));
+        command.addAll(List.of(arguments));
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+    }
+}
