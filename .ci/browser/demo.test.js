@@ -67,8 +67,28 @@ test('outlives the node that served it, and restarts that node', async () => {
   await shows(page, '#state', /^live$/);
   await page.locator('#rider:not(.stale)').waitFor();
   await photograph(page, 'killed');
+
+  const plain = await browser.newPage();
+  await plain.goto(`http://127.0.0.1:${PORT + 2}/`);
+  await shows(plain, '#nodes .trouble small', /^down$/);
+  await plain.close();
+
   await page.getByRole('button', { name: 'Restart' }).click();
   await shows(page, '#nodes-note', /3 of 3 up/);
+});
+
+test('keeps its Restart buttons through a reload without a majority', async () => {
+  for (const button of [0, 1]) {
+    await page.locator('#nodes button').nth(button).getByText('Kill').click();
+    await page.locator('#nodes button').nth(button).getByText('Restart').waitFor();
+  }
+  await page.reload();
+  await shows(page, '#nodes button', /^Restart\|Restart\|Kill$/);
+  await page.getByRole('button', { name: 'Kill' }).click();
+  await shows(page, '#demo-note', /last node/);
+  await page.getByRole('button', { name: 'Restart' }).first().click();
+  await shows(page, '#nodes-note', /3 of 3 up/);
+  await shows(page, '#state', /^live$/);
 });
 
 test('empties the stadium', async () => {

@@ -48,6 +48,11 @@ async function giveToken(token) {
   await page.keyboard.press('Enter');
 }
 
+async function pan(arrow) {
+  await page.keyboard.press(`Arrow${arrow}`);
+  await page.locator('.leaflet-pan-anim').waitFor({ state: 'detached' });
+}
+
 before(async () => {
   writeFileSync(`${folder}/tokens`, `read ${READER}\nwrite ${WRITER}\n`);
   await startNode();
@@ -85,7 +90,7 @@ test('ranks the nearest as a rider is dragged, with ids and tags as text', async
   await page.click('#clear');
   await page.mouse.move(first.x + first.width / 2, first.y + first.height / 2);
   await shows(page, '#pointer', /^<img src=x>/);
-  assert.equal(await page.locator('b, img[src=x]').count(), 0);
+  assert.equal(await page.locator('b:text("bold"), img[src=x]').count(), 0);
   await page.mouse.click(360, 300);
 });
 
@@ -98,6 +103,26 @@ test('shows no results while the node refuses the filter', async () => {
   await shows(page, '#rider-hint', /128 bytes/);
   await page.fill('#rider-tags', '');
   await shows(page, '#nearest .id', /\|b\|c\|d\|e$/);
+});
+
+test('works by keyboard alone', async () => {
+  await page.focus('#rider-tags');
+  while (!(await page.locator('#map:focus').count())) await page.keyboard.press('Tab');
+  await page.locator('#centre').waitFor();
+  await page.keyboard.press('Enter');
+  await shows(page, '#nearest .id', /^d\|/);
+  await page.press('#draw', 'Enter');
+  // A triangle around d, which is in the middle.
+  for (const arrows of [['Up'], ['Down', 'Down', 'Left'], ['Right', 'Right'], []]) {
+    for (const arrow of arrows) await pan(arrow);
+    await page.keyboard.press('Enter');
+  }
+  await shows(page, '.area-count', /^1 inside/);
+  await photograph(page, 'keyboard');
+  for (const arrow of ['Left', 'Up']) await pan(arrow);
+  await shows(page, '#pointer', /^d /);
+  await page.press('#clear', 'Enter');
+  await page.mouse.click(360, 300);
 });
 
 test('counts an area as objects leave it', async () => {
@@ -151,5 +176,28 @@ test('draws a large fleet as density, from a bounded sample', async () => {
   await page.locator('#density').waitFor();
   assert.ok((await paintedPixels(page)) > 50_000);
   await photograph(page, 'density');
+});
+
+test('finds an id as text, follows it, and shows it among all however far it is', async () => {
+  const id = `far ${MARKUP}`;
+  const isInView = async () => {
+    const { x, y } = await page.locator('.found').boundingBox();
+    return x > 340 && x < 1280 && y > 0 && y < 760;
+  };
+  await page.fill('#find-id', id);
+  await page.keyboard.press('Enter');
+  await shows(page, '#found', /is not there now/);
+  await place([{ id, lon: -58.4, lat: -34.6, tags: ['free'] }]);
+  await shows(page, '#found', /^far <img src=x><b>bold<\/b> at -58.4, -34.6\nfree$/);
+  await place([{ id, lon: 13.4, lat: 52.5 }]);
+  await shows(page, '#found', /13.4, 52.5/);
+  assert.ok(await isInView());
+  await shows(page, '#sample', /^1 in view/);
+  await page.click('#fit');
+  await shows(page, '#sample', /^about (5[6-9]|6[0-3]),\d{3} in view/);
+  assert.ok(await isInView());
+  assert.equal(await page.locator('img[src=x]').count(), 0);
+  await page.click('#key summary');
+  await photograph(page, 'found');
   assert.deepEqual(faults, []);
 });

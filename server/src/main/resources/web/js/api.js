@@ -26,13 +26,13 @@ function askForToken(reason) {
 }
 
 /** Posts the body, or gets the path if there is none. Throws the node's own words for a failure. */
-export async function call(path, body) {
+export async function call(path, body, timeoutMs = TIMEOUT_MS) {
   for (;;) {
     const token = sessionStorage.getItem('token');
     const response = await fetch(path, {
       method: body === undefined ? 'GET' : 'POST',
       headers: token ? { authorization: `Bearer ${token}` } : {},
-      signal: AbortSignal.timeout(TIMEOUT_MS),
+      signal: AbortSignal.timeout(timeoutMs),
       body,
     });
     if (response.ok) return response;

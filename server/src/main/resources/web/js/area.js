@@ -75,6 +75,7 @@ export class Area {
     this.clear();
     this.#setCorners([]);
     this.#shape.addTo(this.#map);
+    this.#map.getContainer().focus();
   }
 
   #finish() {

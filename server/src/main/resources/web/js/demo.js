@@ -1,19 +1,22 @@
 // The controls of `starling demo`. The demo's own process serves their paths; a node has none of them.
 import { call } from './api.js';
-import { rowOf } from './nodes.js';
+import { listNodes, rowOf } from './nodes.js';
 import { byId, count, element, repeat, say } from './page.js';
 
 const POLL_MS = 1000;
 const ACTION_MS = 120_000;
 
-export async function startDemo(path, map) {
+/** It needs no status, which a cluster without a majority cannot give. */
+export async function startDemo(map) {
+  const path = (await fetch('icon.svg', { cache: 'no-store' })).headers.get('starling-demo');
+  if (!path) return;
   let state = await (await call(path)).json();
 
   async function perform(button, action) {
     button.disabled = true;
     say(byId('demo-note'), '');
     try {
-      show(await (await call(path + action, '', AbortSignal.timeout(ACTION_MS))).json());
+      show(await (await call(path + action, '', ACTION_MS)).json());
     } catch (error) {
       say(byId('demo-note'), error.message);
     }
@@ -26,6 +29,7 @@ export async function startDemo(path, map) {
     rowOf(node.name).append(button);
     return button;
   });
+  listNodes();
 
   function show(newest) {
     state = newest;

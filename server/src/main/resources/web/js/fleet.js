@@ -7,6 +7,9 @@ const MOST_DOTS = 10_000;
 const SCANNED_PER_MS = 500;
 const LEAST_PAUSE_MS = 1000;
 const LOOK_MS = 100;
+const MOST_FOR_BOUNDS = 1000;
+const MOST_WIDENINGS = 5;
+const MARGIN_DEGREES = 1e-4;
 
 export const WORLD = L.latLngBounds([-90, -180], [90, 180]);
 
@@ -20,9 +23,18 @@ export const polygonOf = (corners) => ({
   coordinates: [[...corners, corners[0]].map(({ lng, lat }) => [clamp(lng, 180), clamp(lat, 90)])],
 });
 
-function sampleWithin(box, oneIn) {
-  const corners = [box.getSouthWest(), box.getSouthEast(), box.getNorthEast(), box.getNorthWest()];
-  return query({ within: polygonOf(corners), sampleOneIn: oneIn });
+const polygonAround = (box) =>
+  polygonOf([box.getSouthWest(), box.getSouthEast(), box.getNorthEast(), box.getNorthWest()]);
+
+const sampleWithin = (box, oneIn) => query({ within: polygonAround(box), sampleOneIn: oneIn });
+
+/** The world, with a hole a little larger than the box. */
+function outside(box) {
+  const hole = L.latLngBounds(
+    [box.getSouth() - MARGIN_DEGREES, box.getWest() - MARGIN_DEGREES],
+    [box.getNorth() + MARGIN_DEGREES, box.getEast() + MARGIN_DEGREES],
+  );
+  return { type: 'Polygon', coordinates: [WORLD, hole].flatMap((each) => polygonAround(each).coordinates) };
 }
 
 export class Fleet {
@@ -50,13 +62,24 @@ export class Fleet {
   }
 
   /** Returns a box around nearly all objects, so that a few stray fixes do not decide the view. Null without objects. */
-  async findBounds() {
-    const { objects } = await sampleWithin(WORLD, oneInFor(this.#regions.objectsTouching(WORLD), 1000));
+  async boundsOfMost() {
+    const { objects } = await sampleWithin(WORLD, oneInFor(this.#regions.objectsTouching(WORLD), MOST_FOR_BOUNDS));
     if (objects.length === 0) return null;
     const strays = Math.floor(objects.length / 100);
     const range = (axis) => objects.map((object) => object[axis]).toSorted((a, b) => a - b);
     const [lons, lats] = [range('lon'), range('lat')];
     return L.latLngBounds([lats[strays], lons[strays]], [lats.at(-1 - strays), lons.at(-1 - strays)]);
+  }
+
+  /** A sample would miss a lone far object, so this widens the box by ever thicker samples of what is still outside. */
+  async boundsOfAll() {
+    const box = await this.boundsOfMost();
+    for (let round = 0, oneIn = 0; box && oneIn !== 1 && round < MOST_WIDENINGS; round++) {
+      const within = outside(box);
+      oneIn = oneInFor((await query({ within, count: true })).count, MOST_FOR_BOUNDS);
+      for (const { lat, lon } of (await query({ within, sampleOneIn: oneIn })).objects) box.extend([lat, lon]);
+    }
+    return box;
   }
 
   /** About how many objects are in a box, and rather more than fewer. */

@@ -3,6 +3,7 @@ import { call } from './api.js';
 import { Area } from './area.js';
 import { startDemo } from './demo.js';
 import { paintRamp } from './density.js';
+import { Finder } from './finder.js';
 import { FleetLayer, SPEED_CLASSES } from './fleet-layer.js';
 import { Fleet, WORLD } from './fleet.js';
 import { chartFreshness, SAMPLE_MS } from './freshness.js';
@@ -39,6 +40,7 @@ const fleetLayer = new FleetLayer(map, showLegend);
 const fleet = new Fleet(map, regions, showSample);
 const rider = new Rider(map, stream, fleetLayer);
 const area = new Area(map, stream, fleet, fleetLayer);
+const finder = new Finder(map, stream);
 let started = false;
 let fitted = false;
 
@@ -68,21 +70,21 @@ function describePointer({ latlng, containerPoint }) {
   say(byId('pointer'), lines.filter(Boolean).join('\n'));
 }
 
-async function fit() {
-  const bounds = await fleet.findBounds();
+function fit(bounds) {
   if (bounds) map.fitBounds(bounds, { padding: [24, 24], maxZoom: 16, animate: false });
   fitted ||= bounds !== null;
 }
 
 async function pollStatus() {
   try {
-    const response = await call('v1/status');
-    const status = await response.json();
+    const status = await (await call('v1/status')).json();
     regions.show(status.regions);
     showNodes(status, regions.serving);
     markStatus(false);
-    if (!fitted && regions.objectsTouching(WORLD) > 0) await fit();
-    if (!started) await start(response.headers.get('starling-demo'));
+    if (!fitted && regions.objectsTouching(WORLD) > 0) fit(await fleet.boundsOfMost());
+    // Sampling waits for the first status, whose counts say how thin a sample must be.
+    if (!started) fleet.start();
+    started = true;
     return Math.max(STATUS_MS, STATUS_MS_PER_NODE * status.nodes.length);
   } catch {
     markStatus(true);
@@ -90,11 +92,16 @@ async function pollStatus() {
   }
 }
 
-/** Sampling waits for the first status, whose counts say how thin a sample must be. */
-async function start(demoPath) {
-  if (demoPath) await startDemo(demoPath, map);
-  fleet.start();
-  started = true;
+function choose(place) {
+  if (area.isDrawing) area.addCorner(place);
+  else rider.place(place);
+}
+
+/** For the keyboard, the map's centre is the pointer. */
+function describeCentre() {
+  if (byId('map').matches(':focus-visible')) {
+    describePointer({ latlng: map.getCenter(), containerPoint: map.getSize().divideBy(2) });
+  }
 }
 
 function markStatus(stale) {
@@ -111,6 +118,7 @@ function markStale() {
   fleetLayer.pane.classList.toggle('stale', stale || fleet.sample.stale);
   rider.markStale();
   area.markStale();
+  finder.markStale();
 }
 
 function noticeFor(state) {
@@ -122,13 +130,18 @@ function noticeFor(state) {
 
 byId('speeds').append(...SPEED_CLASSES.map(({ name, color }) => element('li', '', swatch(color), name)));
 paintRamp(byId('density').querySelector('canvas'));
-map.on('click', ({ latlng }) => (area.isDrawing ? area.addCorner(latlng) : rider.place(latlng)));
+map.on('click', ({ latlng }) => choose(latlng));
+byId('map').addEventListener('keydown', ({ key, target }) => {
+  if (key === 'Enter' && target === byId('map')) choose(map.getCenter());
+});
+map.on('moveend', describeCentre);
 map.on('mousemove', describePointer);
 map.on('mouseout', () => say(byId('pointer'), ''));
-byId('fit').addEventListener('click', () => fit().catch(() => markStatus(true)));
-byId('clear').addEventListener('click', () => [rider, area].forEach((each) => each.clear()));
+byId('fit').addEventListener('click', () => fleet.boundsOfAll().then(fit, () => markStatus(true)));
+byId('clear').addEventListener('click', () => [rider, area, finder].forEach((each) => each.clear()));
 
 stream.start();
 repeat(pollStatus);
+startDemo(map);
 setInterval(markStale, MARK_MS);
 setInterval(() => document.hidden || chartFreshness(stream.takeDelayMs(), stream.isStale()), SAMPLE_MS);

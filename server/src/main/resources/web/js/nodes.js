@@ -5,8 +5,6 @@ import { colorOf } from './regions.js';
 const MOST_ROWS = 12;
 const MOST_PROBLEMS = 4;
 const LATE_MS = 250;
-/** The status lists only members, so a node that has left is remembered here for this long. */
-const REMEMBER_MS = 600_000;
 
 const known = new Map();
 
@@ -33,9 +31,9 @@ function workOf(node, regions) {
 /** A node's row. It lasts, so that a button in it can be pressed while the figures change. */
 export function rowOf(name) {
   if (!known.has(name)) {
-    const [title, detail] = [element('span', '', name), element('small', '', 'down')];
+    const [title, detail] = [element('span', '', name), element('small', '', 'no status')];
     const row = element('li', '', swatch(colorOf(name)), element('div', '', title, detail));
-    known.set(name, { name, row, title, detail, seenAt: performance.now() });
+    known.set(name, { name, row, title, detail });
   }
   return known.get(name).row;
 }
@@ -45,18 +43,11 @@ function update(entry, node, status, regions) {
   entry.row.classList.toggle('trouble', entry.trouble !== '');
   entry.title.textContent = entry.name + (node && entry.name === status.leader ? ' · leader' : '');
   entry.detail.textContent = entry.trouble || workOf(node, regions);
-  if (node) entry.seenAt = performance.now();
-  else if (performance.now() - entry.seenAt > REMEMBER_MS && !entry.row.querySelector('button'))
-    known.delete(entry.name);
 }
 
 const byName = (a, b) => a.localeCompare(b, 'en', { numeric: true });
 
-export function showNodes(status, regions) {
-  const members = new Map(status.nodes.map((node) => [node.name, node]));
-  [...members.keys()].toSorted(byName).forEach(rowOf);
-  for (const entry of known.values()) update(entry, members.get(entry.name), status, regions);
-
+export function listNodes() {
   const entries = [...known.values()].toSorted((a, b) => byName(a.name, b.name));
   if (entries.length > MOST_ROWS) entries.sort((a, b) => Number(!a.trouble) - Number(!b.trouble));
   const rows = entries.slice(0, MOST_ROWS).map((entry) => entry.row);
@@ -64,7 +55,19 @@ export function showNodes(status, regions) {
   if (rows.length !== list.children.length || rows.some((row, index) => row !== list.children[index])) {
     list.replaceChildren(...rows);
   }
-  byId('nodes-note').textContent = `${count(members.size)} of ${count(entries.length)} up`;
+}
+
+export function showNodes(status, regions) {
+  const members = new Map(status.nodes.map((node) => [node.name, node]));
+  const names = new Set([...members.keys(), ...status.lost.map((node) => node.name)]);
+  [...names].toSorted(byName).forEach(rowOf);
+  for (const entry of known.values()) {
+    if (names.has(entry.name) || entry.row.querySelector('button'))
+      update(entry, members.get(entry.name), status, regions);
+    else known.delete(entry.name);
+  }
+  listNodes();
+  byId('nodes-note').textContent = `${count(members.size)} of ${count(known.size)} up`;
   byId('problems').replaceChildren(...status.problems.slice(0, MOST_PROBLEMS).map((text) => element('li', '', text)));
   byId('total-objects').textContent = count(sum(regions, (region) => region.objects));
   byId('total-queries').textContent = count(sum(status.nodes, (node) => node.gateway?.queries ?? 0));

@@ -74,6 +74,11 @@ final class Controls {
     private boolean kill(String action) throws IOException {
         for (int node = 0; node < cluster.gateways().size(); node++) {
             if (action.equals("kill/" + node)) {
+                List<DemoCluster.Node> nodes = cluster.nodes();
+                if (nodes.get(node).running()
+                        && nodes.stream().filter(DemoCluster.Node::running).count() == 1) {
+                    throw new IOException("The last node stays, since it serves this page.");
+                }
                 cluster.kill(node);
                 System.out.println("Killed node-" + node);
                 return true;
