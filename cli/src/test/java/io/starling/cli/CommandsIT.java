@@ -81,6 +81,12 @@ class CommandsIT extends EndToEnd {
         assertThat(export(target)).isEqualTo(saved);
         assertThat(starling.run("query --nearest 1,2 --all claimed" + secured + starling.token("read")))
                 .contains("\"van\"");
+        assertThat(starling.run(
+                        "watch --seconds 3 --circle 1,2,10 --all claimed --count" + secured + starling.token("read")))
+                .contains("\"count\":1}");
+        assertThat(starling.run("query --id van --id gone" + secured + starling.token("read")))
+                .contains("\"van\"")
+                .doesNotContain("gone", "meters");
         assertThat(retryOfClaim(target).snapshot()).as("its first outcome").isLessThanOrEqualTo(snapshot);
         assertThat(starling.run("get gone" + secured + starling.token("read"), 3))
                 .contains("absent");

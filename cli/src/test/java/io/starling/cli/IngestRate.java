@@ -47,7 +47,9 @@ class IngestRate extends EndToEnd {
         var random = new SplittableRandom(1);
         try (var admin = Admin.create(broker.settings());
                 var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            admin.createTopics(List.of(new NewTopic("fixes", 8, (short) 1))).all().get();
+            admin.createTopics(List.of(new NewTopic("fixes", 8, (short) 1)))
+                    .all()
+                    .get();
             for (int record = 0; record < RECORDS; record++) {
                 String id = "vehicle-" + record % OBJECTS;
                 String fix = "{\"op\":\"update\",\"id\":\"" + id + "\",\"seq\":" + record / OBJECTS + ",\"lon\":13."

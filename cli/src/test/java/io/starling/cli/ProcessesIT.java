@@ -49,7 +49,12 @@ class ProcessesIT extends EndToEnd {
 
         assertDeployFilesUseRealMetrics();
 
-        assertThat(starling.run("down --dir cluster")).contains("Stopped 3 nodes");
+        String status = "status --timeout 60 --server 127.0.0.1:" + port;
+        awaitExitCode(status, 0);
+        cluster.process(2).orElseThrow().destroyForcibly();
+        awaitExitCode(status, 3);
+
+        assertThat(starling.run("down --dir cluster")).contains("Stopped 2 nodes");
         assertThat(cluster.process(0)).isEmpty();
     }
 
@@ -81,6 +86,12 @@ class ProcessesIT extends EndToEnd {
         for (Process node : List.of(gateway, seed)) {
             node.destroy();
             assertThat(node.waitFor()).as(starling.output()).isZero();
+        }
+    }
+
+    private void awaitExitCode(String command, int code) throws Exception {
+        while (starling.start(command).waitFor() != code) {
+            Thread.sleep(100);
         }
     }
 

@@ -50,6 +50,12 @@ final class QueryOptions {
     @Nullable
     Path within;
 
+    @Option(names = "--id", paramLabel = "ID", description = "This object, wherever it is. May be repeated.")
+    String @Nullable [] ids;
+
+    @Option(names = "--count", description = "For a circle or an area: only how many.")
+    boolean count;
+
     @Option(names = "--all", paramLabel = "TAG", split = ",", description = "Only objects with each of these.")
     List<String> all = new ArrayList<>();
 
@@ -67,8 +73,11 @@ final class QueryOptions {
     Double aheadSeconds;
 
     Query query() throws IOException {
-        if (Stream.of(json, nearest, circle, within).filter(Objects::nonNull).count() != 1) {
-            throw new BadInput("Give one of --nearest, --circle, --within, or the query as JSON");
+        if (Stream.of(json, nearest, circle, within, ids)
+                        .filter(Objects::nonNull)
+                        .count()
+                != 1) {
+            throw new BadInput("Give one of --nearest, --circle, --within, --id, or the query as JSON");
         }
         Query.Builder query = shape().addAllExclude(exclude);
         if ((k != null || maxMeters != null) && !query.hasNearest()) {
@@ -79,6 +88,9 @@ final class QueryOptions {
         }
         if (maxMeters != null) {
             query.getNearestBuilder().setMaxMeters(maxMeters);
+        }
+        if (count) {
+            query.setCount(true);
         }
         if (aheadSeconds != null) {
             query.setAheadSeconds(aheadSeconds);
@@ -96,6 +108,9 @@ final class QueryOptions {
         if (circle != null) {
             double[] values = numbers(circle, "--circle LON,LAT,METERS", 3);
             return Queries.circle(values[0], values[1], values[2]);
+        }
+        if (ids != null) {
+            return Queries.ids(ids);
         }
         if (within != null) {
             return Query.newBuilder()

@@ -8,9 +8,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Shows what is late and why, the nodes, the copies and the regions.")
+@Command(
+        name = "status",
+        description = "Shows what is late and why, the nodes, the copies and the regions. Exits with 3 on trouble.")
 public final class StatusCommand implements Callable<Integer> {
     private static final int ROWS = 20;
+    private static final int TROUBLE = 3;
 
     @Mixin
     ServerOptions server = new ServerOptions();
@@ -26,12 +29,13 @@ public final class StatusCommand implements Callable<Integer> {
         try (var client = server.connectBriefly();
                 var json = Output.json()) {
             ClusterStatus cluster = ServerOptions.await(client.status());
+            var report = new StatusReport(cluster, all ? Integer.MAX_VALUE : ROWS);
             if (asJson) {
                 new ResultWriter(json).status(cluster);
             } else {
-                System.out.print(new StatusReport(cluster, all ? Integer.MAX_VALUE : ROWS).text());
+                System.out.print(report.text());
             }
+            return report.troubles().isEmpty() ? 0 : TROUBLE;
         }
-        return 0;
     }
 }

@@ -80,9 +80,9 @@ final class StatusReport {
                 + node.getGateway().getStreams() + " streams" + (node.getVoter() ? " and a vote" : " and no vote");
     }
 
-    private void verdict() {
+    /** What is wrong with the cluster itself, in words. */
+    List<String> troubles() {
         List<String> ours = new ArrayList<>(cluster.getProblemsList());
-        List<String> theirs = new ArrayList<>();
         for (NodeStatus node : cluster.getNodesList()) {
             GatewayStatus gateway = node.getGateway();
             if (behindMs(node) >= LATE_MS) {
@@ -107,13 +107,21 @@ final class StatusReport {
                 ours.add("Gateway " + node.getApi() + " has set " + gateway.getRestingQueries()
                         + " standing queries aside, for lack of time or memory.");
             }
+        }
+        return ours;
+    }
+
+    private void verdict() {
+        List<String> theirs = new ArrayList<>();
+        for (NodeStatus node : cluster.getNodesList()) {
+            GatewayStatus gateway = node.getGateway();
             if (gateway.getSlowStreams() > 0) {
                 theirs.add(
                         "At gateway " + node.getApi() + ", " + gateway.getSlowStreams() + " of " + gateway.getStreams()
                                 + " subscribers read too slowly. They get merged changes, and delay nobody else.");
             }
         }
-        findings("Cluster:     ", ours, "healthy, and nothing is late");
+        findings("Cluster:     ", troubles(), "healthy, and nothing is late");
         findings("Subscribers: ", theirs, "all keep up");
     }
 

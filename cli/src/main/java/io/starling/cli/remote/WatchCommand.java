@@ -42,7 +42,7 @@ public final class WatchCommand implements Callable<Integer> {
         Query query = options.query();
         var end = new CompletableFuture<Integer>();
         try (var client = server.connect()) {
-            client.watch("watch", query, moves, new Printer(Output.json(), !query.hasWithin(), end));
+            client.watch("watch", query, moves, new Printer(Output.json(), query, end));
             return ServerOptions.await(end.completeOnTimeout(0, Math.round(seconds * 1000), TimeUnit.MILLISECONDS));
         }
     }
@@ -50,12 +50,14 @@ public final class WatchCommand implements Callable<Integer> {
     private final class Printer implements WatchListener {
         private final ResultWriter writer;
         private final boolean measured;
+        private final boolean counts;
         private final CompletableFuture<Integer> end;
         private boolean printedStale;
 
-        Printer(JsonGenerator json, boolean measured, CompletableFuture<Integer> end) {
+        Printer(JsonGenerator json, Query query, CompletableFuture<Integer> end) {
             this.writer = new ResultWriter(json);
-            this.measured = measured;
+            this.measured = ResultWriter.isMeasured(query);
+            this.counts = query.getCount();
             this.end = end;
         }
 
@@ -84,7 +86,9 @@ public final class WatchCommand implements Callable<Integer> {
             try {
                 writer.startQueryLine(query.name(), null);
                 writer.snapshot(snapshot, printedStale);
-                if (!changesOnly || (changes != null && changes.first())) {
+                if (counts) {
+                    writer.count(query.size());
+                } else if (!changesOnly || (changes != null && changes.first())) {
                     writer.members("objects", query.result().members(), snapshot, measured);
                 } else if (changes != null) {
                     writer.members("entered", changes.entered(), snapshot, measured);
