@@ -24,6 +24,9 @@ public interface Env {
      * reach a later incarnation. Within a node none is lost, unless the slot has no actor.
      *
      * <p>The message's bytes have been copied when this returns, so its fields may wrap arrays that the caller reuses.
+     *
+     * <p>What is for another node's ledger, gateway or host leaves in one write for each node, just before {@link
+     * Actor#onIdle} and just after it. So work that should not delay a message belongs in a later turn.
      */
     void send(Address to, Envelope message);
 
@@ -50,10 +53,10 @@ public interface Env {
         });
     }
 
-    /** The share of the last second or so that the actor's thread worked. */
+    /** The share of the last second or so that the actor worked, with those that have to share its thread. */
     float busy();
 
-    /** The share of a core that the thread used in the last few seconds. Unlike {@link #busy} it counts no waits. */
+    /** The share of a core that they used in the last few seconds. Unlike {@link #busy} it counts no waits. */
     default float cpu() {
         return busy();
     }

@@ -1,16 +1,15 @@
 package io.starling.server.runtime;
 
-import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.Notes;
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.disk.NoteFiles;
-import io.starling.server.transport.Endpoint;
+import io.starling.server.transport.Frame;
+import io.starling.server.transport.Frames;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -20,92 +19,44 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleConsumer;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One actor's place on its loop. Every call into the actor passes through here, so that no failure goes unseen. */
-@SuppressWarnings("FutureReturnValueIgnored") // Their tasks report their own failures.
+/** The real world, as one actor sees it. */
 final class ActorEnv implements Env {
     private static final long GAUGE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ThreadPlatform platform;
+    private final ActorRunner runner;
     private final Address self;
     private final String name;
-    private final ActorLoop loop;
     private final Meters meters;
-    private final Endpoint endpoint;
     private final RandomGenerator random;
-    private @Nullable Actor actor;
     private @Nullable Disk disk;
-    private boolean inBurst;
 
-    /** Must be called on the loop. */
-    ActorEnv(ThreadPlatform platform, Address self, ActorLoop loop) {
+    ActorEnv(ThreadPlatform platform, ActorRunner runner) {
         this.platform = platform;
-        this.self = self;
-        this.loop = loop;
-        name = Slots.name(self.slot());
+        this.runner = runner;
+        self = runner.self;
+        name = runner.name;
         meters = platform.metersOf.apply(name);
-        endpoint = platform.transport.open(self.slot(), loop, meters, this::receive);
         // Processes that start together must not draw the same election timeouts.
         random = new SplittableRandom(platform.incarnation + self.slot());
-        loop.add(this);
-    }
-
-    <A extends Actor> A construct(Function<Env, A> constructor) {
-        inBurst = true;
-        A made = constructor.apply(this);
-        actor = made;
         if (!(meters instanceof NoMeters)) {
             startGauges();
         }
-        return made;
     }
 
     private void startGauges() {
-        DoubleConsumer busy =
-                meters.gauge("actor_busy_ratio", "The share of recent time that the actor's thread worked.");
-        DoubleConsumer tasks =
-                meters.gauge("actor_queued_tasks", "Messages and tasks that wait for the actor's thread.");
-        DoubleConsumer bytes = meters.gauge("transport_queued_bytes", "Bytes that wait to be sent to other nodes.");
+        DoubleConsumer busy = meters.gauge("actor_busy_ratio", "The share of recent time that the actor worked.");
+        DoubleConsumer tasks = meters.gauge("actor_queued_tasks", "Messages and tasks that wait for the actor.");
+        DoubleConsumer apart = meters.gauge("actor_apart", "1 while the actor has left the shared thread for its own.");
         repeat(GAUGE_PERIOD_NANOS, () -> {
             busy.accept(busy());
-            tasks.accept(loop.pendingTasks());
-            bytes.accept((double) endpoint.queuedBytes());
+            tasks.accept(runner.mailCount());
+            apart.accept(runner.isApart() ? 1 : 0);
         });
-    }
-
-    private void receive(Address from, Envelope message) {
-        loop.startWork();
-        run(() -> {
-            if (actor != null) {
-                actor.onMessage(from, message);
-            }
-        });
-    }
-
-    private void run(Runnable step) {
-        inBurst = true;
-        guard(step);
-    }
-
-    private void guard(Runnable step) {
-        try {
-            if (!platform.stopped()) {
-                step.run();
-            }
-        } catch (Throwable failure) {
-            platform.fail(name, failure);
-        }
-    }
-
-    void endBurst() {
-        if (inBurst && actor != null) {
-            inBurst = false;
-            guard(actor::onIdle);
-        }
     }
 
     @Override
@@ -135,44 +86,58 @@ final class ActorEnv implements Env {
 
     @Override
     public void send(Address to, Envelope message) {
-        if (!to.node().equals(self.node())) {
-            endpoint.send(to, message);
+        runner.checkThread();
+        if (to.node().equals(self.node())) {
+            ActorRunner neighbour = platform.actor(to.slot());
+            if (neighbour != null) {
+                Frame frame = Frame.of(self.slot(), to.slot(), message, platform.transport.pool());
+                neighbour.deliver(self, frame, frame.parse());
+            }
             return;
         }
-        ActorEnv neighbour = platform.actor(to.slot());
-        if (neighbour != null) {
-            Envelope copy = Envelopes.parse(message.toByteString());
-            neighbour.post(() -> neighbour.receive(self, copy));
+        int loop = Slots.loop(to.slot());
+        runner.outbox.add(new Address(to.node(), loop), Frames.encode(self.slot(), to.slot(), message));
+        // Only the actors of the rounds share a connection. Raft counts on its followers syncing while the leader does.
+        if (loop != Slots.ROUNDS) {
+            runner.outbox.flush();
         }
     }
 
     @Override
-    public void recycle(Envelope message) {}
+    public void recycle(Envelope message) {
+        runner.checkThread();
+        runner.loans.end(message);
+    }
 
     @Override
     public void execute(Runnable task) {
-        post(() -> run(task));
-    }
-
-    private void post(Runnable task) {
-        if (!platform.stopped()) {
-            loop.execute(task);
-        }
+        runner.post(task);
     }
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-        loop.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+        runner.checkThread();
+        runner.timers.add(System.nanoTime() + Math.max(0, delayNanos), task);
+    }
+
+    @Override
+    public void unschedule(Runnable task) {
+        runner.timers.remove(task);
     }
 
     @Override
     public float busy() {
-        return loop.busy();
+        return workload().busy();
     }
 
     @Override
     public float cpu() {
-        return loop.cpu.share();
+        return workload().cpu();
+    }
+
+    /** An actor that could have a thread of its own is only as busy as its own work makes it. */
+    private Workload workload() {
+        return runner.loop.isOnlyThread() ? runner.loop.workload : runner.workload;
     }
 
     @Override
@@ -219,10 +184,16 @@ final class ActorEnv implements Env {
     public Lane newLane(String laneName) {
         var thread = new ThreadLane(laneName);
         platform.watchdog().watchLane(thread::worker);
-        return (job, then) -> thread.execute(() -> guard(() -> {
-            job.run();
-            execute(then);
-        }));
+        return (job, then) -> thread.execute(() -> {
+            try {
+                if (!platform.stopped()) {
+                    job.run();
+                    execute(then);
+                }
+            } catch (Throwable failure) {
+                platform.fail(name, failure);
+            }
+        });
     }
 
     @Override

@@ -2,69 +2,120 @@ package io.starling.server.runtime;
 
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.starling.cluster.env.RecentShare;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.wire.Envelope;
 import io.starling.server.net.Sockets;
+import io.starling.server.transport.Endpoint;
+import io.starling.server.transport.Frame;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A thread for one or more actors, with their sockets and timers. Each turn reads the sockets, runs the tasks that were
- * waiting, and then ends the burst of each actor that did anything.
+ * A thread for one or more actors, with their sockets. Each pass reads the sockets, and then gives a turn to each actor
+ * that has something to do. An actor that is {@linkplain Sharing apart} takes its turns elsewhere, and keeps the sockets.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Their tasks cannot fail.
 final class ActorLoop extends SingleThreadIoEventLoop {
-    private static final long BUSY_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    final Endpoint endpoint;
+    final Workload workload = new Workload();
 
-    final ThreadCpu cpu = new ThreadCpu();
+    private final ThreadPlatform platform;
+    private final @Nullable Sharing sharing;
+    private final List<ActorRunner> actors = new ArrayList<>();
+    private @Nullable ScheduledFuture<?> alarm;
+    private long alarmNanos;
 
-    private final List<ActorEnv> actors = new ArrayList<>();
-    private final RecentShare busy = new RecentShare(BUSY_MEMORY_NANOS);
-    private boolean working;
-    private long workStartNanos;
-    private long workedNanos;
-    private long sampledNanos = System.nanoTime();
-
-    ActorLoop(String name) {
-        super(null, new DefaultThreadFactory(name, true), Sockets.ioHandlers());
+    ActorLoop(ThreadPlatform platform, int slot) {
+        super(null, new DefaultThreadFactory(Slots.loopName(slot), true), Sockets.ioHandlers());
+        this.platform = platform;
+        sharing = slot == Slots.ROUNDS && platform.cores > 1 ? new Sharing(workload, actors) : null;
+        Meters meters = platform.metersOf.apply(Slots.loopName(slot));
+        endpoint = platform.transport.open(slot, this, meters, this::receive);
+        if (!(meters instanceof NoMeters)) {
+            DoubleConsumer bytes = meters.gauge("transport_queued_bytes", "Bytes that wait to be sent to other nodes.");
+            scheduleWithFixedDelay(() -> bytes.accept((double) endpoint.queuedBytes()), 1, 1, TimeUnit.SECONDS);
+        }
     }
 
-    void add(ActorEnv actor) {
+    void add(ActorRunner actor) {
         actors.add(actor);
+        actors.sort(Comparator.comparingInt(each -> Slots.urgency(each.self.slot())));
+    }
+
+    /** Whether the loop's actors must share its thread, however busy they are. */
+    boolean isOnlyThread() {
+        return sharing == null;
+    }
+
+    /** Any thread may call. */
+    void wake() {
+        wakeup(inEventLoop());
+    }
+
+    private void receive(String fromNode, Frame frame, Envelope message) {
+        workload.begin();
+        ActorRunner actor = platform.actor(frame.toSlot());
+        if (actor != null && actor.isSwamped()) {
+            endpoint.onDropped("this node's " + actor.name + ", which does not take them fast enough");
+        } else if (actor != null) {
+            actor.deliver(new Address(fromNode, frame.fromSlot()), frame, message);
+        }
+    }
+
+    /** Netty lets a poll sleep only when this is false. */
+    @Override
+    protected boolean hasTasks() {
+        if (inEventLoop()) {
+            for (int i = 0; i < actors.size(); i++) {
+                if (!actors.get(i).isApart() && actors.get(i).hasMail()) {
+                    return true;
+                }
+            }
+        }
+        return super.hasTasks();
     }
 
     /** Netty would go on until no task is left, and so an actor that works in small steps would starve its sockets. */
     @Override
     protected boolean runAllTasks(long timeoutNanos) {
-        startWork();
+        workload.begin();
         runScheduledAndExecutorTasks(1);
         for (int i = 0; i < actors.size(); i++) {
-            actors.get(i).endBurst();
+            if (!actors.get(i).isApart()) {
+                actors.get(i).turnIfDue();
+            }
         }
-        working = false;
-        workedNanos += System.nanoTime() - workStartNanos;
+        long now = workload.end();
+        if (sharing != null) {
+            sharing.review(now);
+        }
+        setAlarm(now);
         return true;
     }
 
-    void startWork() {
-        if (!working) {
-            working = true;
-            workStartNanos = System.nanoTime();
+    private void setAlarm(long nowNanos) {
+        long delayNanos = Timers.NEVER;
+        for (int i = 0; i < actors.size(); i++) {
+            if (!actors.get(i).isApart()) {
+                delayNanos = Math.min(delayNanos, actors.get(i).timers.delayNanos(nowNanos));
+            }
         }
-    }
-
-    /** By the wall clock, not by CPU time: a thread that waits for a disk or a core has no time to spare either. */
-    float busy() {
-        long nowNanos = System.nanoTime();
-        if (working) {
-            workedNanos += nowNanos - workStartNanos;
-            workStartNanos = nowNanos;
+        if (alarm != null && !alarm.isDone()) {
+            if (alarmNanos == nowNanos + delayNanos) {
+                return;
+            }
+            alarm.cancel(false);
         }
-        long elapsedNanos = nowNanos - sampledNanos;
-        if (elapsedNanos > 0) {
-            busy.add(Math.min(1, (double) workedNanos / elapsedNanos), elapsedNanos);
-            workedNanos = 0;
-            sampledNanos = nowNanos;
-        }
-        return busy.get();
+        alarmNanos = nowNanos + delayNanos;
+        alarm = delayNanos == Timers.NEVER || isShuttingDown()
+                ? null
+                : schedule(() -> {}, delayNanos, TimeUnit.NANOSECONDS);
     }
 }

@@ -2,8 +2,10 @@ package io.starling.server.runtime;
 
 import io.starling.cluster.env.Address;
 
-/** What each slot is called, and which thread it runs on. */
+/** What each slot is called, and which loop serves it. */
 final class Slots {
+    static final int ROUNDS = Address.LEDGER;
+
     private Slots() {}
 
     /** Names the actor's folder, so it is part of the disk format. */
@@ -21,10 +23,19 @@ final class Slots {
     }
 
     /**
-     * With one core, more threads would only add wake-ups. The actors that others wait for still need their own, and so
-     * does the manager, whose turns are long.
+     * The first slot of the loop that serves this one. The stages of a round share one, since each follows the other.
+     * The actors whose silence counts as a failure have their own, and so has the manager, whose turns are long.
      */
-    static String thread(int slot, int cores) {
-        return cores > 1 || slot < Address.LEDGER || slot == Address.RELAY ? name(slot) : "work";
+    static int loop(int slot) {
+        return slot < Address.LEDGER || slot == Address.RELAY ? slot : ROUNDS;
+    }
+
+    /** In a pass, the lowest goes first. Beats, syncs and orders take little time, and other nodes wait for them. */
+    static int urgency(int slot) {
+        return slot == Address.WRITES ? -1 : slot;
+    }
+
+    static String loopName(int loop) {
+        return loop == ROUNDS ? "rounds" : name(loop);
     }
 }

@@ -31,8 +31,8 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     final int cores;
     private final BiConsumer<String, Throwable> onFailure;
     private final ProcessUsage process = new ProcessUsage();
-    private final Map<String, ActorLoop> loops = new ConcurrentHashMap<>();
-    private final Map<Integer, ActorEnv> actors = new ConcurrentHashMap<>();
+    private final Map<Integer, ActorLoop> loops = new ConcurrentHashMap<>();
+    private final Map<Integer, ActorRunner> actors = new ConcurrentHashMap<>();
     private final Watchdog watchdog = new Watchdog(this::fail);
     private final ScheduledExecutorService watchdogThread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("watchdog", true));
@@ -68,9 +68,14 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     public <A extends Actor> A spawn(int slot, Function<Env, A> constructor) {
         ActorLoop loop = loopOf(slot);
         return loop.submit(() -> {
-                    var env = new ActorEnv(this, new Address(transport.node(), slot), loop);
-                    actors.put(slot, env);
-                    return env.construct(constructor);
+                    var runner = new ActorRunner(this, new Address(transport.node(), slot), loop);
+                    actors.put(slot, runner);
+                    A actor = constructor.apply(new ActorEnv(this, runner));
+                    runner.start(actor);
+                    if (!loop.isOnlyThread()) {
+                        watchdog.watchActor(runner::post, runner::ownThread);
+                    }
+                    return actor;
                 })
                 .syncUninterruptibly()
                 .getNow();
@@ -97,6 +102,8 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     public void close() {
         stopped = true;
         watchdogThread.shutdown();
+        actors.values().forEach(ActorRunner::recall);
+        actors.values().forEach(ActorRunner::awaitReturn);
         // The listener goes first, since it hands connections to the other loops.
         loopOf(Address.AGENT).shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         loops.values().forEach(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
@@ -104,15 +111,15 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     }
 
     private ActorLoop loopOf(int slot) {
-        return loops.computeIfAbsent(Slots.thread(slot, cores), name -> {
-            var loop = new ActorLoop(name);
+        return loops.computeIfAbsent(Slots.loop(slot), first -> {
+            var loop = new ActorLoop(this, first);
             watchdog.watchLoop(loop);
             return loop;
         });
     }
 
     @Nullable
-    ActorEnv actor(int slot) {
+    ActorRunner actor(int slot) {
         return actors.get(slot);
     }
 

@@ -40,6 +40,11 @@ public final class Watchdog {
         watches.add(new Watch(() -> probe.thread, probe::send, LOOKS_AT_LOOP));
     }
 
+    /** @param thread the actor's own, and null while it is on a loop, which is watched already */
+    void watchActor(Executor actor, Supplier<@Nullable Thread> thread) {
+        watches.add(new Watch(thread, new Probe(actor)::send, LOOKS_AT_LOOP));
+    }
+
     /**
      * A lane's job may take minutes, so a lane is stuck only if it uses no CPU at all, as when a disk never answers.
      *

@@ -1,9 +1,10 @@
 package io.starling.server.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Meters;
-import io.starling.cluster.wire.Envelope;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -11,13 +12,13 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 
-/** One actor's connections, in and out. Only that actor's thread may use it. */
+/** One loop's connections, in and out. Only that loop's thread may use it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
 public final class Endpoint {
     /** A link that has this much unsent drops messages. */
-    static final long LINK_QUEUE_BYTES = 32 << 20;
+    static final int LINK_QUEUE_BYTES = 32 << 20;
 
-    /** While all of an actor's links together hold this much, each may hold only {@link #ASSURED_QUEUE_BYTES}. */
+    /** While all of its links together hold this much, each may hold only {@link #ASSURED_QUEUE_BYTES}. */
     private static final long TOTAL_QUEUE_BYTES = 128 << 20;
 
     private static final long ASSURED_QUEUE_BYTES = 256 << 10;
@@ -32,10 +33,12 @@ public final class Endpoint {
     private final Transport transport;
     private final Map<Address, Link> links = new HashMap<>();
     private final Map<Address, Inbound> inbound = new HashMap<>();
+    private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
     private final DoubleConsumer sentMessages;
     private final DoubleConsumer sentBytes;
     private final DoubleConsumer droppedMessages;
-    private long queuedBytes;
+    private int unflushedMessages;
+    private long unflushedBytes;
     private int sweeps;
 
     Endpoint(Transport transport, Address self, EventLoop loop, Meters meters, Receiver receiver) {
@@ -46,35 +49,58 @@ public final class Endpoint {
         sentMessages = meters.counter("transport_sent_messages_total", "Messages queued for other nodes.");
         sentBytes = meters.counter("transport_sent_bytes_total", "Bytes queued for other nodes.");
         droppedMessages =
-                meters.counter("transport_dropped_messages_total", "Messages dropped because a send queue was full.");
+                meters.counter("transport_dropped_messages_total", "Messages dropped because a queue was full.");
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Sends at once, since actors bundle by themselves and may work for long after a send. A full queue drops it. */
-    public void send(Address to, Envelope message) {
+    /** Queues a frame for another node's endpoint, until the next {@link #flush}. A full queue drops it. */
+    public void write(Address to, ByteBuf frame) {
         Link link = links.get(to);
         if (link == null) {
             link = new Link(transport, this, to);
             links.put(to, link);
         }
-        if (link.queuedBytes() >= (queuedBytes < TOTAL_QUEUE_BYTES ? LINK_QUEUE_BYTES : ASSURED_QUEUE_BYTES)) {
-            droppedMessages.accept(1);
-            link.complainOfFullQueue();
+        long queued = link.queuedBytes();
+        if (queued >= ASSURED_QUEUE_BYTES && (queued >= LINK_QUEUE_BYTES || queuedBytes() >= TOTAL_QUEUE_BYTES)) {
+            frame.release();
+            onDropped(to.node() + ", which does not read them fast enough");
             return;
         }
-        transport.messagesSent.increment();
-        sentMessages.accept(1);
-        sentBytes.accept(message.getSerializedSize());
-        link.send(Frames.encode(message));
+        unflushedMessages++;
+        unflushedBytes += frame.readableBytes();
+        if (link.write(frame)) {
+            unflushed.add(link);
+        }
+    }
+
+    /** Gives each socket all its frames in one call. */
+    public void flush() {
+        if (unflushedMessages == 0) {
+            return;
+        }
+        for (Link link = unflushed.poll(); link != null; link = unflushed.poll()) {
+            link.flush();
+        }
+        transport.messagesSent.add(unflushedMessages);
+        sentMessages.accept(unflushedMessages);
+        sentBytes.accept((double) unflushedBytes);
+        unflushedMessages = 0;
+        unflushedBytes = 0;
+    }
+
+    /** Counts a message that a full queue has cost, at either end. */
+    public void onDropped(String forWhomAndWhy) {
+        droppedMessages.accept(1);
+        transport.complaints.log("Dropping messages for " + forWhomAndWhy + ".");
     }
 
     /** The bytes that no socket has taken yet. */
     public long queuedBytes() {
-        return queuedBytes;
-    }
-
-    void addQueuedBytes(long bytes) {
-        queuedBytes += bytes;
+        long bytes = 0;
+        for (Link link : links.values()) {
+            bytes += link.queuedBytes();
+        }
+        return bytes;
     }
 
     /** Makes this the only connection whose messages from that sender count. */

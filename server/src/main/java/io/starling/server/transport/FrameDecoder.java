@@ -11,45 +11,53 @@ import org.jspecify.annotations.Nullable;
  * buffer, which copies it twice. The first frame belongs to the handshake, so a stranger cannot claim much memory.
  */
 final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
+    private final FramePool pool;
     private int limitBytes = Frames.MAX_HANDSHAKE_BYTES;
-    private int length;
-    private byte @Nullable [] body;
+    private long header;
+    private @Nullable Frame begun;
 
     /** The bytes read so far of the header, or of the body once there is one. */
     private int filled;
 
+    FrameDecoder(FramePool pool) {
+        super(ByteBuf.class);
+        this.pool = pool;
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
         while (in.isReadable() && context.channel().isOpen()) {
-            byte[] frame = body == null ? readHeader(in) : body;
+            Frame frame = begun == null ? readHeader(in) : begun;
             if (frame == null) {
                 return;
             }
-            int count = Math.min(in.readableBytes(), frame.length - filled);
-            in.readBytes(frame, filled, count);
+            int count = Math.min(in.readableBytes(), frame.length() - filled);
+            in.readBytes(frame.array(), filled, count);
             filled += count;
-            if (filled == frame.length) {
-                body = null;
+            if (filled == frame.length()) {
+                begun = null;
                 filled = 0;
                 limitBytes = Frames.MAX_MESSAGE_BYTES;
                 context.fireChannelRead(frame);
+            } else {
+                begun = frame;
             }
         }
     }
 
-    private byte @Nullable [] readHeader(ByteBuf in) {
+    private @Nullable Frame readHeader(ByteBuf in) {
         for (; filled < Frames.HEADER_BYTES; filled++) {
             if (!in.isReadable()) {
                 return null;
             }
-            length = (length << Byte.SIZE) | in.readUnsignedByte();
+            header = (header << Byte.SIZE) | in.readUnsignedByte();
         }
+        int length = (int) (header >>> Integer.SIZE);
         if (length < 0 || length > limitBytes) {
             throw new CorruptedFrameException(
                     "it sent a frame of " + Integer.toUnsignedString(length) + " bytes; the limit is " + limitBytes);
         }
         filled = 0;
-        body = new byte[length];
-        return body;
+        return new Frame((int) header >>> Short.SIZE, (int) header & 0xFFFF, pool.take(length), length);
     }
 }

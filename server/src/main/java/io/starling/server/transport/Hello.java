@@ -1,7 +1,5 @@
 package io.starling.server.transport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.CorruptedFrameException;
 import io.starling.cluster.env.Address;
 import java.util.regex.Matcher;
@@ -11,8 +9,8 @@ import java.util.regex.Pattern;
 record Hello(String cluster, Address from, String toNode) {
     private static final Pattern FORM = Pattern.compile("(\\p{Graph}+) (\\p{Graph}+) (\\d{1,5}) (\\p{Graph}+)");
 
-    static Hello parse(byte[] frame) {
-        Matcher parts = FORM.matcher(new String(frame, UTF_8));
+    static Hello parse(Frame frame) {
+        Matcher parts = FORM.matcher(Frames.text(frame));
         if (!parts.matches()) {
             throw new CorruptedFrameException("its greeting is malformed");
         }

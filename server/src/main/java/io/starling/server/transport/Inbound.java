@@ -10,9 +10,9 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The receiving end of a connection. It has no queue: while the actor is busy, messages wait in the socket. */
+/** The receiving end of a connection. It has no queue: while its loop is busy, messages wait in the socket. */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
-final class Inbound extends SimpleChannelInboundHandler<byte[]> {
+final class Inbound extends SimpleChannelInboundHandler<Frame> {
     private final Transport transport;
     private final Endpoint endpoint;
     private final Channel channel;
@@ -31,17 +31,17 @@ final class Inbound extends SimpleChannelInboundHandler<byte[]> {
             channel.pipeline().addLast(tls.fromNodes().newHandler(channel.alloc()));
         }
         var inbound = new Inbound(transport, endpoint, channel);
-        channel.pipeline().addLast(new FrameDecoder(), inbound);
+        channel.pipeline().addLast(new FrameDecoder(transport.pool), inbound);
         endpoint.loop.schedule(inbound::closeUnlessGreeted, Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, byte[] frame) {
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
         heardAtSweep = endpoint.sweeps();
         if (from == null) {
             greet(Hello.parse(frame));
         } else if (endpoint.isCurrent(from, this)) {
-            endpoint.receiver.receive(from, Frames.parse(frame));
+            endpoint.receiver.receive(from.node(), frame, frame.parse());
         }
     }
 

@@ -1,11 +1,10 @@
 package io.starling.server.transport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
 import io.starling.cluster.env.Address;
 import io.starling.server.net.HostPort;
@@ -18,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending end, from one actor to one other. It connects only while it has something to send, and each failure drops
+ * The sending end, from one endpoint to one other. It connects only while it has something to send, and each failure drops
  * what was waiting, so a peer that returns gets no backlog of stale messages.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
@@ -39,7 +38,8 @@ final class Link {
     private @Nullable Channel channel;
     private boolean welcomed;
     private int pauses;
-    private long queuedBytes;
+    private boolean unflushed;
+    private long waitingBytes;
     private int usedAtSweep;
 
     Link(Transport transport, Endpoint endpoint, Address to) {
@@ -49,29 +49,36 @@ final class Link {
         dialer = new Dialer(to.node(), endpoint.loop, transport.resolver);
     }
 
-    void send(ByteBuf frame) {
+    /** Returns whether this is the first frame to wait for a {@link #flush}. */
+    boolean write(ByteBuf frame) {
         usedAtSweep = endpoint.sweeps();
-        account(cost(frame));
         if (channel == null || !welcomed) {
             waiting.add(frame);
+            waitingBytes += frame.readableBytes() + FRAME_OVERHEAD_BYTES;
             dialIfDue();
-            return;
+            return false;
         }
-        Channel open = channel;
-        write(open, frame);
-        open.flush();
+        channel.write(frame, channel.voidPromise());
+        boolean first = !unflushed;
+        unflushed = true;
+        return first;
+    }
+
+    void flush() {
+        unflushed = false;
+        if (channel != null) {
+            channel.flush();
+        }
     }
 
     long queuedBytes() {
-        return queuedBytes;
+        return channel == null || !welcomed
+                ? waitingBytes
+                : Math.max(0, Endpoint.LINK_QUEUE_BYTES - channel.bytesBeforeUnwritable());
     }
 
     int usedAtSweep() {
         return usedAtSweep;
-    }
-
-    void complainOfFullQueue() {
-        transport.complaints.log("Dropping messages for " + to.node() + ", which does not read them fast enough.");
     }
 
     void close() {
@@ -81,25 +88,10 @@ final class Link {
         }
     }
 
-    private void write(Channel open, ByteBuf frame) {
-        long cost = cost(frame);
-        open.write(frame).addListener(done -> account(-cost));
-    }
-
-    private static long cost(ByteBuf frame) {
-        return (long) frame.readableBytes() + FRAME_OVERHEAD_BYTES;
-    }
-
-    private void account(long bytes) {
-        queuedBytes += bytes;
-        endpoint.addQueuedBytes(bytes);
-    }
-
     private void dropWaiting() {
-        for (ByteBuf frame = waiting.poll(); frame != null; frame = waiting.poll()) {
-            account(-cost(frame));
-            frame.release();
-        }
+        waiting.forEach(ByteBuf::release);
+        waiting.clear();
+        waitingBytes = 0;
     }
 
     private void dialIfDue() {
@@ -129,12 +121,16 @@ final class Link {
             attempt.getNow().close();
         } else if (channel == null) {
             dropWaiting();
+            transport.failedLinks.add(to.node());
             transport.complaints.log("Cannot reach " + to.node() + ": " + Sockets.reason(attempt.cause()));
         }
     }
 
     private void greet(Channel fresh) {
         channel = fresh;
+        // Netty counts what the socket has not taken, and says so as the distance from this mark.
+        int limit = Endpoint.LINK_QUEUE_BYTES;
+        fresh.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit, limit));
         Tls tls = transport.tls;
         fresh.write(new Preface(Preface.VERSION, tls != null, to.slot()).encode());
         if (tls != null) {
@@ -142,10 +138,11 @@ final class Link {
             fresh.pipeline().addLast(tls.toNodes().newHandler(fresh.alloc(), peer.bareHost(), peer.port()));
         }
         var reply = new Reply();
-        fresh.pipeline().addLast(new FrameDecoder(), reply);
+        fresh.pipeline().addLast(new FrameDecoder(transport.pool), reply);
         fresh.writeAndFlush(Frames.encode(new Hello(transport.cluster, endpoint.self, to.node()).text()));
         Runnable giveUp = () -> {
-            if (!reply.arrived) {
+            if (!reply.arrived && fresh.isOpen()) {
+                transport.failedLinks.add(to.node());
                 fresh.close();
             }
         };
@@ -160,8 +157,9 @@ final class Link {
     private void onWelcome(Channel open) {
         welcomed = true;
         for (ByteBuf frame = waiting.poll(); frame != null; frame = waiting.poll()) {
-            write(open, frame);
+            open.write(frame, open.voidPromise());
         }
+        waitingBytes = 0;
         open.flush();
     }
 
@@ -171,22 +169,23 @@ final class Link {
     }
 
     /** Reads the one frame that the receiver ever sends. */
-    private final class Reply extends SimpleChannelInboundHandler<byte[]> {
+    private final class Reply extends SimpleChannelInboundHandler<Frame> {
         boolean arrived;
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, byte[] frame) {
+        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
             arrived = true;
-            if (frame.length == 0) {
+            if (frame.length() == 0) {
                 onWelcome(context.channel());
             } else {
-                onRefusal(new String(frame, UTF_8));
+                onRefusal(Frames.text(frame));
                 context.close();
             }
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            transport.failedLinks.add(to.node());
             if (!(failure instanceof IOException)) {
                 onRefusal(Sockets.reason(failure));
             }

@@ -1,10 +1,10 @@
 package io.starling.server.transport;
 
-import io.starling.cluster.env.Address;
 import io.starling.cluster.wire.Envelope;
 
-/** Takes one actor's messages, on that actor's thread. */
+/** Takes an endpoint's messages, on its loop. */
 @FunctionalInterface
 public interface Receiver {
-    void receive(Address from, Envelope message);
+    /** The message is the parsed frame, whose array now belongs to the receiver. */
+    void receive(String fromNode, Frame frame, Envelope message);
 }

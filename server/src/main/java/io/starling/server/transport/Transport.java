@@ -9,6 +9,7 @@ import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -16,15 +17,21 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** One node's port, and what its actors' endpoints share. */
+/** One node's port, and what its endpoints share. */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
 public final class Transport {
     static final long HANDSHAKE_TIMEOUT_MS = 5000;
+
+    private static final long MOST_SPARE_BYTES = 32 << 20;
+    private static final int HEAP_PER_SPARE = 64;
 
     final String cluster;
     final String node;
     final @Nullable Tls tls;
     final Complaints complaints = new Complaints();
+    final FramePool pool =
+            new FramePool(Math.min(MOST_SPARE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_SPARE));
+    final FailedLinks failedLinks = new FailedLinks();
     final WireVersions versions = new WireVersions();
     final LongAdder messagesSent = new LongAdder();
 
@@ -45,10 +52,10 @@ public final class Transport {
                 address,
                 loop,
                 Sockets.serverChannelType(),
-                channel -> channel.pipeline().addLast(new Doorway(this)));
+                channel -> channel.pipeline().addLast(new PrefaceReader(this)));
     }
 
-    /** Opens a slot, whose connections all run on the given loop. */
+    /** Opens the endpoint that is known by this slot. Its connections all run on the given loop. */
     public Endpoint open(int slot, EventLoop loop, Meters meters, Receiver receiver) {
         var endpoint = new Endpoint(this, new Address(node, slot), loop, meters, receiver);
         endpoints.put(slot, endpoint);
@@ -59,8 +66,17 @@ public final class Transport {
         return node;
     }
 
+    public FramePool pool() {
+        return pool;
+    }
+
     public WireVersions versions() {
         return versions;
+    }
+
+    /** The nodes to which a connection has lately failed or could not be made. */
+    public List<String> unreachable() {
+        return failedLinks.nodes();
     }
 
     public long messagesSent() {

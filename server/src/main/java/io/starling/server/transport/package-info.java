@@ -1,19 +1,20 @@
 /**
- * Carries messages between actors on different nodes.
+ * Carries messages between nodes. It knows no actor and no protocol, and starts no thread but for looking up names.
  *
- * <p>Each sender has its own one-way connection to each receiver, and each end runs on its actor's thread. So a message
- * changes threads only by crossing the socket, a busy actor slows only its own senders, and no bulk transfer can queue
- * ahead of a heartbeat. A connection carries, in this order:
+ * <p>An endpoint is one event loop's end of the network, and is known by the first slot that it serves. Each has its own
+ * one-way connection to each other that it sends to. So no bulk transfer can queue ahead of a heartbeat, whose actors
+ * have loops of their own. A connection carries, in this order:
  *
  * <ol>
- *   <li>a {@code Preface} in the clear, by which the listener hands the socket to the receiver's thread;
+ *   <li>a {@code Preface} in the clear, by which the listener hands the socket to the receiving loop;
  *   <li>the TLS handshake, if the cluster uses TLS;
  *   <li>a {@code Hello} frame, and in reply one frame that is empty or else gives the reason for a refusal;
  *   <li>one frame for each message.
  * </ol>
  *
  * <p>Order survives a reconnect, because a receiver closes a sender's old connection before it welcomes the new one, and
- * a sender sends no message until it is welcomed.
+ * a sender sends no message until it is welcomed. A message has 64 MiB at most. A connection queues 32 MiB and an
+ * endpoint 128, and past that messages are dropped.
  */
 @NullMarked
 package io.starling.server.transport;

@@ -28,6 +28,7 @@ public final class TestNode implements AutoCloseable {
     public static final long PATIENCE_SECONDS = 60;
 
     public final String name;
+    public final Transport transport;
     public final ThreadPlatform platform;
     public final NodeMetrics metrics = new NodeMetrics();
     public final CompletableFuture<String> failure = new CompletableFuture<>();
@@ -38,8 +39,9 @@ public final class TestNode implements AutoCloseable {
 
     TestNode(String cluster, String name, Tls tls, int cores) throws IOException {
         this.name = name;
+        transport = new Transport(cluster, name, tls);
         platform = new ThreadPlatform(
-                new Transport(cluster, name, tls),
+                transport,
                 cores,
                 actor -> {
                     throw new AssertionError("These actors have no disk.");

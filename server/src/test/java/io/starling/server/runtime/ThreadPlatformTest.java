@@ -4,14 +4,20 @@ import static io.starling.server.runtime.TestNode.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Parcel;
 import io.starling.server.net.HostPort;
 import io.starling.server.runtime.TestNode.Probe;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -42,6 +48,62 @@ class ThreadPlatformTest {
             assertThat(ledger.next().message()).isEqualTo(expected);
         }
         assertThat(node.platform.usage().messagesSent()).isZero();
+    }
+
+    @Test
+    void onlyARecycledMessageLosesItsBytes() throws Exception {
+        Probe sender = node.spawn(Address.WRITES);
+        Probe receiver = node.spawn(Address.LEDGER);
+        List<Envelope> received = new ArrayList<>();
+        for (int i = 0; i < 4; i++) {
+            sender.send(receiver.env.self(), filledWith(i));
+            received.add(receiver.next().message());
+            if (i == 1 || i == 2) { // The second time must not free the array that the third message has.
+                CompletableFuture.runAsync(() -> receiver.env.recycle(received.get(1)), receiver.env::execute)
+                        .get();
+            }
+        }
+        assertThat(received).containsExactly(filledWith(0), filledWith(2), filledWith(2), filledWith(3));
+    }
+
+    private static Envelope filledWith(int value) {
+        byte[] bytes = new byte[5000];
+        Arrays.fill(bytes, (byte) value);
+        return Envelope.newBuilder()
+                .setBundle(Bundle.newBuilder().addParcels(Parcel.newBuilder().setEnvelope(ByteString.copyFrom(bytes))))
+                .build();
+    }
+
+    @Test
+    void anActorWithLongTurnsLeavesTheSharedThreadAndReturnsWithItsMessagesInOrder() throws Exception {
+        try (var large = new TestNode("test", TestNode.freeName(), null, 4)) {
+            Probe host = large.spawn(Address.FIRST_HOST);
+            Probe writes = large.spawn(Address.WRITES);
+            Probe remote = node.spawn(Address.QUERIES);
+            host.keepSending(remote.env.self());
+            host.env.execute(
+                    () -> Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(2 * Sharing.LONG_TURN_NANOS)));
+            awaitThread(host, "host-0");
+
+            var release = new CompletableFuture<Void>();
+            host.env.execute(release::join);
+            remote.send(writes.env.self(), message(7));
+            assertThat(writes.next().number()).isEqualTo(7);
+            release.complete(null);
+
+            awaitThread(host, "rounds");
+            for (long number = 1, last = remote.inbox.size() + 20L; number <= last; number++) {
+                assertThat(remote.next().number()).isEqualTo(number);
+            }
+        }
+    }
+
+    private static void awaitThread(Probe actor, String name) throws Exception {
+        while (!CompletableFuture.supplyAsync(() -> Thread.currentThread().getName(), actor.env::execute)
+                .get()
+                .startsWith(name)) {
+            Thread.sleep(10);
+        }
     }
 
     @Test
@@ -104,7 +166,7 @@ class ThreadPlatformTest {
                     () -> jobs.add("second"),
                     () -> returnedOn.complete(Thread.currentThread().getName()));
         });
-        assertThat(returnedOn.get()).startsWith("work");
+        assertThat(returnedOn.get()).startsWith("rounds");
         assertThat(jobs.get(0)).startsWith("first sync");
         assertThat(jobs.get(1)).isEqualTo("second");
     }

@@ -85,8 +85,10 @@ class TransportTest {
     @Test
     void aSenderFindsANodeThatReturnsByItsHostName() throws Exception {
         String name = freeName().replace("127.0.0.1", "localhost");
-        start("test", null).spawn(Address.AGENT).keepSending(new Address(name, Address.AGENT));
+        TestNode sender = start("test", null);
+        sender.spawn(Address.AGENT).keepSending(new Address(name, Address.AGENT));
         awaitLog("Cannot reach " + name);
+        assertThat(sender.transport.unreachable()).containsExactly(name);
         long last = 0;
         for (int run = 0; run < 3; run++) {
             try (var node = new TestNode("test", name, null)) {
@@ -131,7 +133,7 @@ class TransportTest {
         try (Socket old = greeted(node);
                 Socket fresh = greeted(node)) {
             assertClosed(old);
-            write(fresh, Frames.encode(message(2)));
+            write(fresh, Frames.encode(0, Address.AGENT, message(2)));
             assertThat(receiver.next().number()).isEqualTo(2);
         }
     }
@@ -149,7 +151,7 @@ class TransportTest {
                 ByteBuf bytes = round % 3 == 1
                         ? new Preface(Preface.VERSION, false, Address.AGENT).encode()
                         : Unpooled.buffer();
-                write(socket, bytes.writeInt(noise.length).writeBytes(noise));
+                write(socket, bytes.writeInt(noise.length).writeInt(0).writeBytes(noise));
                 assertClosed(socket);
             }
         }
@@ -248,7 +250,7 @@ class TransportTest {
         Socket socket = connect(node);
         write(socket, new Preface(Preface.VERSION, false, Address.AGENT).encode());
         write(socket, Frames.encode(new Hello("test", new Address("127.0.0.1:1", 0), node.name).text()));
-        assertThat(new DataInputStream(socket.getInputStream()).readInt()).isZero();
+        assertThat(new DataInputStream(socket.getInputStream()).readLong()).isZero();
         return socket;
     }
 

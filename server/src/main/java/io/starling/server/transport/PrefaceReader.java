@@ -14,20 +14,20 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a new connection's preface, and moves the connection to the thread of the actor that it is for. */
+/** Reads a new connection's preface, and moves the connection to the loop of the endpoint that it is for. */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
-final class Doorway extends ByteToMessageDecoder {
+final class PrefaceReader extends ByteToMessageDecoder {
     private final Transport transport;
     private @Nullable Future<?> deadline;
     private boolean decided;
 
-    Doorway(Transport transport) {
+    PrefaceReader(Transport transport) {
         this.transport = transport;
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        // Large reads save system calls, and few in a row let the actor's other senders and timers have their turn.
+        // Large reads save system calls, and few in a row let the other senders and the actors have their turn.
         // A channel keeps the policy that it had at its first read.
         RecvByteBufAllocator reads = new AdaptiveRecvByteBufAllocator(1024, 2048, 256 << 10).maxMessagesPerRead(4);
         context.channel().config().setRecvByteBufAllocator(reads);

@@ -1,0 +1,51 @@
+package io.starling.server.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.starling.cluster.env.Address;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Takes one actor's frames to the sockets of its loop, from whichever thread the actor is on. */
+final class Outbox {
+    private final ActorLoop loop;
+    private List<Letter> letters = new ArrayList<>();
+
+    /** What was handed to the loop must be written first, also once the actor is back there. */
+    private long handed;
+
+    private volatile long written;
+
+    private record Letter(Address endpoint, ByteBuf frame) {}
+
+    Outbox(ActorLoop loop) {
+        this.loop = loop;
+    }
+
+    void add(Address endpoint, ByteBuf frame) {
+        letters.add(new Letter(endpoint, frame));
+    }
+
+    void flush() {
+        if (letters.isEmpty()) {
+            return;
+        } else if (loop.inEventLoop() && written == handed) {
+            write(letters);
+            letters.clear();
+            return;
+        }
+        List<Letter> taken = letters;
+        letters = new ArrayList<>();
+        long number = ++handed;
+        loop.execute(() -> {
+            write(taken);
+            written = number;
+        });
+    }
+
+    private void write(List<Letter> batch) {
+        for (Letter letter : batch) {
+            loop.endpoint.write(letter.endpoint, letter.frame);
+        }
+        loop.endpoint.flush();
+    }
+}
