@@ -60,7 +60,7 @@ public final class RegionIndex {
         return active().watch(query, area, Double.POSITIVE_INFINITY, moves, tag);
     }
 
-    /** Gives a nearest query a new centre, reach and tag. It starts afresh, with a reset. */
+    /** Gives a nearest query a new centre, reach and tag. Its next change is a reset, for which a short move needs no search. */
     public void move(int handle, int lonE7, int latE7, double reachMeters, long tag) {
         active().move(handle, lonE7, latE7, reachMeters, tag);
     }

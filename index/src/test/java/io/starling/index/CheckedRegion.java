@@ -251,8 +251,9 @@ final class CheckedRegion implements PartialSink {
                     .containsExactlyElementsOf(expected);
         }
         boolean ranks = subscriber.query.hasNearest() && !truth.isEmpty();
+        double lastMeters = ranks ? truth.get(truth.size() - 1).getMeters() : 0;
         assertThat(subscriber.lastMeters)
-                .isEqualTo(ranks ? truth.get(truth.size() - 1).getMeters() : 0);
+                .isBetween(lastMeters, ranks ? Math.min(subscriber.reachMeters, lastMeters * (1 + 1e-6)) : 0);
     }
 
     private static List<Member> comparable(List<Member> members, boolean moves) {

@@ -87,7 +87,7 @@ class RandomRegionTest {
         }
         for (long tag : List.copyOf(region.subscribers.keySet())) {
             if (region.subscribers.get(tag).query.hasNearest() && random.nextInt(8) == 0) {
-                int[] to = world.place();
+                int[] to = world.placeAfter(region.subscribers.get(tag).query.getNearest());
                 region.move(tag, to[0], to[1], random.nextInt(4) == 0 ? world.meters() : Double.POSITIVE_INFINITY);
             }
         }

@@ -161,6 +161,16 @@ final class RandomWorld {
         return ring.addLonLat(ring.getLonLat(0)).addLonLat(ring.getLonLat(1)).build();
     }
 
+    /** Anywhere, the same place, or a short way off. */
+    int[] placeAfter(Nearest from) {
+        int stepE7 = random.nextInt(3) == 0 ? 0 : 1 + spreadE7 / (1 << random.nextInt(4, 12));
+        return random.nextInt(3) == 0
+                ? place()
+                : wrap(
+                        Math.round(from.getLon() * 1e7) + random.nextInt(-stepE7, stepE7 + 1),
+                        Math.round(from.getLat() * 1e7) + random.nextInt(-stepE7, stepE7 + 1));
+    }
+
     int[] place() {
         if (random.nextDouble() < pileShare) {
             return wrap((long) spot[0] + random.nextInt(2), spot[1]);

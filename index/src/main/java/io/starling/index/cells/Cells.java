@@ -1,6 +1,7 @@
 package io.starling.index.cells;
 
 import io.starling.index.objects.Ids;
+import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -22,8 +23,7 @@ public final class Cells {
 
     static final int NO_PARENT = -1;
 
-    /** In place of a leaf's slots: they are in a {@link Pile}. */
-    private static final int[] PILED = {0};
+    public final CoverLists covers = new CoverLists();
 
     private final Ids ids;
     private final Numbers quads = new Numbers();
@@ -31,8 +31,11 @@ public final class Cells {
     /** By cell: the first of its four if above 0. For a leaf, its count of objects with a minus sign. */
     private int[] links = {};
 
-    private int[][] slots = {};
-    private int[][] covers = {};
+    private final SlotLists slots = new SlotLists();
+
+    /** The leaves whose objects are in a {@link Pile}, and in no list. */
+    private final Bits piled = new Bits();
+
     private final Int2ObjectOpenHashMap<Pile> piles = new Int2ObjectOpenHashMap<>(0);
 
     // By cell / 4. A root has a group of four to itself.
@@ -76,10 +79,8 @@ public final class Cells {
     /** Brings the tables of all cells into the cache, if this many changes would meet most of their lines anyway. */
     public void fetchFor(int changes) {
         int length = limit();
-        if (length <= Prefetch.INTS_PER_LINE * changes) {
+        if (length <= 2 * Prefetch.INTS_PER_LINE * changes) {
             Prefetch.all(links, length);
-            Prefetch.all(slots, length);
-            Prefetch.all(covers, length);
         }
     }
 
@@ -97,19 +98,13 @@ public final class Cells {
         return -links[leaf];
     }
 
-    /** Reads both ends of a leaf's objects, to bring them into the cache. */
-    public int touchSlots(int leaf) {
-        int[] list = slots[leaf];
-        return list[Math.min(list.length - 1, count(leaf))];
+    /** Brings the objects' lists of some leaves into the cache. */
+    public void fetchSlots(int[] leaves, int count) {
+        slots.fetch(leaves, count, links);
     }
 
     public @Nullable Pile pile(int leaf) {
-        return slots[leaf] == PILED ? piles.get(leaf) : null;
-    }
-
-    /** Returns a {@link CoverList}. */
-    public int[] covers(int leaf) {
-        return covers[leaf];
+        return piled.has(leaf) ? piles.get(leaf) : null;
     }
 
     /** Adds all the objects at or below a cell to the list. */
@@ -118,7 +113,7 @@ public final class Cells {
         if (pile != null) {
             pile.collect(into);
         } else if (links[cell] <= 0) {
-            into.addElements(into.size(), slots[cell], SlotList.START, count(cell));
+            slots.collect(cell, count(cell), into);
         } else {
             for (int child = links[cell]; child < links[cell] + 4; child++) {
                 collect(child, into);
@@ -128,11 +123,7 @@ public final class Cells {
 
     /** Adds the objects of several leaves. */
     public void collectAll(IntArrayList leaves, IntArrayList into) {
-        long sum = 0;
-        for (int i = 0; i < leaves.size(); i++) {
-            sum += touchSlots(leaves.getInt(i));
-        }
-        Prefetch.keep(sum);
+        fetchSlots(leaves.elements(), leaves.size());
         for (int i = 0; i < leaves.size(); i++) {
             collect(leaves.getInt(i), into);
         }
@@ -142,16 +133,11 @@ public final class Cells {
     public void add(int leaf, int slot, int moving) {
         int count = count(leaf);
         links[leaf]--;
-        int[] list = slots[leaf];
-        if (SlotList.isFull(list, count)) {
-            if (list == PILED) {
-                pileAt(leaf).add(slot, moving);
-                return;
-            }
-            list = SlotList.longer(list, count);
-            slots[leaf] = list;
+        if (piled.has(leaf)) {
+            pileAt(leaf).add(slot, moving);
+            return;
         }
-        SlotList.add(list, count, SlotList.marked(slot, moving));
+        slots.add(leaf, count, SlotLists.marked(slot, moving));
         if (count == MOST_OBJECTS) {
             overfull.add(leaf);
         }
@@ -160,11 +146,12 @@ public final class Cells {
     public void remove(int leaf, int slot, int moving) {
         int count = count(leaf);
         links[leaf]++;
-        if (slots[leaf] != PILED) {
-            SlotList.remove(slots[leaf], count, SlotList.marked(slot, moving));
+        if (!piled.has(leaf)) {
+            slots.remove(leaf, count, SlotLists.marked(slot, moving));
         } else {
             pileAt(leaf).remove(slot, moving);
             if (count - 1 <= JOINED_OBJECTS) {
+                piled.remove(leaf);
                 setSlots(leaf, piles.remove(leaf).marked(), 0, count - 1);
             }
         }
@@ -196,29 +183,24 @@ public final class Cells {
         return parent(cell) != NO_PARENT && links[parent(cell)] == (cell & -4);
     }
 
-    void setCovers(int leaf, int[] list) {
-        if (covers[leaf] != list) {
-            covers[leaf] = list;
-        }
-    }
-
-    /** Copies the objects of a leaf that is no pile, each {@link SlotList#marked}, and returns where they end. */
+    /** Copies the objects of a leaf that is no pile, each {@link SlotLists#marked}, and returns where they end. */
     int copyMarked(int leaf, int[] into, int start) {
         for (int i = 0; i < count(leaf); i++) {
-            into[start + i] = SlotList.get(slots[leaf], i);
+            into[start + i] = slots.get(leaf, i);
         }
         return start + count(leaf);
     }
 
-    /** Gives a leaf these objects, each {@link SlotList#marked}, in place of its own. */
+    /** Gives a leaf these objects, each {@link SlotLists#marked}, in place of its own. */
     void setSlots(int leaf, int[] from, int start, int end) {
         int count = end - start;
         links[leaf] = -count;
         if (count > MOST_OBJECTS) {
-            slots[leaf] = PILED;
+            slots.clear(leaf);
+            piled.add(leaf);
             piles.put(leaf, new Pile(ids, from, start, end));
         } else {
-            slots[leaf] = SlotList.of(from, start, end, Math.min(count + 6, MOST_OBJECTS + 2));
+            slots.set(leaf, from, start, end);
         }
     }
 
@@ -226,8 +208,8 @@ public final class Cells {
     int divide(int leaf) {
         int first = allocate(leaf);
         links[leaf] = first;
-        slots[leaf] = SlotList.EMPTY;
-        covers[leaf] = CoverList.EMPTY;
+        slots.clear(leaf);
+        covers.clear(leaf);
         return first;
     }
 
@@ -248,10 +230,8 @@ public final class Cells {
             grids = Arrays.copyOf(grids, parents.length);
             tiles = Arrays.copyOf(tiles, parents.length);
             links = Arrays.copyOf(links, 4 * parents.length);
-            slots = Arrays.copyOf(slots, links.length);
-            covers = Arrays.copyOf(covers, links.length);
-            Arrays.fill(slots, 4 * quad, slots.length, SlotList.EMPTY);
-            Arrays.fill(covers, 4 * quad, covers.length, CoverList.EMPTY);
+            slots.growTo(links.length);
+            covers.growTo(links.length);
         }
         parents[quad] = parent;
         return 4 * quad;
@@ -261,12 +241,12 @@ public final class Cells {
         for (int cell = first; cell < first + 4; cell++) {
             if (links[cell] > 0) {
                 free(links[cell]);
-            } else if (slots[cell] == PILED) {
+            } else if (piled.remove(cell) != 0) {
                 piles.remove(cell);
             }
             links[cell] = 0;
-            slots[cell] = SlotList.EMPTY;
-            covers[cell] = CoverList.EMPTY;
+            slots.clear(cell);
+            covers.clear(cell);
         }
         parents[first / 4] = NO_PARENT;
         quads.giveBack(first / 4);

@@ -5,6 +5,7 @@ import static io.starling.model.geo.Sphere.RADIUS_METERS;
 import static io.starling.model.geo.Trig.HALF_TURN_E7;
 import static io.starling.model.geo.Trig.RADIANS_PER_E7;
 
+import io.starling.model.geo.Place;
 import io.starling.model.geo.Trig;
 
 /**
@@ -53,6 +54,10 @@ public final class Centre {
 
     public int latE7() {
         return latE7;
+    }
+
+    public long place() {
+        return Place.of(lonE7, latE7);
     }
 
     public double cosLat() {

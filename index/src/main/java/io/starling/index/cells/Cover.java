@@ -1,73 +1,95 @@
 package io.starling.index.cells;
 
+import io.starling.model.geo.Place;
+
 /**
- * What a cell keeps of a query, in a few ints: an ellipse in longitude and latitude that holds every place in the cell
- * that matters to it. Most changes can be dismissed from that alone, without fetching the query.
+ * What a cell keeps of a query, in two longs: a centre, and the <i>shape</i> of an ellipse in longitude and latitude that
+ * holds every place in the cell that matters to it. Most changes can be dismissed from that alone, without fetching the
+ * query.
  *
- * <p>A <i>reach</i> is a squared distance from the centre, in units that put the rim at 1. It is the bits of a float, which
- * order as the float does, so that tests on it need no branch.
+ * <p>A <i>reach</i> is a squared distance from the centre, in units of latitude.
  */
 public final class Cover {
-    public static final int INTS = 6;
-    public static final int RIM = Float.floatToRawIntBits(1);
+    public static final int WORDS = 2;
+    public static final int MOST_TICKETS = 1 << 24;
 
-    private static final int LON = 0;
-    private static final int LAT = 1;
+    /** A track's rates are multiplied by this. */
+    public static final int RATE_SCALE = 1 << 7;
 
-    // The reciprocals of the half axes.
-    private static final int LON_SCALE = 2;
-    private static final int LAT_SCALE = 3;
+    /** The most by which the rounding of seconds and rates moves the end of a track. */
+    static final double TRACK_ROUNDING_METERS = 0.1;
 
-    private static final int CORE_OR_SECONDS = 4;
-    private static final int TICKET = 5;
+    // A shape holds, from its lowest bits: the length of a unit of longitude in 256ths, the rim, the core or the
+    // seconds, and the ticket. A rim or core is a reach with 6 bits of exponent and 10 of digits.
+    private static final int LENGTH_BITS = 8;
+    private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+    private static final int RIM = 8;
+    private static final int CORE_OR_SECONDS = 24;
+    private static final int TICKET = 40;
+    private static final int EXPONENT_BITS = 6;
+    private static final int DIGIT_BITS = 10;
+    private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+    private static final int SECONDS_SCALE = 1 << 9;
+    private static final int TRACK_SHIFT = 16;
+
+    /** More than any reach. */
+    private static final long EVERYWHERE = (long) (DIGIT_MASK - 1) << (Long.SIZE - 1 - DIGIT_BITS);
 
     private Cover() {}
 
-    static void write(int[] into, int lonE7, int latE7, double lonScale, double latScale, double extra, int ticket) {
-        into[LON] = lonE7;
-        into[LAT] = latE7;
-        into[LON_SCALE] = Float.floatToRawIntBits((float) lonScale);
-        into[LAT_SCALE] = Float.floatToRawIntBits((float) latScale);
-        into[CORE_OR_SECONDS] = Float.floatToRawIntBits((float) extra);
-        into[TICKET] = ticket;
+    /** Rounds the length of a unit of longitude down to one that a shape can hold. */
+    static double rounded(double lonLength) {
+        return Math.min(LENGTH_MASK, (int) (lonLength * (1 << LENGTH_BITS))) / (double) (1 << LENGTH_BITS);
     }
 
-    static void copy(int[] list, int at, int[] target, int targetAt) {
-        target[targetAt + LON] = list[at + LON];
-        target[targetAt + LAT] = list[at + LAT];
-        target[targetAt + LON_SCALE] = list[at + LON_SCALE];
-        target[targetAt + LAT_SCALE] = list[at + LAT_SCALE];
-        target[targetAt + CORE_OR_SECONDS] = list[at + CORE_OR_SECONDS];
-        target[targetAt + TICKET] = list[at + TICKET];
+    /** The length has been {@link #rounded}. A shape that looks ahead has no core. */
+    static long shape(double lonLength, double rimE7, double coreE7, double aheadSeconds, int ticket) {
+        long rim = Math.min(EVERYWHERE, (long) ((rimE7 + 2) * (rimE7 + 2)));
+        long core = (long) (Math.max(0, coreE7 - 2) * Math.max(0, coreE7 - 2));
+        long coreOrSeconds = aheadSeconds > 0 ? Math.round(aheadSeconds * SECONDS_SCALE) : shortened(core);
+        return (long) ticket << TICKET
+                | coreOrSeconds << CORE_OR_SECONDS
+                | shortened(rim + (rim >> (DIGIT_BITS - 1)) + 1) << RIM
+                | (long) (lonLength * (1 << LENGTH_BITS));
     }
 
-    public static int ticket(int[] list, int at) {
-        return list[at + TICKET];
+    public static int ticket(long shape) {
+        return (int) (shape >>> TICKET);
     }
 
-    /** For a query about the present: the reach below which every place is inside its area. */
-    public static int core(int[] list, int at) {
-        return list[at + CORE_OR_SECONDS];
+    /** Every place that matters has a lower reach. */
+    public static long rim(long shape) {
+        return (shape >>> (RIM + EXPONENT_BITS) & DIGIT_MASK) << (shape >>> RIM);
+    }
+
+    /** For a query about the present: every place with a lower reach is in its zone. */
+    public static long core(long shape) {
+        return (shape >>> (CORE_OR_SECONDS + EXPONENT_BITS) & DIGIT_MASK) << (shape >>> CORE_OR_SECONDS);
     }
 
     /** A difference that overflows only gets smaller, and never small enough for a core. */
-    public static int reach(int[] list, int at, int lonE7, int latE7) {
-        return scaled(list, at, (float) (lonE7 - list[at + LON]), (float) (latE7 - list[at + LAT]));
+    public static long reach(long centre, long shape, long place) {
+        return squared(shape, Place.lon(place) - Place.lon(centre), Place.lat(place) - Place.lat(centre));
     }
 
     /** For a query that looks ahead: the reach of a track at the time that it looks to. */
-    public static int reach(int[] list, int at, int lonE7, int latE7, float lonPerSecond, float latPerSecond) {
-        float seconds = Float.intBitsToFloat(list[at + CORE_OR_SECONDS]);
-        return scaled(
-                list,
-                at,
-                (float) (lonE7 - list[at + LON]) + lonPerSecond * seconds,
-                (float) (latE7 - list[at + LAT]) + latPerSecond * seconds);
+    public static long reach(long centre, long shape, long place, long lonRate, long latRate) {
+        long seconds = (char) (shape >>> CORE_OR_SECONDS);
+        return squared(
+                shape,
+                Place.lon(place) + (int) ((lonRate * seconds) >> TRACK_SHIFT) - Place.lon(centre),
+                Place.lat(place) + (int) ((latRate * seconds) >> TRACK_SHIFT) - Place.lat(centre));
     }
 
-    private static int scaled(int[] list, int at, float dx, float dy) {
-        float x = dx * Float.intBitsToFloat(list[at + LON_SCALE]);
-        float y = dy * Float.intBitsToFloat(list[at + LAT_SCALE]);
-        return Float.floatToRawIntBits(x * x + y * y);
+    private static long squared(long shape, int lonGap, int latGap) {
+        long x = (lonGap * (shape & LENGTH_MASK)) >> LENGTH_BITS;
+        return x * x + (long) latGap * latGap;
+    }
+
+    /** Rounds down. */
+    private static long shortened(long reach) {
+        long capped = reach < 0 ? EVERYWHERE : reach;
+        int exponent = Math.max(0, Long.SIZE - DIGIT_BITS - Long.numberOfLeadingZeros(capped));
+        return capped >> exponent << EXPONENT_BITS | exponent;
     }
 }

@@ -46,7 +46,7 @@ public final class Grid {
         return seconds > 0;
     }
 
-    /** In the present no class drifts, so they share their cells, and each {@link SlotList} keeps them apart. */
+    /** In the present no class drifts, so they share their cells, and each {@link SlotLists} keeps them apart. */
     public int groups() {
         return looksAhead() ? TOP_SPEEDS.length : 1;
     }

@@ -2,7 +2,7 @@ package io.starling.index.cells;
 
 import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
-import io.starling.index.store.Prefetch;
+import io.starling.model.Invariant;
 import io.starling.model.geo.Effort;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -33,6 +33,7 @@ public final class Listings {
     private IntArrayList sweeping = new IntArrayList();
     private IntArrayList waiting = new IntArrayList();
 
+    private final int[] swept = new int[BATCH];
     private int nextCell;
     private double roundsDue;
     private long sweptAt;
@@ -46,7 +47,11 @@ public final class Listings {
     }
 
     public int newTicket() {
-        return tickets.take();
+        int ticket = tickets.take();
+        if (ticket >= Cover.MOST_TICKETS) {
+            Invariant.check(false, "A region lists %d queries, which is its limit. Add nodes.", ticket);
+        }
+        return ticket;
     }
 
     /** It takes effect by the next {@link #flush}. */
@@ -55,18 +60,10 @@ public final class Listings {
         for (Grid grid : grids) {
             walk.walk(grid);
         }
-        if (walk.size() >= BATCH) {
-            flush();
-        }
+        flushIfFull();
     }
 
     public void flush() {
-        long sum = 0;
-        for (int row = 0; row < walk.size(); row++) {
-            int[] list = cells.covers(walk.leaf(row));
-            sum += list[CoverList.end(list) - 1];
-        }
-        Prefetch.keep(sum);
         walk.listAll(cancelled);
     }
 
@@ -102,10 +99,10 @@ public final class Listings {
 
     /** Notes the listings in a leaf that is about to divide or to be joined. */
     void noteListingsOf(int leaf) {
-        int[] list = cells.covers(leaf);
-        for (int at = CoverList.START; at < CoverList.end(list); at += Cover.INTS) {
-            if (!cancelled.has(Cover.ticket(list, at))) {
-                affected.add(Cover.ticket(list, at));
+        long[] words = cells.covers.words();
+        for (int at = cells.covers.start(leaf); at < cells.covers.end(leaf); at += Cover.WORDS) {
+            if (!cancelled.has(Cover.ticket(words[at + 1]))) {
+                affected.add(Cover.ticket(words[at + 1]));
             }
         }
     }
@@ -115,21 +112,26 @@ public final class Listings {
         while (!affected.isEmpty()) {
             zones.describe(affected.removeFirstInt(), walk.zone);
             walk.walk(position);
-            walk.listAll(cancelled);
+            flushIfFull();
+        }
+        flush();
+    }
+
+    private void flushIfFull() {
+        if (walk.size() >= BATCH) {
+            flush();
         }
     }
 
     private void sweep(int from, int to) {
-        long sum = 0;
+        int count = 0;
         for (int cell = from; cell < to; cell++) {
-            sum += CoverList.end(cells.covers(cell));
+            swept[count] = cell;
+            count += (cells.covers.start(cell) - cells.covers.end(cell)) >>> 31;
         }
-        for (int cell = from; cell < to; cell++) {
-            sum += CoverList.touchRest(cells.covers(cell));
-        }
-        Prefetch.keep(sum);
-        for (int cell = from; cell < to; cell++) {
-            cells.setCovers(cell, CoverList.without(cells.covers(cell), cancelled));
+        cells.covers.fetch(swept, count);
+        for (int i = 0; i < count; i++) {
+            cells.covers.drop(swept[i], cancelled);
         }
     }
 }

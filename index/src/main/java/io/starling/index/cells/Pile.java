@@ -16,7 +16,7 @@ public final class Pile {
 
     private final IntComparator byId;
 
-    /** Each is {@link SlotList#marked}. */
+    /** Each is {@link SlotLists#marked}. */
     private final IntOpenHashSet all;
 
     /** The first in id order. */
@@ -44,7 +44,7 @@ public final class Pile {
     }
 
     void add(int slot, int moving) {
-        all.add(SlotList.marked(slot, moving));
+        all.add(SlotLists.marked(slot, moving));
         if (isUnderHead(slot)) {
             head.add(~IntArrays.binarySearch(head.elements(), 0, head.size(), slot, byId), slot);
             head.size(Math.min(head.size(), 4_096 + all.size() / 8));
@@ -52,14 +52,14 @@ public final class Pile {
     }
 
     void remove(int slot, int moving) {
-        all.remove(SlotList.marked(slot, moving));
+        all.remove(SlotLists.marked(slot, moving));
         if (isUnderHead(slot)) {
             head.removeInt(IntArrays.binarySearch(head.elements(), 0, head.size(), slot, byId));
         }
     }
 
     void collect(IntArrayList into) {
-        all.forEach((int marked) -> into.add(SlotList.slot(marked)));
+        all.forEach((int marked) -> into.add(SlotLists.slot(marked)));
     }
 
     int[] marked() {
@@ -73,7 +73,7 @@ public final class Pile {
     /** Takes about four times as many, and at least a few hundredths of all, since each time reads every id. */
     private void lengthenHead() {
         int[] slots = marked();
-        Arrays.setAll(slots, i -> SlotList.slot(slots[i]));
+        Arrays.setAll(slots, i -> SlotLists.slot(slots[i]));
         int[] sample = new int[Math.min(SAMPLES, slots.length)];
         for (int i = 0; i < sample.length; i++) {
             sample[i] = slots[i * (slots.length / sample.length)];

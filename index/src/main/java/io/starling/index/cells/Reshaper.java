@@ -119,7 +119,7 @@ public final class Reshaper {
 
     private void divideBySpeed(Grid grid, int count) {
         for (int i = 0; i < count; i++) {
-            paths[i] = grid.group(table.motion(SlotList.slot(slots[i])));
+            paths[i] = grid.group(table.motion(SlotLists.slot(slots[i])));
         }
         int first = cells.divide(grid.root);
         int middle = partition(0, count, 2);
@@ -132,7 +132,7 @@ public final class Reshaper {
 
     private void findPaths(Grid grid, int from, int to) {
         for (int i = from; i < to; i++) {
-            int slot = SlotList.slot(slots[i]);
+            int slot = SlotLists.slot(slots[i]);
             paths[i] = grid.path(table.place(slot), table.motion(slot), track);
         }
     }

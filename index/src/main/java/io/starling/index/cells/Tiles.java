@@ -14,8 +14,7 @@ public final class Tiles {
     public static final int DEPTH_BITS = 5;
 
     private static final int MOST_DEPTH = 30;
-    private static final int LEAST_OBJECTS = 1_024;
-    private static final int OBJECTS_PER_TILE = 32;
+    private static final int OBJECTS_PER_TILE = 16;
 
     private final int depth;
     private final int firstColumn;
@@ -35,7 +34,7 @@ public final class Tiles {
 
     static Tiles of(Cells cells, Grid grid) {
         int first = cells.link(grid.root);
-        if (grid.objects < LEAST_OBJECTS || first <= 0) {
+        if (first <= 0) {
             return NONE;
         }
         int deepest = Math.min(MOST_DEPTH, grid.frame.bits());
@@ -48,7 +47,7 @@ public final class Tiles {
         }
         int shift = 0;
         while ((double) count(span, 0, shift) * count(span, 1, shift) * grid.groups() * OBJECTS_PER_TILE
-                > grid.objects) {
+                > grid.objects + OBJECTS_PER_TILE * grid.groups()) {
             shift++;
         }
         var tiles = new Tiles(

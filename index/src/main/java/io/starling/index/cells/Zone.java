@@ -5,7 +5,6 @@ import static io.starling.model.geo.Sphere.RADIUS_METERS;
 import static io.starling.model.geo.Trig.HALF_TURN_E7;
 
 import io.starling.model.geo.Polygons;
-import io.starling.model.geo.Sphere;
 import org.jspecify.annotations.Nullable;
 
 /** The places at which an object can matter to one query: a disc, and perhaps only some polygons in it. It is refilled. */
@@ -36,35 +35,30 @@ public final class Zone {
     /** Whether an object that moves about inside, and keeps its labels, changes nothing. */
     public boolean ignoresMoves;
 
-    /** Writes the cover of the disc, once it is widened by this much. */
-    public void writeCover(double marginMeters, int[] into) {
-        double outerMeters = meters + marginMeters + ROUNDING_METERS;
+    /** Returns the shape of the disc's cover, once it is widened by this much. */
+    public long shape(double marginMeters) {
+        double outerMeters =
+                meters + marginMeters + (aheadSeconds > 0 ? Cover.TRACK_ROUNDING_METERS : 0) + ROUNDING_METERS;
         double cosLat = centre.cosLat();
         double radians = outerMeters / RADIUS_METERS;
-        double halfHeightE7 = 1.0001 * outerMeters / METERS_PER_E7;
+        double rimE7 = 1.0001 * outerMeters / METERS_PER_E7;
         double lonLength = 0;
-        double core = 0;
-        if (radians < cosLat / 4 && Math.abs(centre.lonE7()) + 1.2 * halfHeightE7 / cosLat < HALF_TURN_E7) {
+        double coreE7 = 0;
+        if (radians < cosLat / 4 && Math.abs(centre.lonE7()) + 1.2 * rimE7 / cosLat < HALF_TURN_E7) {
             // The haversine formula, with the least cosine in the disc and a sine's shortfall from its angle.
-            lonLength = Math.sqrt(cosLat * (cosLat - radians));
-            halfHeightE7 /= 1 - radians * radians / (20 * cosLat * cosLat);
-            double coreE7 = 0.9999 * coreMeters / Sphere.METERS_PER_E7 * lonLength / (cosLat + radians);
-            core = ignoresMoves ? Math.min(coreE7, MOST_CORE_E7 * lonLength) / halfHeightE7 : 0;
+            lonLength = Cover.rounded(Math.sqrt(cosLat * (cosLat - radians)));
+            rimE7 /= 1 - radians * radians / (20 * cosLat * cosLat);
+            coreE7 = area && !ignoresMoves
+                    ? 0
+                    : lonLength * Math.min(MOST_CORE_E7, 0.9999 * coreMeters / METERS_PER_E7 / (cosLat + radians));
         }
-        Cover.write(
-                into,
-                centre.lonE7(),
-                centre.latE7(),
-                lonLength / halfHeightE7,
-                1 / halfHeightE7,
-                aheadSeconds > 0 ? aheadSeconds : core * core,
-                ticket);
+        return Cover.shape(lonLength, rimE7, coreE7, aheadSeconds, ticket);
     }
 
-    /** Writes a cover for a cell that is inside, with as much again on every side. */
-    void writeInnerCover(long west, long south, long side, int[] into) {
-        double scale = 1 / Math.max(1.0, 1.5 * (double) side - 1);
-        boolean hasCore = ignoresMoves && 1.5 * (double) side < MOST_CORE_E7;
-        Cover.write(into, (int) (west + side / 2), (int) (south + side / 2), scale, scale, hasCore ? 0.999 : 0, ticket);
+    /** Returns the shape of a cover for a cell that is inside, with as much again on every side. */
+    long innerShape(long side) {
+        double radiusE7 = 1.5 * (double) side - 1;
+        boolean hasCore = ignoresMoves && radiusE7 < MOST_CORE_E7;
+        return Cover.shape(Cover.rounded(1), radiusE7, hasCore ? Cover.rounded(1) * radiusE7 : 0, 0, ticket);
     }
 }

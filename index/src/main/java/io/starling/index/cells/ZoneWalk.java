@@ -3,6 +3,7 @@ package io.starling.index.cells;
 import io.starling.index.store.Bits;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Effort;
+import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Polygons.Overlap;
 import io.starling.model.geo.Sphere;
@@ -10,14 +11,14 @@ import java.util.Arrays;
 
 /** Finds the leaves in which objects can matter to zones, with each zone's cover there. They add up until it is cleared. */
 public final class ZoneWalk {
-    // A row is a leaf, these flags and a cover.
-    private static final int LEAF = 0;
-    private static final int FLAGS = 1;
-    private static final int COVER = 2;
-    private static final int INTS = COVER + Cover.INTS;
+    // A row is these flags and a cover.
+    private static final int FLAGS = 0;
+    private static final int CENTRE = 1;
+    private static final int SHAPE = 2;
+    private static final int WORDS = 3;
     private static final int INSIDE = 1;
     private static final int AREA = 2;
-    private static final int KEPT_INTS = INTS << 12;
+    private static final int KEPT_ROWS = 1 << 12;
 
     /** Cells this small are not worth a cover of their own, and rounding would spoil it. */
     private static final int LEAST_INNER_BITS = 3;
@@ -29,15 +30,15 @@ public final class ZoneWalk {
 
     private final Effort effort;
     private final Cells cells;
-    private final int[] discCover = new int[Cover.INTS];
-    private final int[] innerCover = new int[Cover.INTS];
-    private int[] rows = {};
-    private int end;
+    private int[] leaves = {};
+    private long[] rows = {};
+    private int size;
 
     // Of the group that is being walked.
     private Frame frame = Frame.of(Box.GLOBE);
     private double marginMeters;
     private double squaredChord;
+    private long discShape;
 
     /** Cells below this size are compared with the polygons. For larger ones the disc says nearly as much. */
     private double smallE7;
@@ -50,21 +51,24 @@ public final class ZoneWalk {
     }
 
     public int size() {
-        return end / INTS;
+        return size;
     }
 
     public int leaf(int row) {
-        return rows[row * INTS + LEAF];
+        return leaves[row];
     }
 
     /** Whether every object in the leaf is inside the polygons. */
     public boolean isInside(int row) {
-        return (rows[row * INTS + FLAGS] & INSIDE) != 0;
+        return (rows[row * WORDS + FLAGS] & INSIDE) != 0;
     }
 
     public void clear() {
-        end = 0;
-        rows = rows.length > KEPT_INTS ? new int[KEPT_INTS] : rows;
+        size = 0;
+        if (leaves.length > KEPT_ROWS) {
+            leaves = new int[KEPT_ROWS];
+            rows = new long[KEPT_ROWS * WORDS];
+        }
     }
 
     /** Adds the leaves of a grid for the zone as it is now. */
@@ -72,7 +76,7 @@ public final class ZoneWalk {
         int link = cells.link(grid.root);
         if (link <= 0) {
             aim(grid, Grid.ALL_SPEEDS);
-            add(grid.root, discCover, 0);
+            add(grid.root, zone.centre.place(), discShape, 0);
             return;
         }
         for (int group = 0; group < grid.groups(); group++) {
@@ -93,11 +97,10 @@ public final class ZoneWalk {
 
     /** Puts each row's cover in its leaf's list. */
     void listAll(Bits cancelled) {
-        for (int at = 0; at < end; at += INTS) {
-            int leaf = rows[at + LEAF];
-            cells.setCovers(
-                    leaf,
-                    CoverList.add(cells.covers(leaf), rows, at + COVER, (rows[at + FLAGS] & AREA) != 0, cancelled));
+        cells.covers.fetch(leaves, size);
+        for (int row = 0, at = 0; row < size; row++, at += WORDS) {
+            cells.covers.add(
+                    leaves[row], rows[at + CENTRE], rows[at + SHAPE], (rows[at + FLAGS] & AREA) != 0, cancelled);
         }
         clear();
     }
@@ -108,7 +111,7 @@ public final class ZoneWalk {
         double chord = Centre.chord(zone.meters + marginMeters);
         squaredChord = chord * chord;
         zone.centre.openWindow(chord);
-        zone.writeCover(grid.strayMeters(group, zone.centre, zone.meters, zone.aheadSeconds), discCover);
+        discShape = zone.shape(grid.strayMeters(group, zone.centre, zone.meters, zone.aheadSeconds));
         lastEffortNanos = effort.nanos() + MOST_EFFORT_NANOS;
         smallE7 = zone.polygons == null ? 0 : zone.meters / Sphere.METERS_PER_E7 / 2;
     }
@@ -137,7 +140,7 @@ public final class ZoneWalk {
         }
         int link = cells.link(cell);
         if (link <= 0) {
-            add(cell, discCover, 0);
+            add(cell, zone.centre.place(), discShape, 0);
             return;
         }
         for (bits--; quarters != 0; quarters &= quarters - 1) {
@@ -163,8 +166,7 @@ public final class ZoneWalk {
         }
         Overlap overlap = polygons.overlap(box, effort);
         if (overlap == Overlap.ALL && bits >= LEAST_INNER_BITS && isInsideWithMargin(polygons, west, south, side)) {
-            zone.writeInnerCover(west, south, side, innerCover);
-            addAll(cell);
+            addAll(cell, Place.of((int) (west + side / 2), (int) (south + side / 2)), zone.innerShape(side));
             return true;
         }
         return overlap == Overlap.NONE;
@@ -183,23 +185,24 @@ public final class ZoneWalk {
                         == Overlap.ALL;
     }
 
-    private void addAll(int cell) {
+    private void addAll(int cell, long centre, long shape) {
         int link = cells.link(cell);
         if (link <= 0) {
-            add(cell, innerCover, INSIDE);
+            add(cell, centre, shape, INSIDE);
         }
         for (int child = link; link > 0 && child < link + 4; child++) {
-            addAll(child);
+            addAll(child, centre, shape);
         }
     }
 
-    private void add(int leaf, int[] cover, int flags) {
-        if (end == rows.length) {
-            rows = Arrays.copyOf(rows, 2 * end + INTS);
+    private void add(int leaf, long centre, long shape, int flags) {
+        if (size == leaves.length) {
+            leaves = Arrays.copyOf(leaves, 2 * size + 1);
+            rows = Arrays.copyOf(rows, leaves.length * WORDS);
         }
-        rows[end + LEAF] = leaf;
-        rows[end + FLAGS] = flags | (zone.area ? AREA : 0);
-        Cover.copy(cover, 0, rows, end + COVER);
-        end += INTS;
+        rows[size * WORDS + FLAGS] = flags | (zone.area ? AREA : 0);
+        rows[size * WORDS + CENTRE] = centre;
+        rows[size * WORDS + SHAPE] = shape;
+        leaves[size++] = leaf;
     }
 }

@@ -1,10 +1,14 @@
 package io.starling.index.labels;
 
 import io.starling.api.v1.Filter;
+import io.starling.index.store.Numbers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each filter once, for as long as queries have it. */
 public final class Filters {
@@ -12,6 +16,8 @@ public final class Filters {
 
     private final LabelSets sets;
     private final Map<List<List<String>>, LabelFilter> bySource = new HashMap<>();
+    private final Numbers numbers = new Numbers();
+    private @Nullable LabelFilter[] byNumber = {};
 
     public Filters(LabelSets sets) {
         this.sets = sets;
@@ -25,8 +31,16 @@ public final class Filters {
         if (filter == null) {
             filter = compile(key, source);
             bySource.put(key, filter);
+            if (filter.number == byNumber.length) {
+                byNumber = Arrays.copyOf(byNumber, 2 * filter.number + 1);
+            }
+            byNumber[filter.number] = filter;
         }
         return retain(filter);
+    }
+
+    public LabelFilter get(int number) {
+        return Objects.requireNonNull(byNumber[number]);
     }
 
     /** Whether they are too many to stay in the cache. */
@@ -42,6 +56,8 @@ public final class Filters {
     public void release(LabelFilter filter) {
         if (--filter.users == 0) {
             bySource.remove(filter.source);
+            byNumber[filter.number] = null;
+            numbers.giveBack(filter.number);
             for (int condition : filter.required) {
                 sets.releaseTag(Condition.tag(condition));
             }
@@ -63,7 +79,8 @@ public final class Filters {
         for (int i = 0; i < source.getAnyCount(); i++) {
             addOnce(alternatives, Condition.having(sets.acquireTag(source.getAnyBytes(i))));
         }
-        return new LabelFilter(key, required.toIntArray(), alternatives.isEmpty() ? NONE : alternatives.toIntArray());
+        return new LabelFilter(
+                numbers.take(), key, required.toIntArray(), alternatives.isEmpty() ? NONE : alternatives.toIntArray());
     }
 
     private void addOnce(IntArrayList conditions, int condition) {

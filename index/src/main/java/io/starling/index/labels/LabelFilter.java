@@ -11,11 +11,13 @@ public final class LabelFilter {
     public final int[] alternatives;
 
     public final int hash;
+    public final int number;
 
     final List<List<String>> source;
     int users;
 
-    LabelFilter(List<List<String>> source, int[] required, int[] alternatives) {
+    LabelFilter(int number, List<List<String>> source, int[] required, int[] alternatives) {
+        this.number = number;
         this.source = source;
         hash = source.hashCode();
         this.required = required;

@@ -19,6 +19,8 @@ public final class LabelSets {
     /** More sets do not stay in the cache from one settle to the next. */
     private static final int FEW = 64;
 
+    private static final int LONG_BYTES = 256;
+
     private static final int[] NO_TAGS = {};
 
     private final ByteStrings tags = new ByteStrings();
@@ -28,6 +30,7 @@ public final class LabelSets {
 
     private int[][] tagsBySet = {};
     private long labels;
+    private int longSets;
 
     private final Fields fields = new Fields();
     private final IntArrayList parsed = new IntArrayList();
@@ -53,6 +56,7 @@ public final class LabelSets {
                 tags.release(tag);
             }
             labels -= tagsBySet[set].length;
+            longSets -= sets.get(set).length > LONG_BYTES ? 1 : 0;
             tagsBySet[set] = NO_TAGS;
         }
         sets.release(set);
@@ -87,6 +91,11 @@ public final class LabelSets {
     /** Returns the set as the fields of a {@code Member}. The caller must not change them. */
     public byte[] encoding(int set) {
         return sets.get(set);
+    }
+
+    /** Whether any encoding is longer than a few hundred bytes. */
+    public boolean areLong() {
+        return longSets > 0;
     }
 
     /** Whether the sets are so many that it pays to fetch those of a batch together. */
@@ -142,5 +151,6 @@ public final class LabelSets {
         }
         tagsBySet[set] = parsed.toIntArray();
         labels += parsed.size();
+        longSets += encoded.length > LONG_BYTES ? 1 : 0;
     }
 }

@@ -7,13 +7,16 @@ import static io.starling.index.matching.Visits.TO;
 
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
-import io.starling.index.cells.CoverList;
+import io.starling.index.cells.CoverLists;
 import io.starling.index.objects.ChangeLog;
-import io.starling.index.store.Packed;
-import io.starling.model.geo.Place;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
-/** Compares each visit with the covers in its leaf, and notes the hits. No branch depends on a cover. */
+/**
+ * Compares each visit with the covers in its leaf, and notes the hits. No branch depends on a cover: only the sign bits
+ * of the masks and differences here count. The loops over covers are short, and end with {@code !=} so that the compiler
+ * does not unroll them.
+ */
 final class CoverScan {
     /**
      * A leaf is flooded by more visits in one settle than it has room for objects twice over, as when a whole pile
@@ -22,137 +25,179 @@ final class CoverScan {
     private static final int FLOOD_VISITS = 2 * Cells.MOST_OBJECTS;
 
     /** With no more nearest queries than this, a leaf's visits are not worth counting. */
-    private static final int FEW_INTS = 32 * Cover.INTS;
+    private static final int FEW_WORDS = 32 * Cover.WORDS;
 
-    private final Cells cells;
+    private final CoverLists covers;
     private final ChangeLog log;
     private final Hits nearestHits;
     private final Hits areaHits;
-    private final Int2IntOpenHashMap visitsByLeaf = new Int2IntOpenHashMap(0);
     private final Tracks tracks;
 
+    // By leaf, its visits in this settle; and the leaves that have any.
+    private int[] visitCounts = {};
+    private final IntArrayList counted = new IntArrayList();
+
+    // The visits that meet covers of areas, and of nearest queries.
+    private int[] areaVisits = {};
+    private int[] nearestVisits = {};
+    private int areaCount;
+    private int nearestCount;
+
     CoverScan(Cells cells, ChangeLog log, Tracks tracks, Hits nearestHits, Hits areaHits) {
-        this.cells = cells;
         this.log = log;
         this.tracks = tracks;
         this.nearestHits = nearestHits;
         this.areaHits = areaHits;
+        covers = cells.covers;
     }
 
     void scanPlaces(Visits visits) {
-        for (int visit = 0; visit < visits.size(); visit++) {
-            int subject = visits.subject(visit);
-            int[] covers = cells.covers(visits.leaf(visit));
-            int areasEnd = CoverList.areasEnd(covers);
-            int end = end(visits.leaf(visit), covers, subject);
-            if (areasEnd > CoverList.START) {
-                scanAreas(covers, areasEnd, subject);
-            }
-            if (end > areasEnd) {
-                scanNearest(covers, areasEnd, end, subject);
+        select(visits);
+        for (int i = 0; i < areaCount; i++) {
+            scanAreas(visits.leaf(areaVisits[i]), visits.subject(areaVisits[i]));
+        }
+        for (int i = 0; i < nearestCount; i++) {
+            int leaf = visits.leaf(nearestVisits[i]);
+            if (!isFlooded(leaf)) {
+                scanNearest(leaf, visits.subject(nearestVisits[i]));
             }
         }
     }
 
     void scanTracks(Visits visits) {
-        for (int visit = 0; visit < visits.size(); visit++) {
-            int subject = visits.subject(visit);
-            int change = subject >>> FLAG_BITS;
-            int leaf = visits.leaf(visit);
-            int[] covers = cells.covers(leaf);
-            if ((subject & FROM) != 0) {
-                scanTrack(covers, end(leaf, covers, subject & ~TO), change, true);
-            }
-            if ((subject & TO) != 0) {
-                scanTrack(covers, end(leaf, covers, subject), change, false);
+        select(visits);
+        for (int i = 0; i < areaCount; i++) {
+            int leaf = visits.leaf(areaVisits[i]);
+            scanTracks(covers.start(leaf), covers.areasEnd(leaf), visits.subject(areaVisits[i]), areaHits);
+        }
+        for (int i = 0; i < nearestCount; i++) {
+            int leaf = visits.leaf(nearestVisits[i]);
+            int subject = visits.subject(nearestVisits[i]);
+            if (!isFlooded(leaf)) {
+                int heard = (subject & HELD) == 0 ? subject & ~FROM : subject;
+                scanTracks(covers.areasEnd(leaf), covers.end(leaf), heard, nearestHits);
             }
         }
     }
 
     void onSettled() {
-        if (!visitsByLeaf.isEmpty()) {
-            visitsByLeaf.clear();
-            visitsByLeaf.trim(1 << 10);
+        while (!counted.isEmpty()) {
+            visitCounts[counted.popInt()] = 0;
         }
     }
 
-    /** Returns where the covers end that matter to a visit. A nearest query need not hear that a stranger has left. */
-    private int end(int leaf, int[] covers, int subject) {
-        int areasEnd = CoverList.areasEnd(covers);
-        int nearestInts = (CoverList.end(covers) - areasEnd) & -(subject & (TO | HELD)) >> 31;
-        return nearestInts > FEW_INTS && isFlooded(leaf, covers) ? areasEnd : areasEnd + nearestInts;
-    }
-
-    private boolean isFlooded(int leaf, int[] covers) {
-        int before = visitsByLeaf.addTo(leaf, 1);
-        if (before == FLOOD_VISITS) {
-            for (int at = CoverList.areasEnd(covers); at < CoverList.end(covers); at += Cover.INTS) {
-                nearestHits.flood(Cover.ticket(covers, at));
-            }
+    /** A nearest query need not hear that a stranger has left. */
+    private void select(Visits visits) {
+        covers.fetch(visits.leaves(), visits.size());
+        if (areaVisits.length <= visits.size()) {
+            areaVisits = new int[2 * visits.size() + 1];
+            nearestVisits = new int[areaVisits.length];
         }
-        return before >= FLOOD_VISITS;
+        int areas = 0;
+        int nearest = 0;
+        for (int visit = 0; visit < visits.size(); visit++) {
+            int leaf = visits.leaf(visit);
+            areaVisits[areas] = visit;
+            areas += (covers.start(leaf) - covers.areasEnd(leaf)) >>> 31;
+            nearestVisits[nearest] = visit;
+            nearest += ((covers.areasEnd(leaf) - covers.end(leaf)) & -(visits.subject(visit) & (TO | HELD))) >>> 31;
+        }
+        areaCount = areas;
+        nearestCount = nearest;
     }
 
-    private void scanAreas(int[] covers, int end, int subject) {
+    private boolean isFlooded(int leaf) {
+        return covers.end(leaf) - covers.areasEnd(leaf) > FEW_WORDS && countVisit(leaf) >= FLOOD_VISITS;
+    }
+
+    /** Returns how many came before it. */
+    private int countVisit(int leaf) {
+        if (leaf >= visitCounts.length) {
+            visitCounts = Arrays.copyOf(visitCounts, leaf + leaf / 2 + 1);
+        }
+        int before = visitCounts[leaf]++;
+        if (before == 0) {
+            counted.add(leaf);
+        }
+        for (int at = covers.areasEnd(leaf); before == FLOOD_VISITS && at < covers.end(leaf); at += Cover.WORDS) {
+            nearestHits.flood(Cover.ticket(covers.words()[at + 1]));
+        }
+        return before;
+    }
+
+    /** A place matters unless the other one is in the core. The visit to that one's leaf then has the hit, if any. */
+    private void scanAreas(int leaf, int subject) {
         int change = subject >>> FLAG_BITS;
         long from = log.oldPlace(change);
         long to = log.place(change);
-        // Only the sign bits of these masks, and of the differences below, count.
-        int hasFrom = -(subject & FROM);
-        int hasTo = -(subject & TO);
-        int sameLabels = Integer.numberOfLeadingZeros(log.oldLabels(change) ^ log.labels(change)) << 26 & 1 << 31;
-        long[] found = areaHits.reserve(end);
+        long hasFrom = -(subject & FROM);
+        long hasTo = -(subject & TO);
+        long sameLabels = log.relabeled(change) - 1L;
+        long[] words = covers.words();
+        int end = covers.areasEnd(leaf);
+        long[] found = areaHits.reserve(end - covers.start(leaf));
         int size = areaHits.size();
-        long hit = Packed.of(change, 0);
-        for (int at = CoverList.START; at < end; at += Cover.INTS) {
-            int before = Cover.reach(covers, at, Place.lon(from), Place.lat(from));
-            int after = Cover.reach(covers, at, Place.lon(to), Place.lat(to));
-            int core = Cover.core(covers, at);
-            int covered = ((before - Cover.RIM) & hasFrom) | ((after - Cover.RIM) & hasTo);
-            found[size] = hit | Cover.ticket(covers, at);
-            size += (covered & ~((before - core) & (after - core) & sameLabels)) >>> 31;
+        long hit = Hits.of(change);
+        for (int at = covers.start(leaf); at != end; at += Cover.WORDS) {
+            long shape = words[at + 1];
+            long before = Cover.reach(words[at], shape, from);
+            long after = Cover.reach(words[at], shape, to);
+            long rim = Cover.rim(shape);
+            long core = Cover.core(shape) & sameLabels;
+            found[size] = hit | Cover.ticket(shape);
+            size += (int) (((hasFrom & (before - rim) & ~(after - core)) | (hasTo & (after - rim) & ~(before - core)))
+                    >>> 63);
         }
         areaHits.setSize(size);
     }
 
-    private void scanNearest(int[] covers, int start, int end, int subject) {
+    /** The old place matters unless the new one is in the core, so that few moves hit a query twice. */
+    private void scanNearest(int leaf, int subject) {
         int change = subject >>> FLAG_BITS;
         long from = log.oldPlace(change);
         long to = log.place(change);
-        int hasFrom = -(subject & FROM);
-        int hasTo = -(subject & TO);
-        long[] found = nearestHits.reserve(end);
+        long hasFrom = -(subject & FROM) & -(subject & HELD);
+        long hasTo = -(subject & TO);
+        long sameLabels = log.relabeled(change) - 1L;
+        long[] words = covers.words();
+        int end = covers.end(leaf);
+        long[] found = nearestHits.reserve(end - covers.areasEnd(leaf));
         int size = nearestHits.size();
-        long hit = Packed.of(change, 0);
-        for (int at = start; at < end; at += Cover.INTS) {
-            int before = Cover.reach(covers, at, Place.lon(from), Place.lat(from));
-            int after = Cover.reach(covers, at, Place.lon(to), Place.lat(to));
-            found[size] = hit | Cover.ticket(covers, at);
-            size += (((before - Cover.RIM) & hasFrom) | ((after - Cover.RIM) & hasTo)) >>> 31;
+        long hit = Hits.of(change);
+        for (int at = covers.areasEnd(leaf); at != end; at += Cover.WORDS) {
+            long shape = words[at + 1];
+            long before = Cover.reach(words[at], shape, from);
+            long after = Cover.reach(words[at], shape, to);
+            long rim = Cover.rim(shape);
+            long core = Cover.core(shape) & sameLabels;
+            found[size] = hit | Cover.ticket(shape);
+            size += (int) (((hasFrom & (before - rim) & ~(after - core)) | (hasTo & (after - rim))) >>> 63);
         }
         nearestHits.setSize(size);
     }
 
-    private void scanTrack(int[] covers, int end, int change, boolean old) {
-        int areasEnd = CoverList.areasEnd(covers);
-        if (areasEnd > CoverList.START) {
-            scanTrack(covers, CoverList.START, areasEnd, change, old, areaHits);
+    private void scanTracks(int start, int end, int subject, Hits hits) {
+        if ((subject & FROM) != 0) {
+            scanTrack(start, end, subject >>> FLAG_BITS, true, hits);
         }
-        scanTrack(covers, areasEnd, end, change, old, nearestHits);
+        if ((subject & TO) != 0) {
+            scanTrack(start, end, subject >>> FLAG_BITS, false, hits);
+        }
     }
 
-    private void scanTrack(int[] covers, int start, int end, int change, boolean old, Hits hits) {
+    private void scanTrack(int start, int end, int change, boolean old, Hits hits) {
         long place = old ? log.oldPlace(change) : log.place(change);
-        float lonPerSecond = tracks.lonPerSecond(change, old);
-        float latPerSecond = tracks.latPerSecond(change, old);
-        int always = Float.isNaN(lonPerSecond) ? 1 : 0;
-        long[] found = hits.reserve(end);
+        long lonRate = tracks.lonRate(change, old);
+        long latRate = tracks.latRate(change, old);
+        int always = lonRate == Tracks.CURVED ? 1 : 0;
+        long[] words = covers.words();
+        long[] found = hits.reserve(end - start);
         int size = hits.size();
-        long hit = Packed.of(change, 0);
-        for (int at = start; at < end; at += Cover.INTS) {
-            int reach = Cover.reach(covers, at, Place.lon(place), Place.lat(place), lonPerSecond, latPerSecond);
-            found[size] = hit | Cover.ticket(covers, at);
-            size += (reach - Cover.RIM) >>> 31 | always;
+        long hit = Hits.of(change);
+        for (int at = start; at != end; at += Cover.WORDS) {
+            long shape = words[at + 1];
+            found[size] = hit | Cover.ticket(shape);
+            size += (int) ((Cover.reach(words[at], shape, place, lonRate, latRate) - Cover.rim(shape)) >>> 63) | always;
         }
         hits.setSize(size);
     }

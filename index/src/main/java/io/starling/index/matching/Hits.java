@@ -2,7 +2,7 @@ package io.starling.index.matching;
 
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
-import io.starling.index.store.Prefetch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -13,16 +13,17 @@ public final class Hits {
     public static final int END = Integer.MAX_VALUE;
     public static final int REPEATED = -1;
 
-    private static final int IDLE = -1;
+    /** Beside its change, a hit has this many bits for what its judge has found out. */
+    private static final int NOTE_BITS = 3;
+
     private static final int KEPT_HITS = 1 << 15;
 
+    private final Tickets tickets;
+
     /** The queries with work, in the order found. */
-    private int[] awake = {0};
+    private int[] awake = {};
 
     private int awakeCount;
-
-    /** By ticket, its newest hit. */
-    private int[] newest = {};
 
     /** Once chained, a hit holds the query's hit before it in place of the ticket. */
     private long[] hits = {};
@@ -33,22 +34,66 @@ public final class Hits {
     private int[] takers = {};
 
     private final Bits flooded = new Bits();
-    private boolean anyFlooded;
+    private final IntArrayList floodedTickets = new IntArrayList();
 
-    /** Takes the hits for a ticket, from now until it is {@link #ignore}d. */
-    public void accept(int ticket) {
-        int known = newest.length;
-        if (ticket >= known) {
-            newest = Arrays.copyOf(newest, ticket + ticket / 2 + 2);
-            Arrays.fill(newest, known, newest.length, IDLE);
-            awake = Arrays.copyOf(awake, newest.length + 1);
-        }
-        newest[ticket] = IDLE;
+    public Hits(Tickets tickets) {
+        this.tickets = tickets;
     }
 
-    /** A ticket that is not idle is never woken. */
-    public void ignore(int ticket) {
-        newest[ticket] = END;
+    public int size() {
+        return size;
+    }
+
+    /** It is not chained yet. */
+    public int ticket(int hit) {
+        return Packed.low(hits[hit]);
+    }
+
+    public int change(int hit) {
+        return Packed.high(hits[hit]) >>> NOTE_BITS;
+    }
+
+    public int note(int hit) {
+        return Packed.high(hits[hit]) & ((1 << NOTE_BITS) - 1);
+    }
+
+    /** Copies a hit to an earlier place, with a note. */
+    public void keep(int hit, int place, int note) {
+        hits[place] = hits[hit] | Packed.of(note, 0);
+    }
+
+    public void setSize(int newSize) {
+        size = newSize;
+    }
+
+    /** It uses masks for branches, which would be mispredicted half the time. */
+    public void chain(int changes) {
+        if (takers.length <= changes || takers.length > 4 * changes + KEPT_HITS) {
+            takers = new int[2 * changes + 1];
+        }
+        Arrays.fill(takers, 0, changes, Tickets.IDLE);
+        int most = Math.min(size + floodedTickets.size(), tickets.limit());
+        if (awake.length <= most) {
+            awake = new int[most + most / 2 + 1];
+        }
+        tickets.fetch(hits, 0, size);
+        int count = 0;
+        for (int hit = 0; hit < size; hit++) {
+            int ticket = Packed.low(hits[hit]);
+            int before = tickets.swapNewest(ticket, hit);
+            awake[count] = ticket;
+            count += before >>> 31;
+            hits[hit] = Packed.of(Packed.high(hits[hit]), before & END);
+        }
+        for (int i = 0; i < floodedTickets.size(); i++) {
+            awake[count] = floodedTickets.getInt(i);
+            count += tickets.swapNewest(floodedTickets.getInt(i), END) >>> 31;
+        }
+        awakeCount = count;
+    }
+
+    public void fetchTickets(int from, int to) {
+        tickets.fetch(hits, from, to);
     }
 
     public int awakeCount() {
@@ -61,9 +106,7 @@ public final class Hits {
 
     /** Returns the first of the query's hits, or {@link #END}. It marks the query idle. */
     public int first(int ticket) {
-        int hit = newest[ticket];
-        newest[ticket] = IDLE;
-        return hit;
+        return tickets.swapNewest(ticket, Tickets.IDLE);
     }
 
     public int next(int hit) {
@@ -72,7 +115,7 @@ public final class Hits {
 
     /** Returns a hit's change, or {@link #REPEATED} if the query has taken that already. */
     public int take(int hit, int ticket) {
-        int change = Packed.high(hits[hit]);
+        int change = change(hit);
         if (takers[change] == ticket) {
             return REPEATED;
         }
@@ -80,26 +123,30 @@ public final class Hits {
         return change;
     }
 
-    /** Whether a nearest query was spared some of its changes, and so must search again. It is true only once. */
-    public boolean takeFlooded(int ticket) {
-        return anyFlooded && flooded.remove(ticket) != 0;
+    /** Whether a nearest query was spared some of its changes, and so must search again. */
+    public boolean isFlooded(int ticket) {
+        return !floodedTickets.isEmpty() && flooded.has(ticket);
     }
 
     public void clear() {
         if (hits.length > KEPT_HITS && 4 * size < hits.length) {
             hits = new long[KEPT_HITS];
         }
-        anyFlooded = false;
+        while (!floodedTickets.isEmpty()) {
+            flooded.remove(floodedTickets.popInt());
+        }
         awakeCount = 0;
         size = 0;
     }
 
+    /** Returns a hit that still lacks its ticket. */
+    static long of(int change) {
+        return Packed.of(change << NOTE_BITS, 0);
+    }
+
     void flood(int ticket) {
-        anyFlooded = true;
-        flooded.add(ticket);
-        if (newest[ticket] == IDLE) {
-            awake[awakeCount++] = ticket;
-            newest[ticket] = END;
+        if (flooded.add(ticket)) {
+            floodedTickets.add(ticket);
         }
     }
 
@@ -109,36 +156,5 @@ public final class Hits {
             hits = Arrays.copyOf(hits, 2 * (size + more));
         }
         return hits;
-    }
-
-    int size() {
-        return size;
-    }
-
-    void setSize(int newSize) {
-        size = newSize;
-    }
-
-    /** It uses masks for branches, which would be mispredicted half the time. */
-    void chain(int changes) {
-        if (takers.length <= changes || takers.length > 4 * changes + KEPT_HITS) {
-            takers = new int[2 * changes + 1];
-        }
-        Arrays.fill(takers, 0, changes, IDLE);
-        long sum = 0;
-        for (int hit = 0; hit < size; hit++) {
-            sum += newest[Packed.low(hits[hit])];
-        }
-        Prefetch.keep(sum);
-        int count = awakeCount;
-        for (int hit = 0; hit < size; hit++) {
-            int ticket = Packed.low(hits[hit]);
-            int before = newest[ticket];
-            awake[count] = ticket;
-            count += before >>> 31;
-            hits[hit] = Packed.of(Packed.high(hits[hit]), before & END);
-            newest[ticket] = hit;
-        }
-        awakeCount = count;
     }
 }

@@ -25,8 +25,6 @@ public final class Matcher {
     private final Frame frame;
     private final Routes routes;
     private final ChangeLog log;
-    private final Hits nearestHits;
-    private final Hits areaHits;
     private final CoverScan scan;
     private final Visits present;
     private final Visits ahead;
@@ -36,8 +34,6 @@ public final class Matcher {
         this.cells = cells;
         this.routes = routes;
         this.log = log;
-        this.nearestHits = nearestHits;
-        this.areaHits = areaHits;
         table = fleet.table;
         frame = Frame.of(fleet.box);
         tracks = new Tracks(log);
@@ -48,6 +44,8 @@ public final class Matcher {
 
     public void matchChanges() {
         tracks.forget();
+        table.fetchHolds(log.size());
+        cells.fetchFor(log.size());
         for (int from = 0; from < log.size(); from += BATCH) {
             int to = Math.min(log.size(), from + BATCH);
             routes.fetch(log, from, to);
@@ -60,8 +58,6 @@ public final class Matcher {
         }
         finishVisits();
         scan.onSettled();
-        nearestHits.chain(log.size());
-        areaHits.chain(log.size());
     }
 
     private void finishVisits() {

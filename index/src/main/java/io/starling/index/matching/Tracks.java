@@ -1,19 +1,23 @@
 package io.starling.index.matching;
 
+import io.starling.index.cells.Cover;
 import io.starling.index.cells.Track;
 import io.starling.index.objects.ChangeLog;
 import java.util.Arrays;
 
 /** The old and the new track of each change that visits a grid that looks ahead. They are laid once for all its grids. */
 final class Tracks {
+    /** In place of the rate of longitude: the track is not straight. */
+    static final int CURVED = Integer.MIN_VALUE;
+
     // The tracks of the change that was laid last.
     final Track oldTrack = new Track();
     final Track track = new Track();
 
     private final ChangeLog log;
 
-    /** By change: the longitude and latitude per second of the old track, and of the new. NaN if it is not straight. */
-    private float[] rates = {};
+    /** By change: the rates of longitude and latitude of the old track, and of the new, as a {@link Cover} takes them. */
+    private int[] rates = {};
 
     private int laid;
 
@@ -36,17 +40,17 @@ final class Tracks {
         }
     }
 
-    float lonPerSecond(int change, boolean old) {
+    int lonRate(int change, boolean old) {
         return rates[4 * change + (old ? 0 : 2)];
     }
 
-    float latPerSecond(int change, boolean old) {
+    int latRate(int change, boolean old) {
         return rates[4 * change + (old ? 1 : 3)];
     }
 
     private void lay(Track which, long place, long motion, int at) {
         which.lay(place, motion);
-        rates[at] = which.isStraight() ? (float) which.lonPerSecond() : Float.NaN;
-        rates[at + 1] = (float) which.latPerSecond();
+        rates[at] = which.isStraight() ? (int) (Cover.RATE_SCALE * which.lonPerSecond()) : CURVED;
+        rates[at + 1] = (int) (Cover.RATE_SCALE * which.latPerSecond());
     }
 }

@@ -1,12 +1,10 @@
 package io.starling.index.matching;
 
 import io.starling.index.cells.Cells;
-import io.starling.index.cells.CoverList;
 import io.starling.index.cells.Frame;
 import io.starling.index.cells.Tiles;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Motion;
-import io.starling.index.store.Prefetch;
 import java.util.Arrays;
 
 /**
@@ -55,6 +53,10 @@ final class Visits {
         return subjects[visit];
     }
 
+    int[] leaves() {
+        return reached;
+    }
+
     int leaf(int visit) {
         return reached[visit];
     }
@@ -95,18 +97,16 @@ final class Visits {
             subjects[visit] = subject & ~(apart * FROM);
         }
         descend(count);
-        fetchCovers();
     }
 
     /** Moves the objects between their leaves, and empties the batch. */
     void finish(ChangeLog log) {
         int leaving = select(FROM, 0);
         int all = select(TO, leaving);
-        long sum = 0;
         for (int i = 0; i < all; i++) {
-            sum += cells.touchSlots(reached[going[i]]);
+            depths[i] = reached[going[i]];
         }
-        Prefetch.keep(sum);
+        cells.fetchSlots(depths, all);
         for (int i = 0; i < leaving; i++) {
             int change = subjects[going[i]] >>> FLAG_BITS;
             cells.remove(reached[going[i]], log.slot(change), Motion.isMoving(log.oldMotion(change)));
@@ -149,17 +149,6 @@ final class Visits {
             }
             count = left;
         }
-    }
-
-    private void fetchCovers() {
-        long sum = 0;
-        for (int visit = 0; visit < size; visit++) {
-            sum += CoverList.end(cells.covers(reached[visit]));
-        }
-        for (int visit = 0; visit < size; visit++) {
-            sum += CoverList.touchRest(cells.covers(reached[visit]));
-        }
-        Prefetch.keep(sum);
     }
 
     private void grow() {

@@ -1,6 +1,7 @@
 package io.starling.index.objects;
 
 import io.starling.index.labels.LabelSets;
+import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
 import java.util.Arrays;
 
@@ -20,7 +21,13 @@ public final class ChangeLog {
 
     private final ObjectTable table;
     private long[] words = {};
+    private final Bits logged = new Bits();
     private int size;
+
+    /** The entries before this have their objects' present state, unless one has changed again. */
+    private int current;
+
+    private boolean repeated;
 
     public ChangeLog(ObjectTable table) {
         this.table = table;
@@ -70,15 +77,28 @@ public final class ChangeLog {
         }
     }
 
-    /** Takes its marks off the records, so that objects may change or another log may be filled. It can still be read. */
-    public void close() {
-        for (int change = 0; change < size; change++) {
-            table.flipLogged(slot(change));
-        }
+    public boolean has(int slot) {
+        return logged.has(slot);
     }
 
-    /** It has been closed. */
+    /** Returns 1 if the object's labels have changed, or else 0. */
+    public int relabeled(int change) {
+        int difference = oldLabels(change) ^ labels(change);
+        return (difference | -difference) >>> 31;
+    }
+
+    /** Gives every entry its object's present state. It comes before the log is read. */
+    public void complete() {
+        current = repeated ? 0 : current;
+        repeated = false;
+        readLatest();
+    }
+
     public void clear() {
+        for (int change = 0; change < size; change++) {
+            logged.remove(slot(change));
+        }
+        current = 0;
         if (words.length > KEPT_WORDS && 4 * size * WORDS < words.length) {
             words = new long[KEPT_WORDS];
         }
@@ -96,22 +116,37 @@ public final class ChangeLog {
     }
 
     void addIfNew(long slotAndOldLabels, long oldPlace, long oldMotion) {
-        int slot = Packed.high(slotAndOldLabels);
-        if (table.isLogged(slot)) {
+        if (!logged.add(Packed.high(slotAndOldLabels))) {
+            repeated = true;
             return;
         }
-        table.flipLogged(slot);
         int at = size++ * WORDS;
         if (at == words.length) {
             words = Arrays.copyOf(words, 2 * size * WORDS);
         }
-        boolean isNew = Packed.low(slotAndOldLabels) == LabelSets.ABSENT;
+        words[at + SLOT_AND_OLD_LABELS] = slotAndOldLabels;
+        words[at + OLD_PLACE] = oldPlace;
+        words[at + OLD_MOTION] = oldMotion;
+    }
+
+    /** This many objects are about to be added. */
+    void fetchFor(int objects) {
+        logged.fetchFor(objects);
+    }
+
+    /** Reads the states of the objects that were added lately, while their records are in the cache. */
+    void readLatest() {
         long[] into = words;
-        into[at + SLOT_AND_OLD_LABELS] = slotAndOldLabels;
-        into[at + LABELS] = table.labels(slot);
-        into[at + PLACE] = table.place(slot);
-        into[at + MOTION] = table.motion(slot);
-        into[at + OLD_PLACE] = isNew ? into[at + PLACE] : oldPlace;
-        into[at + OLD_MOTION] = isNew ? into[at + MOTION] : oldMotion;
+        for (int at = current * WORDS; at < size * WORDS; at += WORDS) {
+            int slot = Packed.high(into[at + SLOT_AND_OLD_LABELS]);
+            into[at + LABELS] = table.labels(slot);
+            into[at + PLACE] = table.place(slot);
+            into[at + MOTION] = table.motion(slot);
+            if (Packed.low(into[at + SLOT_AND_OLD_LABELS]) == LabelSets.ABSENT) {
+                into[at + OLD_PLACE] = into[at + PLACE];
+                into[at + OLD_MOTION] = into[at + MOTION];
+            }
+        }
+        current = size;
     }
 }

@@ -3,6 +3,7 @@ package io.starling.index.objects;
 import com.google.protobuf.ByteString;
 import io.starling.index.labels.LabelSets;
 import io.starling.index.store.IntsByKey;
+import io.starling.index.store.Packed;
 import io.starling.model.Invariant;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
@@ -27,6 +28,9 @@ public final class Fleet {
     public final LabelSets labels = new LabelSets();
     public final TagLists tagLists = new TagLists(table, labels);
 
+    /** The changes since the last settle, while they are {@link #logChanges logged}. */
+    public final ChangeLog log = new ChangeLog(table);
+
     private final IntsByKey slotsByKey = new IntsByKey();
     private final Expiry expiry = new Expiry(table);
     private final IntConsumer dropper = this::drop;
@@ -37,7 +41,7 @@ public final class Fleet {
     /** Pairs: a position in the history, and the label set or the complement of the slot that it is the last to need. */
     private final LongArrayFIFOQueue retired = new LongArrayFIFOQueue();
 
-    private long settledPosition;
+    private boolean logging;
     private int size;
 
     public Fleet(Box box) {
@@ -67,13 +71,12 @@ public final class Fleet {
     public void advance(long snapshot) {
         flush();
         expiry.forEachDue(snapshot, dropper);
+        log.complete();
     }
 
-    /** Fills an empty log with the changes since the last settle. Before the first there are none. */
-    public void changesSinceSettle(ChangeLog log) {
-        for (long position = settledPosition; position < history.end() && history.hasSettled(); position++) {
-            history.replay(position, log);
-        }
+    /** Says whether the changes until the next settle are needed. */
+    public void logChanges(boolean needed) {
+        logging = needed;
     }
 
     /** Whether it settled the snapshot, and still knows what has changed since. */
@@ -87,7 +90,7 @@ public final class Fleet {
     }
 
     public void onSettled(long snapshot) {
-        settledPosition = history.end();
+        log.clear();
         history.onSettled(snapshot, (long) ENTRIES_PER_OBJECT * size + SPARE_ENTRIES);
         freeRetired();
     }
@@ -108,6 +111,9 @@ public final class Fleet {
             likelySlots = new int[Math.min(BATCH, 2 * count)];
         }
         findSlots(count);
+        if (logging && log.size() == 0) {
+            log.fetchFor(2 * count);
+        }
         for (int i = 0; i < count; i++) {
             int slot = likelySlots[i];
             boolean plain = pending.labels(i) == PendingReports.SAME_LABELS && pending.idLength(i) == 0;
@@ -118,6 +124,7 @@ public final class Fleet {
             }
         }
         pending.clear();
+        log.readLatest();
         if (!history.hasSettled()) {
             history.forgetAll();
             freeRetired();
@@ -199,7 +206,11 @@ public final class Fleet {
     }
 
     private void remember(int slot) {
-        history.add(slot, table.labels(slot), table.place(slot), table.motion(slot));
+        long slotAndLabels = Packed.of(slot, table.labels(slot));
+        history.add(slotAndLabels, table.place(slot), table.motion(slot));
+        if (logging) {
+            log.addIfNew(slotAndLabels, table.place(slot), table.motion(slot));
+        }
     }
 
     private void relabel(int slot, int set) {

@@ -43,13 +43,13 @@ final class History {
         return first;
     }
 
-    void add(int slot, int labels, long place, long motion) {
+    void add(long slotAndLabels, long place, long motion) {
         if (offset(end) == 0) {
             turnPage();
         }
         long[] page = newest;
         int at = offset(end++);
-        page[at + SLOT_AND_LABELS] = Packed.of(slot, labels);
+        page[at + SLOT_AND_LABELS] = slotAndLabels;
         page[at + PLACE] = place;
         page[at + MOTION] = motion;
     }

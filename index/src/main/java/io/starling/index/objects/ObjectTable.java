@@ -1,6 +1,7 @@
 package io.starling.index.objects;
 
 import io.starling.index.labels.LabelSets;
+import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
@@ -19,18 +20,13 @@ public final class ObjectTable {
     static final int REPORTED = 6;
     static final int WORDS = 7;
 
-    // The labels share their half of a word with two flags.
-    private static final int HELD = 1;
-    private static final int LOGGED = 2;
-    private static final int FLAG_BITS = 2;
-    private static final int NO_LABELS = LabelSets.ABSENT << FLAG_BITS;
-
     private static final int MOST_SLOTS = 1 << 26;
     private static final int PAGE_BITS = 11;
     private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
     private final Numbers slots = new Numbers();
-    private long[][] pages = {{0, Packed.of(0, NO_LABELS), 0, 0, 0, 0, 0}};
+    private final Bits held = new Bits();
+    private long[][] pages = {{0, Packed.of(0, LabelSets.ABSENT), 0, 0, 0, 0, 0}};
 
     /** Every slot in use is below this. */
     public int slots() {
@@ -83,7 +79,7 @@ public final class ObjectTable {
 
     /** Returns the number of its label set, or {@link LabelSets#ABSENT}. */
     public int labels(int slot) {
-        return Packed.low(get(slot, KEY_AND_LABELS)) >> FLAG_BITS;
+        return Packed.low(get(slot, KEY_AND_LABELS));
     }
 
     public long epoch(int slot) {
@@ -103,23 +99,17 @@ public final class ObjectTable {
      * holds for the candidates of nearest queries, and the members of areas that report moves.
      */
     public void hold(int slot) {
-        page(slot)[start(slot) + KEY_AND_LABELS] |= HELD;
+        held.add(slot);
     }
 
     /** Returns 1 if it was held, or else 0. A query that still cares will hold it again. */
     public int release(int slot) {
-        long word = get(slot, KEY_AND_LABELS);
-        page(slot)[start(slot) + KEY_AND_LABELS] = word & ~HELD;
-        return (int) word & HELD;
+        return held.remove(slot);
     }
 
-    /** Whether it is in the {@link ChangeLog} that is open. */
-    public boolean isLogged(int slot) {
-        return (get(slot, KEY_AND_LABELS) & LOGGED) != 0;
-    }
-
-    void flipLogged(int slot) {
-        page(slot)[start(slot) + KEY_AND_LABELS] ^= LOGGED;
+    /** This many objects are about to be held or released. */
+    public void fetchHolds(int objects) {
+        held.fetchFor(objects);
     }
 
     long expires(int slot) {
@@ -138,7 +128,7 @@ public final class ObjectTable {
         } else if (start(slot) == page(slot).length) {
             pages[0] = Arrays.copyOf(pages[0], 2 * pages[0].length);
         }
-        page(slot)[start(slot) + KEY_AND_LABELS] = Packed.of(key, NO_LABELS);
+        page(slot)[start(slot) + KEY_AND_LABELS] = Packed.of(key, LabelSets.ABSENT);
         return slot;
     }
 
@@ -159,8 +149,7 @@ public final class ObjectTable {
     }
 
     void setLabels(int slot, int labels) {
-        page(slot)[start(slot) + KEY_AND_LABELS] =
-                Packed.of(key(slot), labels << FLAG_BITS) | (get(slot, KEY_AND_LABELS) & HELD);
+        page(slot)[start(slot) + KEY_AND_LABELS] = Packed.of(key(slot), labels);
     }
 
     /** Notes where in the history an absent object was last dropped. It has no use for its expiry. */

@@ -7,22 +7,20 @@ import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Motion;
 import io.starling.index.store.Bits;
 import io.starling.model.geo.Degrees;
-import io.starling.model.geo.Edges;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Projection;
+import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The state of a standing circle or area. It keeps no members: whether an object was one follows from its old state. Its
- * words are the corners of the usual small polygon, which saves four cache misses in each turn.
- */
+/** A standing circle or area. It keeps no members: whether an object was one follows from its old state. */
 final class AreaQuery extends StandingQuery {
     static final long NO_SNAPSHOT = Long.MIN_VALUE;
 
-    private static final long[] NO_CORNERS = {0};
+    private static final long[] NO_CORNERS = {};
 
     /** What is left of a first result that is too large for one step. Changes to these objects do not count yet. */
     static final class Unjudged {
@@ -44,20 +42,38 @@ final class AreaQuery extends StandingQuery {
     private final double outerMeters;
     private final int sampleOneIn;
 
-    int members;
+    private final boolean hasRing;
 
-    @Nullable
-    Unjudged unjudged;
+    private @Nullable Unjudged unjudged;
 
     // How its subscriber wants the result.
-    boolean countOnly;
+    private boolean countOnly;
     long since = NO_SNAPSHOT;
 
-    AreaQuery(Query query, @Nullable Polygons polygons, LabelFilter filter, boolean moves) {
-        super(filter, query.getAheadSeconds(), Exclusions.of(query), NO_CORNERS);
+    AreaQuery(QueryTable table, Query query, @Nullable Polygons polygons, LabelFilter filter, boolean moves) {
+        this(
+                table,
+                query,
+                polygons,
+                filter,
+                moves,
+                polygons == null ? NO_CORNERS : Objects.requireNonNullElse(polygons.shortRing(), NO_CORNERS));
+    }
+
+    private AreaQuery(
+            QueryTable table,
+            Query query,
+            @Nullable Polygons polygons,
+            LabelFilter filter,
+            boolean moves,
+            long[] ring) {
+        super(table, filter, query.getAheadSeconds(), Exclusions.of(query), AreaRows.words(ring));
         this.polygons = polygons;
         this.moves = moves;
+        hasRing = ring.length > 0;
         sampleOneIn = query.getSampleOneIn();
+        table.areas.begin(row, ring);
+        setFlags();
         if (polygons == null) {
             setCentre(
                     Degrees.toE7(query.getCircle().getLon()),
@@ -65,8 +81,6 @@ final class AreaQuery extends StandingQuery {
             outerMeters = query.getCircle().getMeters();
             innerMeters = outerMeters;
         } else {
-            long[] ring = polygons.shortRing();
-            words = ring == null ? NO_CORNERS : ring;
             Polygons.Circles circles = polygons.circles();
             setCentre(circles.lonE7(), circles.latE7());
             outerMeters = circles.outerMeters();
@@ -74,9 +88,31 @@ final class AreaQuery extends StandingQuery {
         }
     }
 
-    @Override
-    long touch() {
-        return number + lonE7 + (unjudged == null ? 1L : 0);
+    int members() {
+        return table.areas.members(row);
+    }
+
+    void addMembers(int more) {
+        table.areas.addMembers(row, more);
+    }
+
+    @Nullable
+    Unjudged unjudged() {
+        return unjudged;
+    }
+
+    void setUnjudged(@Nullable Unjudged rest) {
+        unjudged = rest;
+        setFlags();
+    }
+
+    boolean isCountOnly() {
+        return countOnly;
+    }
+
+    void countOnly() {
+        countOnly = true;
+        setFlags();
     }
 
     @Override
@@ -86,22 +122,25 @@ final class AreaQuery extends StandingQuery {
 
     @Override
     public double weight() {
-        return 1 + Math.min(Math.max(0, members), 1_000) / 4.0;
+        return 1 + Math.min(Math.max(0, members()), 1_000) / 4.0;
     }
 
     /** It has a cover for every dozen members or so. */
     @Override
     public long bytes() {
         return 400L
-                + 2L * Math.max(0, members)
+                + 2L * Math.max(0, members())
                 + exclusionBytes()
                 + (polygons == null ? 0 : polygons.bytes())
                 + (unjudged == null ? 0 : 2L * unjudged.slots.bytes());
     }
 
     @Override
-    void describe(double meters, Zone into) {
-        super.describe(meters, into);
+    void describe(Zone into) {
+        into.ticket = ticket;
+        into.centre.moveTo(lonE7, latE7, cosLat);
+        into.meters = outerMeters;
+        into.aheadSeconds = aheadSeconds;
         into.area = true;
         into.polygons = polygons;
         into.coreMeters = innerMeters;
@@ -126,9 +165,9 @@ final class AreaQuery extends StandingQuery {
 
     /** Judges two states of an object. Adds 1 if the first is inside, and 2 if the second is. */
     int containsEach(long place, long motion, long otherPlace, long otherMotion, Projection projection, Effort effort) {
-        if (words != NO_CORNERS) {
-            return Edges.holdsEach(
-                    words, judgedPlace(place, motion, projection), judgedPlace(otherPlace, otherMotion, projection));
+        if (hasRing) {
+            return table.areas.holdsEach(
+                    row, judgedPlace(place, motion, projection), judgedPlace(otherPlace, otherMotion, projection));
         }
         return (contains(place, motion, projection, effort) ? 1 : 0)
                 + (contains(otherPlace, otherMotion, projection, effort) ? 2 : 0);
@@ -139,14 +178,28 @@ final class AreaQuery extends StandingQuery {
             return meters(place, motion, projection) <= outerMeters;
         }
         long judged = judgedPlace(place, motion, projection);
-        return words != NO_CORNERS
-                ? Edges.holdsEach(words, judged, judged) != 0
+        return hasRing
+                ? table.areas.holdsEach(row, judged, judged) != 0
                 : polygons.contains(Place.lon(judged), Place.lat(judged), effort);
     }
 
     /** Only a circle's members have a distance. */
     double memberMeters(long place, long motion, Projection projection) {
         return polygons == null ? meters(place, motion, projection) : 0;
+    }
+
+    private void setFlags() {
+        boolean plain = exclusions == null && sampleOneIn <= 1 && !countOnly && aheadSeconds == 0 && unjudged == null;
+        table.rows.set(row, QueryRows.SELF_CONTAINED, hasRing && plain);
+        table.rows.set(row, QueryRows.MOVES, reportsMoves());
+    }
+
+    private double meters(long place, long motion, Projection projection) {
+        if (aheadSeconds == 0) {
+            return metersTo(place);
+        }
+        Motion.project(place, motion, aheadSeconds, projection);
+        return Sphere.meters(lonE7, latE7, cosLat, projection.lonE7(), projection.latE7());
     }
 
     private long judgedPlace(long place, long motion, Projection projection) {

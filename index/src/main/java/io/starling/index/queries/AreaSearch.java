@@ -10,7 +10,6 @@ import io.starling.index.queries.AreaQuery.Unjudged;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Prefetch;
-import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -30,7 +29,6 @@ final class AreaSearch {
     private final Cells cells;
     private final AreaUpkeep upkeep;
     private final ZoneWalk walk;
-    private final int[] cover = new int[Cover.INTS];
     private final Bits seen = new Bits();
 
     // The objects that are known to be inside, and the others.
@@ -39,6 +37,9 @@ final class AreaSearch {
     private final IntArrayList leaves = new IntArrayList();
 
     private long mostEffortNanos;
+
+    /** That of the query's cover. */
+    private long shape;
 
     AreaSearch(Settling settling, Plans plans, AreaUpkeep upkeep) {
         this.settling = settling;
@@ -53,7 +54,7 @@ final class AreaSearch {
     void start(AreaQuery query) {
         collect(query);
         int objects = inside.size() + doubtful.size();
-        query.members = 0;
+        query.addMembers(-query.members());
         settling.writer.reset();
         beginStep(query);
         if (objects <= PIECE_MEMBERS) {
@@ -62,7 +63,7 @@ final class AreaSearch {
             }
             judgeAll(query);
             if (query.aheadSeconds > 0) {
-                plans.waste.onDrift(query.plan, query.aheadSeconds, objects, 2 * query.members);
+                plans.waste.onDrift(query.plan, query.aheadSeconds, objects, 2 * query.members());
             }
         }
         if (inside.isEmpty() && doubtful.isEmpty()) {
@@ -73,7 +74,7 @@ final class AreaSearch {
         inside.forEach((int slot) -> unjudged.inside.add(slot));
         inside.forEach((int slot) -> unjudged.slots.add(slot));
         doubtful.forEach((int slot) -> unjudged.slots.add(slot));
-        query.unjudged = unjudged;
+        query.setUnjudged(unjudged);
         gather(query, unjudged);
     }
 
@@ -100,9 +101,9 @@ final class AreaSearch {
 
     private void beginStep(AreaQuery query) {
         mostEffortNanos = settling.effort.nanos() + Settling.STEP_NANOS;
-        query.describe(query.reachMeters(), walk.zone);
+        query.describe(walk.zone);
         walk.zone.ignoresMoves = true;
-        walk.zone.writeCover(0, cover);
+        shape = walk.zone.shape(0);
     }
 
     private boolean hasTime() {
@@ -130,18 +131,18 @@ final class AreaSearch {
             finish(query);
             return;
         }
-        unjudged.paused = !query.countOnly;
+        unjudged.paused = !query.isCountOnly();
         settling.writer.unfinished(unjudged.paused);
-        settling.send(query, query.members, 0);
+        settling.send(query.row, query.members(), 0);
     }
 
     private void finish(AreaQuery query) {
-        query.unjudged = null;
-        settling.send(query, query.members, 0);
+        query.setUnjudged(null);
+        settling.send(query.row, query.members(), 0);
     }
 
     private void collect(AreaQuery query) {
-        query.describe(query.reachMeters(), walk.zone);
+        query.describe(walk.zone);
         for (Grid grid : query.plan) {
             walk.walk(grid);
         }
@@ -193,7 +194,7 @@ final class AreaSearch {
         }
         Prefetch.keep(sum);
         // An object may have changed while it waited to be judged.
-        boolean allMatch = query.exact && query.unjudged == null;
+        boolean allMatch = query.isExact() && !query.isGathering();
         if (!allMatch && fleet.labels.areMany()) {
             for (int i = from; i < to; i++) {
                 fleet.labels.fetchLater(table.labels(slots[i]));
@@ -205,15 +206,15 @@ final class AreaSearch {
         while (objects.size() > from && hasRoom() && (areInside || hasTime())) {
             int slot = objects.popInt();
             long place = table.place(slot);
-            int reach = query.aheadSeconds > 0 ? 0 : Cover.reach(cover, 0, Place.lon(place), Place.lat(place));
-            if (reach >= Cover.RIM || !table.isPresent(slot)) {
+            long reach = query.aheadSeconds > 0 ? 0 : Cover.reach(query.place(), shape, place);
+            if (reach >= Cover.rim(shape) || !table.isPresent(slot)) {
                 continue;
             }
             if (!allMatch && !query.filter.accepts(table.labels(slot), fleet.labels)) {
                 mismatches++;
                 mismatchedSet = table.labels(slot);
             } else if ((areInside
-                            || (query.aheadSeconds == 0 && reach < Cover.core(cover, 0))
+                            || (query.aheadSeconds == 0 && reach < Cover.core(shape))
                             || query.contains(place, table.motion(slot), settling.projection, settling.effort))
                     && query.admits(slot, fleet)) {
                 upkeep.enter(query, slot, place, table.motion(slot));

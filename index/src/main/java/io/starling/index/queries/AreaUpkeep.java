@@ -1,11 +1,13 @@
 package io.starling.index.queries;
 
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelFilter;
 import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.results.PartialSink;
+import io.starling.index.store.Blocks;
+import io.starling.index.store.Prefetch;
 
 /** Keeps circles and areas current, by judging the old and the new state of each object that changed. */
 final class AreaUpkeep {
@@ -16,55 +18,164 @@ final class AreaUpkeep {
     /** Far more than judging one change takes, unless the edges lie in thousands of layers. */
     private static final int USUAL_EFFORT_NANOS = 20_000;
 
+    private static final int BATCH = 256;
+
     private final Settling settling;
     private final Fleet fleet;
     private final ChangeWriter writer;
     private final Plans plans;
+    private final QueryTable table;
+    private final QueryRows rows;
+    private final AreaRows areas;
+    private final ChangeLog log;
+
+    private int[] hitRows = {};
 
     AreaUpkeep(Settling settling, Plans plans) {
         this.settling = settling;
         this.plans = plans;
         fleet = settling.fleet;
         writer = settling.writer;
+        table = settling.table;
+        rows = table.rows;
+        areas = table.areas;
+        log = fleet.log;
+    }
+
+    /** Judges the hits of the areas whose rows can, notes what it finds, and drops those that change nothing. */
+    void sift(Hits hits) {
+        int kept = 0;
+        for (int from = 0; from < hits.size(); from += BATCH) {
+            int to = Math.min(hits.size(), from + BATCH);
+            fetchRows(hits, from, to);
+            kept = sift(hits, from, to, kept);
+        }
+        hits.setSize(kept);
     }
 
     /** Applies the changes that hit it. Returns false if they are too long or its polygons too slow, and has said so. */
-    boolean follow(AreaQuery query, Hits hits) {
-        ChangeLog log = settling.log;
-        AreaQuery.Unjudged unjudged = query.unjudged;
-        int before = query.members;
+    boolean follow(int row, int ticket, Hits hits) {
+        if (!rows.is(row, QueryRows.SELF_CONTAINED)) {
+            return follow((AreaQuery) table.at(row), hits);
+        }
+        int gain = 0;
+        int plainness = rows.flags(row, QueryRows.EXACT | QueryRows.MOVES) ^ QueryRows.EXACT;
+        for (int hit = hits.first(ticket); hit != Hits.END; hit = hits.next(hit)) {
+            int change = hits.take(hit, ticket);
+            if (change == Hits.REPEATED) {
+                continue;
+            }
+            int member = hits.note(hit);
+            if ((plainness | log.relabeled(change)) == 0) {
+                writer.crossed(log.slot(change), member >> 1);
+                gain += 2 * member - (WAS | IS);
+            } else {
+                gain += applySifted(row, change, member);
+            }
+        }
+        settling.countHits(1 + writer.events());
+        if (writer.bytes() > PartialSink.CHANGE_BYTES || settling.isOverlong(row)) {
+            settling.sendPutOff(row, areas.members(row));
+            return false;
+        }
+        if (writer.events() > 0) {
+            areas.addMembers(row, gain);
+            settling.send(row, areas.members(row), 0);
+        }
+        return true;
+    }
+
+    private void fetchRows(Hits hits, int from, int to) {
+        if (hitRows.length < 2 * (to - from)) {
+            hitRows = new int[2 * (to - from)];
+        }
+        hits.fetchTickets(from, to);
+        for (int hit = from; hit < to; hit++) {
+            int row = plans.tickets.row(hits.ticket(hit));
+            hitRows[2 * (hit - from)] = row;
+            hitRows[2 * (hit - from) + 1] = row + Blocks.LONGS_PER_LINE;
+        }
+        Prefetch.at(rows.words, hitRows, 2 * (to - from));
+    }
+
+    private int sift(Hits hits, int from, int to, int keptSoFar) {
+        int kept = keptSoFar;
+        for (int hit = from; hit < to; hit++) {
+            int row = hitRows[2 * (hit - from)];
+            int inside = 0;
+            int matters = 1;
+            if (rows.is(row, QueryRows.SELF_CONTAINED)) {
+                int change = hits.change(hit);
+                inside = areas.holdsEach(row, log.oldPlace(change), log.place(change));
+                int always = log.relabeled(change) | -rows.flags(row, QueryRows.MOVES) >>> 31;
+                matters = ((inside ^ inside >> 1) | (inside & always)) & 1;
+            }
+            hits.keep(hit, kept, inside);
+            kept += matters;
+        }
+        return kept;
+    }
+
+    /** Returns the gain in members. */
+    private int applySifted(int row, int change, int inside) {
+        int member = inside & matches(row, change);
+        int slot = log.slot(change);
+        boolean moves = rows.is(row, QueryRows.MOVES);
+        if (moves && member >= IS) {
+            fleet.table.hold(slot);
+        }
+        if (member == WAS || member == IS) {
+            writer.crossed(slot, member >> 1);
+        } else if (moves && member != 0) {
+            writer.moved(slot, 0);
+        }
+        return (member >> 1) - (member & WAS);
+    }
+
+    /** For a change that has hit the query. */
+    private int matches(int row, int change) {
+        if (rows.is(row, QueryRows.EXACT) && log.relabeled(change) == 0) {
+            return WAS | IS;
+        }
+        int matches = matches(table.filter(row), log, change);
+        if (matches == 0) {
+            plans.onMismatch(row, log.labels(change));
+        }
+        return matches;
+    }
+
+    private boolean follow(AreaQuery query, Hits hits) {
+        AreaQuery.Unjudged unjudged = query.unjudged();
+        int before = query.members();
         long effortNanos = settling.effort.nanos();
         for (int hit = hits.first(query.ticket); hit != Hits.END; hit = hits.next(hit)) {
             int change = hits.take(hit, query.ticket);
             if (change == Hits.REPEATED) {
                 continue;
             }
-            settling.countHit();
+            settling.countHits(1);
             if (unjudged != null && unjudged.slots.has(log.slot(change))) {
                 unjudged.inside.remove(log.slot(change));
                 continue;
             }
-            int matches =
-                    query.exact && log.labels(change) == log.oldLabels(change) ? WAS | IS : matches(query, log, change);
+            int matches = matches(query.row, change);
             if (matches != 0) {
                 apply(query, log, change, matches);
                 effortNanos += USUAL_EFFORT_NANOS;
                 if (writer.bytes() > PartialSink.CHANGE_BYTES
-                        || settling.isOverlong(query)
+                        || settling.isOverlong(query.row)
                         || (settling.effort.nanos() > effortNanos && isOverBudget(effortNanos))) {
-                    settling.sendPutOff(query, before);
+                    settling.sendPutOff(query.row, before);
                     return false;
                 }
                 effortNanos = Math.max(effortNanos, settling.effort.nanos());
-            } else if (log.labels(change) != LabelSets.ABSENT) {
-                plans.onMismatch(query, log.labels(change));
             }
         }
-        if (writer.events() > 0 || (query.countOnly && query.members != before)) {
+        if (writer.events() > 0 || (query.isCountOnly() && query.members() != before)) {
             if (unjudged != null) {
                 writer.unfinished(false);
             }
-            settling.send(query, query.members, 0);
+            settling.send(query.row, query.members(), 0);
         }
         return true;
     }
@@ -77,28 +188,27 @@ final class AreaUpkeep {
 
     /** Applies a change from any log, whether or not it hit the query. */
     void apply(AreaQuery query, ChangeLog log, int change) {
-        int matches = matches(query, log, change);
+        int matches = matches(query.filter, log, change);
         if (matches != 0) {
             apply(query, log, change, matches);
         }
     }
 
     void enter(AreaQuery query, int slot, long place, long motion) {
-        query.members++;
+        query.addMembers(1);
         if (query.reportsMoves()) {
             fleet.table.hold(slot);
         }
-        if (!query.countOnly) {
+        if (!query.isCountOnly()) {
             writer.entered(slot, query.memberMeters(place, motion, settling.projection));
-            writer.fetchLater(slot);
         }
     }
 
-    private int matches(AreaQuery query, ChangeLog log, int change) {
-        boolean matched = query.filter.accepts(log.oldLabels(change), fleet.labels);
+    private int matches(LabelFilter filter, ChangeLog log, int change) {
+        boolean matched = filter.accepts(log.oldLabels(change), fleet.labels);
         boolean matches = log.labels(change) == log.oldLabels(change)
                 ? matched
-                : query.filter.accepts(log.labels(change), fleet.labels);
+                : filter.accepts(log.labels(change), fleet.labels);
         return (matched ? WAS : 0) | (matches ? IS : 0);
     }
 
@@ -120,8 +230,8 @@ final class AreaUpkeep {
         if (member == IS) {
             enter(query, slot, place, motion);
         } else if (member == WAS) {
-            query.members--;
-            if (!query.countOnly) {
+            query.addMembers(-1);
+            if (!query.isCountOnly()) {
                 writer.left(slot);
             }
         } else {

@@ -7,7 +7,6 @@ import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Past;
 import io.starling.index.results.PartialSink;
 import io.starling.model.geo.Box;
-import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -29,7 +28,6 @@ final class CatchUp {
     private final AreaUpkeep upkeep;
     private final ChangeLog log;
     private final Zone zone = new Zone();
-    private final int[] cover = new int[Cover.INTS];
     private final IntArrayList near = new IntArrayList();
 
     /** By snapshot, the one that was used last at the end. Many areas come at once, from a few snapshots. */
@@ -63,7 +61,7 @@ final class CatchUp {
         boolean done = change == log.size();
         log.clear();
         if (done) {
-            settling.send(query, query.members, 0);
+            settling.send(query.row, query.members(), 0);
         } else {
             settling.writer.cancel();
         }
@@ -93,11 +91,11 @@ final class CatchUp {
 
     private void logChangesNear(AreaQuery query, Past past) {
         double travelMeters = Sphere.TOP_SPEED * query.aheadSeconds;
-        query.describe(query.reachMeters(), zone);
-        zone.writeCover(travelMeters, cover);
+        query.describe(zone);
+        long shape = zone.shape(travelMeters);
         Box centre = new Box(query.lonE7, query.latE7, query.lonE7, query.latE7);
         for (Box box : centre.widenedBy(zone.meters + travelMeters)) {
-            past.addThoseIn(box, this::isCovered, log);
+            past.addThoseIn(box, place -> Cover.reach(query.place(), shape, place) < Cover.rim(shape), log);
         }
         search.collectNear(query, near);
         if (query.reportsMoves()) {
@@ -108,10 +106,6 @@ final class CatchUp {
         log.fetch(near.elements(), near.size());
         // One that is not in the log yet was too far away to be a member, which is as good as absent.
         near.forEach((int slot) -> log.addAsNew(slot));
-        log.close();
-    }
-
-    private boolean isCovered(long place) {
-        return Cover.reach(cover, 0, Place.lon(place), Place.lat(place)) < Cover.RIM;
+        log.complete();
     }
 }

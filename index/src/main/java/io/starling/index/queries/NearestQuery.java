@@ -1,14 +1,13 @@
 package io.starling.index.queries;
 
+import io.starling.index.cells.Zone;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.store.Hashes;
 import io.starling.model.geo.Place;
+import io.starling.model.geo.Trig;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The state of a standing nearest query. Its words are a {@link Ranking} of candidates: always a prefix of the true
- * ranking that holds every object nearer than the guard, so the first k are the result.
- */
+/** A standing nearest query. Its candidates are in the {@link Ranking}. */
 final class NearestQuery extends StandingQuery {
     final int k;
 
@@ -20,16 +19,21 @@ final class NearestQuery extends StandingQuery {
     /** The lesser of its own limit and the reach of this part. */
     double limitMeters;
 
-    double guardMeters;
-
-    /** How many members its subscribers have. */
-    int members;
-
-    NearestQuery(LabelFilter filter, double aheadSeconds, @Nullable Exclusions exclusions, int k, double maxMeters) {
-        super(filter, aheadSeconds, exclusions, Ranking.create(0));
+    NearestQuery(
+            QueryTable table,
+            LabelFilter filter,
+            double aheadSeconds,
+            @Nullable Exclusions exclusions,
+            int k,
+            double maxMeters) {
+        super(table, filter, aheadSeconds, exclusions, Ranking.words(room(k)));
         this.k = k;
         this.maxMeters = maxMeters;
-        wanted = k + (int) Math.sqrt(k) + 2;
+        wanted = wanted(k);
+    }
+
+    static int wanted(int k) {
+        return k + (int) Math.sqrt(k) + 2;
     }
 
     void aim(int toLonE7, int toLatE7, double reachMeters) {
@@ -38,13 +42,8 @@ final class NearestQuery extends StandingQuery {
     }
 
     /** With this many candidates it draws its guard closer. */
-    int mostCandidates() {
-        return wanted + wanted / 2 + 2;
-    }
-
-    /** Whether every object within the limit is a candidate. */
-    boolean seesAll() {
-        return guardMeters > limitMeters || guardMeters == Double.POSITIVE_INFINITY;
+    int room() {
+        return room(k);
     }
 
     boolean hasSameResult(NearestQuery other) {
@@ -67,22 +66,33 @@ final class NearestQuery extends StandingQuery {
     }
 
     @Override
-    long touch() {
-        return number + lonE7 + (long) guardMeters + members;
+    void describe(Zone into) {
+        int listedLat = Place.lat(listedPlace);
+        into.ticket = ticket;
+        into.centre.moveTo(Place.lon(listedPlace), listedLat, listedLat == latE7 ? cosLat : Trig.cos(listedLat));
+        into.meters = listedMeters;
+        into.aheadSeconds = aheadSeconds;
+        into.area = false;
+        into.polygons = null;
+        into.coreMeters = listedMeters;
     }
 
     @Override
     public double reachMeters() {
-        return Math.min(guardMeters, limitMeters);
+        return table.ranking.reachMeters(row);
     }
 
     @Override
     public double weight() {
-        return 4 + (double) members * subscribers();
+        return 4 + (double) table.ranking.members(row) * subscribers();
     }
 
     @Override
     public long bytes() {
-        return 300L + (long) Long.BYTES * words.length + exclusionBytes();
+        return 300L + (long) Long.BYTES * room() + exclusionBytes();
+    }
+
+    private static int room(int k) {
+        return wanted(k) + wanted(k) / 2 + 2;
     }
 }

@@ -14,16 +14,12 @@ final class NearestSearch {
 
     private static final int BATCH_OBJECTS = 128;
 
-    /** A prefix of the query's ranking. It is shorter than k only if nothing else is within the query's limit. */
-    long[] found = Ranking.create(0);
-
-    /** Every object that is nearer than this has been found. */
-    double guardMeters;
-
     private final Settling settling;
     private final Fleet fleet;
     private final Cells cells;
+    private final Plans plans;
     private final Waste waste;
+    private final Ranking ranking;
     private final NearestLeaves leaves;
     private final Shortlist shortlist;
 
@@ -35,32 +31,42 @@ final class NearestSearch {
     /** The objects that were read from cells whose objects drift. */
     private int drifters;
 
-    NearestSearch(Settling settling, Cells cells, Waste waste) {
+    NearestSearch(Settling settling, Plans plans) {
         this.settling = settling;
-        this.cells = cells;
-        this.waste = waste;
+        this.plans = plans;
+        cells = plans.cells;
+        waste = plans.waste;
         fleet = settling.fleet;
+        ranking = settling.table.ranking;
         leaves = new NearestLeaves(cells);
         shortlist = new Shortlist(fleet, leaves.centre);
     }
 
+    /** Replaces the query's candidates. Returns false if its grids are not filled yet. */
+    boolean fill(NearestQuery query) {
+        do {
+            if (!plans.replan(query)) {
+                return false;
+            }
+        } while (!run(query));
+        for (int rank = 0; rank < ranking.size(query.row); rank++) {
+            fleet.table.hold(ranking.slot(query.row, rank));
+        }
+        return true;
+    }
+
     /** Returns false if it gave up because the query can now have a better plan. */
-    boolean run(NearestQuery query) {
+    private boolean run(NearestQuery query) {
         settling.budget.spend(Settling.SEARCH_NANOS);
         leaves.centre.moveTo(query.lonE7, query.latE7, query.cosLat);
         drifters = 0;
         double meters = Math.min(query.limitMeters, leaves.guessMeters(query.plan, GUESS_ROOM * query.wanted));
-        if (!search(query, meters)) {
+        if (!search(query, meters)
+                || (meters < query.limitMeters
+                        && 2 * ranking.size(query.row) < query.k + query.wanted
+                        && !search(query, query.limitMeters))) {
             return false;
         }
-        if (meters < query.limitMeters && 2 * Ranking.size(found) < query.k + query.wanted) {
-            meters = query.limitMeters;
-            if (!search(query, meters)) {
-                return false;
-            }
-        }
-        int size = Ranking.size(found);
-        guardMeters = size == query.wanted ? Ranking.meters(found, size - 1) : Math.nextUp(meters);
         waste.onDrift(query.plan, query.aheadSeconds, drifters, query.wanted);
         return true;
     }
@@ -90,8 +96,7 @@ final class NearestSearch {
         if (!readWaiting(query)) {
             return false;
         }
-        found = Ranking.withRoom(found, query.wanted);
-        shortlist.rank(found, meters, settling.projection);
+        shortlist.rank(ranking, meters);
         return true;
     }
 
@@ -103,7 +108,7 @@ final class NearestSearch {
             int slot = pile.get(rank);
             int set = fleet.table.labels(slot);
             settling.budget.spend(Settling.OBJECT_NANOS);
-            if (query.exact || query.filter.accepts(set, fleet.labels)) {
+            if (query.isExact() || query.filter.accepts(set, fleet.labels)) {
                 if (!query.excludes(slot, fleet.ids)) {
                     slots.add(slot);
                     taken++;

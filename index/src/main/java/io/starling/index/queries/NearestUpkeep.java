@@ -1,232 +1,235 @@
 package io.starling.index.queries;
 
-import io.starling.index.labels.LabelSets;
 import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
+import io.starling.index.objects.Motion;
 import io.starling.index.results.ChangeWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 
 /** Keeps nearest queries current. It re-ranks the objects that changed, and searches only when fewer than k are left. */
 final class NearestUpkeep {
-    /** The subscribers have this candidate as a member. */
-    private static final int SENT = 1;
-
-    /** It has a report or labels that they have not seen. */
-    private static final int CHANGED = 2;
-
-    /** A listed cover may be this much wider than needed before the query is listed anew. */
-    private static final double LOOSEST_COVER = 1.4;
-
-    /** With more hits than this, as when a crowd appears inside the guard, a search is quicker than the rest of them. */
+    /** With more hits than this, as when a crowd appears inside the guard, a search is quicker than all of them. */
     private static final int HITS_PER_CANDIDATE = 3;
 
     private final Settling settling;
+    private final QueryTable table;
+    private final QueryRows rows;
+    private final Ranking ranking;
     private final Fleet fleet;
     private final ChangeLog log;
     private final ChangeWriter writer;
     private final Plans plans;
     private final NearestSearch search;
+    private final Roster roster;
 
-    /** The members that have dropped out of the candidates in this turn: twice the slot, plus 1 if it has come back. */
-    private final IntArrayList dropped = new IntArrayList();
+    /** The changes that have hit the query whose turn it is. */
+    private int[] changes = {};
 
-    NearestUpkeep(Settling settling, Plans plans) {
+    NearestUpkeep(Settling settling, Plans plans, NearestSearch search) {
         this.settling = settling;
         this.plans = plans;
+        this.search = search;
+        table = settling.table;
+        rows = table.rows;
+        ranking = table.ranking;
         fleet = settling.fleet;
-        log = settling.log;
+        log = fleet.log;
         writer = settling.writer;
-        search = new NearestSearch(settling, plans.cells, plans.waste);
-    }
-
-    /** Sends its first result, or returns false if its grids are not filled yet. */
-    boolean start(NearestQuery query) {
-        Ranking.truncate(query.words, 0);
-        if (!refill(query)) {
-            return false;
-        }
-        plans.relist(query);
-        writer.reset();
-        writeChange(query);
-        send(query, query);
-        return true;
-    }
-
-    /** Sends the result of a live query to the subscribers of an equal one. */
-    void startLike(NearestQuery query, NearestQuery live) {
-        writer.reset();
-        for (int rank = 0; rank < live.members; rank++) {
-            writer.entered(Ranking.slot(live.words, rank), Ranking.meters(live.words, rank));
-            writer.fetchLater(Ranking.slot(live.words, rank));
-        }
-        send(query, live);
+        roster = new Roster(log, writer);
     }
 
     /** Applies the changes that hit it. Returns false if it needs a search that must wait, and has said so. */
-    boolean follow(NearestQuery query, Hits hits) {
-        boolean flooded = hits.takeFlooded(query.ticket);
-        int left = HITS_PER_CANDIDATE * query.mostCandidates();
-        for (int hit = hits.first(query.ticket); hit != Hits.END && !flooded; hit = hits.next(hit)) {
-            int change = hits.take(hit, query.ticket);
-            if (change != Hits.REPEATED) {
-                rerank(query, change);
-                settling.countHit();
-                flooded = --left == 0;
-            }
+    boolean follow(int row, int ticket, Hits hits) {
+        int members = ranking.members(row);
+        float guard = ranking.guard(row);
+        int count = takeChanges(ticket, hits, HITS_PER_CANDIDATE * ranking.room(row));
+        boolean flooded = count < 0 || hits.isFlooded(ticket);
+        boolean leaving = rows.is(row, QueryRows.LEAVING);
+        if (count == 1 && !flooded && !leaving) {
+            rerankOne(row, changes[0]);
+        } else if (!flooded) {
+            rerankAll(row, count);
         }
-        boolean lacking = flooded || (Ranking.size(query.words) < query.k && !query.seesAll());
-        if (lacking && (settling.budget.isSpent() || !refill(query))) {
-            dropped.clear();
-            settling.sendPutOff(query, query.members);
+        boolean known = !flooded && !ranking.isShort(row);
+        if (leaving) {
+            roster.clear();
+            return known;
+        }
+        if (!known && !refill(row)) {
+            roster.clear();
+            settling.sendPutOff(row, members);
             return false;
         }
-        int members = query.members;
-        writeChange(query);
-        if (settling.isOverlong(query)) {
-            settling.sendPutOff(query, members);
-            return false;
+        if (count > 1 || !known) {
+            roster.write(row);
         }
         if (writer.events() > 0) {
-            send(query, query);
-        }
-        double meters = query.reachMeters();
-        if (meters > query.listedMeters || meters * LOOSEST_COVER < query.listedMeters) {
-            plans.relist(query);
-        }
-        return true;
-    }
-
-    private void rerank(NearestQuery query, int change) {
-        int slot = log.slot(change);
-        int labels = log.labels(change);
-        long[] candidates = query.words;
-        int rank = Ranking.find(candidates, slot);
-        // With the same labels, an object in the plan's grids has stayed there, and a candidate still matches.
-        boolean matches = (labels == log.oldLabels(change) && (query.exact || rank >= 0))
-                || query.filter.accepts(labels, fleet.labels);
-        if (!matches && rank < 0) {
-            if (labels != LabelSets.ABSENT) {
-                plans.onMismatch(query, labels);
-            }
-            return;
-        }
-        double meters = matches ? query.meters(log.place(change), log.motion(change), settling.projection) : Double.NaN;
-        int sent = 0;
-        if (rank >= 0) {
-            sent = Ranking.flags(candidates, rank) & SENT;
-            if (Ranking.meters(candidates, rank) == meters) {
-                Ranking.setFlags(candidates, rank, sent | CHANGED);
-                fleet.table.hold(slot);
-                return;
-            }
-            Ranking.remove(candidates, rank);
-        }
-        // Exactly at the guard there may be unseen objects, such as the rest of a pile, but only behind the last
-        // candidate.
-        boolean inside = meters < query.guardMeters
-                || (meters == query.guardMeters && Ranking.beatsLast(candidates, slot, meters, fleet.ids));
-        if (inside && meters <= query.limitMeters && (rank >= 0 || !query.excludes(slot, fleet.ids))) {
-            admit(query, slot, meters, sent | CHANGED);
-        } else if (sent != 0) {
-            dropped.add(2 * slot);
-        }
-    }
-
-    private void admit(NearestQuery query, int slot, double meters, int flags) {
-        makeRoom(query, Ranking.size(query.words) + 1);
-        Ranking.insert(query.words, slot, meters, flags, fleet.ids);
-        fleet.table.hold(slot);
-        if (Ranking.size(query.words) >= query.mostCandidates()) {
-            dropFrom(query, query.wanted);
-            query.guardMeters = Ranking.meters(query.words, query.wanted - 1);
-        }
-    }
-
-    /** Replaces the candidates. */
-    private boolean refill(NearestQuery query) {
-        do {
-            if (!plans.replan(query)) {
+            if (settling.isOverlong(row)) {
+                settling.sendPutOff(row, members);
                 return false;
             }
-        } while (!search.run(query));
-        dropFrom(query, 0);
-        long[] found = search.found;
-        makeRoom(query, Ranking.size(found));
-        System.arraycopy(found, 0, query.words, 0, 1 + 2 * Ranking.size(found));
-        for (int rank = 0; rank < Ranking.size(found); rank++) {
-            fleet.table.hold(Ranking.slot(found, rank));
+            settling.send(row, ranking.members(row), ranking.lastMeters(row));
         }
-        query.guardMeters = search.guardMeters;
+        if (ranking.guard(row) != guard) {
+            plans.refit((NearestQuery) table.at(row));
+        }
         return true;
     }
 
-    private static void makeRoom(NearestQuery query, int candidates) {
-        long[] roomy = Ranking.withRoom(query.words, candidates);
-        if (roomy != query.words) {
-            query.words = roomy;
+    /** Returns their number, or -1 if that is over the most. */
+    private int takeChanges(int ticket, Hits hits, int most) {
+        if (changes.length < most) {
+            changes = new int[most];
         }
+        int count = 0;
+        for (int hit = hits.first(ticket); hit != Hits.END; hit = hits.next(hit)) {
+            if (count == most) {
+                return -1;
+            }
+            changes[count] = hits.take(hit, ticket);
+            count += ~changes[count] >>> 31;
+        }
+        settling.countHits(count);
+        return count;
     }
 
-    private void dropFrom(NearestQuery query, int firstRank) {
-        for (int rank = firstRank; rank < Ranking.size(query.words); rank++) {
-            if ((Ranking.flags(query.words, rank) & SENT) != 0) {
-                dropped.add(2 * Ranking.slot(query.words, rank));
+    /** The usual turn. What one change does to the result follows from the object's old and new rank. */
+    private void rerankOne(int row, int change) {
+        int slot = log.slot(change);
+        if (!mayMatter(row, change)) {
+            return;
+        }
+        double meters = metersIfMatching(row, change);
+        int from = ranking.find(row, slot);
+        int to = from;
+        if (from == Ranking.NONE || !staysPut(row, change, meters)) {
+            if (from != Ranking.NONE) {
+                ranking.remove(row, from);
             }
+            to = offer(row, slot, meters);
+        } else {
+            fleet.table.hold(slot);
         }
-        Ranking.truncate(query.words, firstRank);
-    }
-
-    /** Writes what turns the members that were sent into the first k candidates. */
-    private void writeChange(NearestQuery query) {
-        if (dropped.size() > 1) {
-            Arrays.sort(dropped.elements(), 0, dropped.size());
-        }
-        long[] candidates = query.words;
-        int members = Math.min(query.k, Ranking.size(candidates));
-        for (int rank = 0; rank < members; rank++) {
-            int flags = Ranking.flags(candidates, rank);
-            if (flags != SENT) {
-                writeMember(Ranking.slot(candidates, rank), Ranking.meters(candidates, rank), flags);
-                Ranking.setFlags(candidates, rank, SENT);
+        int k = ranking.k(row);
+        if (isMember(from, k)) {
+            if (isMember(to, k)) {
+                writer.moved(slot, meters);
+            } else if (ranking.isShort(row)) {
+                roster.quit(slot);
+            } else {
+                writer.left(slot);
+                if (ranking.size(row) >= k) {
+                    writer.entered(ranking.slot(row, k - 1), 0);
+                    writer.measureLater(row);
+                }
             }
-        }
-        for (int rank = members; rank < Ranking.size(candidates); rank++) {
-            if ((Ranking.flags(candidates, rank) & SENT) != 0) {
-                writer.left(Ranking.slot(candidates, rank));
-                writer.fetchLater(Ranking.slot(candidates, rank));
-                Ranking.setFlags(candidates, rank, 0);
-            }
-        }
-        while (!dropped.isEmpty()) {
-            int entry = dropped.popInt();
-            if (entry % 2 == 0) {
-                writer.left(entry / 2);
-            }
-        }
-        query.members = members;
-    }
-
-    private void writeMember(int slot, double meters, int flags) {
-        if ((flags & SENT) == 0 && !isBack(slot)) {
+        } else if (isMember(to, k)) {
             writer.entered(slot, meters);
-            writer.fetchLater(slot);
-        } else if ((flags & CHANGED) != 0 || fleet.table.isLogged(slot)) {
-            writer.moved(slot, meters);
+            if (ranking.size(row) > k) {
+                writer.left(ranking.slot(row, k));
+            }
         }
     }
 
-    /** Returns whether it is among the dropped, and notes that it has not left after all. */
-    private boolean isBack(int slot) {
-        int at = Arrays.binarySearch(dropped.elements(), 0, dropped.size(), 2 * slot);
-        if (at >= 0) {
-            dropped.set(at, 2 * slot + 1);
+    /** All that changed are taken out before any is put in, so that no tie is broken by a record that has moved on. */
+    private void rerankAll(int row, int count) {
+        int k = ranking.k(row);
+        int offered = 0;
+        for (int i = 0; i < count; i++) {
+            if (mayMatter(row, changes[i]) && withdraw(row, changes[i], k)) {
+                changes[offered++] = changes[i];
+            }
         }
-        return at >= 0;
+        for (int i = 0; i < offered; i++) {
+            int slot = log.slot(changes[i]);
+            if (isMember(offer(row, slot, metersIfMatching(row, changes[i])), k)) {
+                roster.join(slot);
+                if (ranking.size(row) > k) {
+                    roster.quit(ranking.slot(row, k));
+                }
+            }
+        }
     }
 
-    private void send(NearestQuery to, NearestQuery of) {
-        settling.send(to, of.members, of.members == 0 ? 0 : Ranking.meters(of.words, of.members - 1));
+    /** Returns false if the object is a candidate that keeps its rank. */
+    private boolean withdraw(int row, int change, int k) {
+        int slot = log.slot(change);
+        int rank = ranking.find(row, slot);
+        if (rank == Ranking.NONE) {
+            return true;
+        }
+        boolean stays =
+                log.place(change) == log.oldPlace(change) && staysPut(row, change, metersIfMatching(row, change));
+        if (stays) {
+            fleet.table.hold(slot);
+        } else {
+            ranking.remove(row, rank);
+        }
+        if (rank < k) {
+            roster.quit(slot);
+            if (stays || ranking.size(row) >= k) {
+                roster.join(stays ? slot : ranking.slot(row, k - 1));
+            }
+        }
+        return !stays;
+    }
+
+    /** Returns the rank that the object has been given, or {@link Ranking#NONE}. */
+    private int offer(int row, int slot, double meters) {
+        int rank = meters < 0 ? Ranking.NONE : ranking.rankFor(row, slot, meters);
+        if (rank == Ranking.NONE
+                || (rows.is(row, QueryRows.CHOOSY) && table.at(row).excludes(slot, fleet.ids))) {
+            return Ranking.NONE;
+        }
+        ranking.insert(row, rank, slot, meters);
+        fleet.table.hold(slot);
+        if (ranking.size(row) == ranking.room(row)) {
+            ranking.trim(row, NearestQuery.wanted(ranking.k(row)));
+        }
+        return rank;
+    }
+
+    /** Returns false if the object fails the filter, and did so before. */
+    private boolean mayMatter(int row, int change) {
+        if (rows.is(row, QueryRows.EXACT)
+                || log.relabeled(change) != 0
+                || table.filter(row).accepts(log.labels(change), fleet.labels)) {
+            return true;
+        }
+        plans.onMismatch(row, log.labels(change));
+        return false;
+    }
+
+    /** For an object that {@link #mayMatter}: its distance, or -1 if it fails the filter. */
+    private double metersIfMatching(int row, int change) {
+        return log.relabeled(change) == 0 || table.filter(row).accepts(log.labels(change), fleet.labels)
+                ? ranking.meters(row, log.place(change), log.motion(change))
+                : -1;
+    }
+
+    private boolean staysPut(int row, int change, double meters) {
+        return log.place(change) == log.oldPlace(change)
+                && meters >= 0
+                && (!ranking.looksAhead(row) || Motion.areAlike(log.oldMotion(change), log.motion(change)));
+    }
+
+    private boolean refill(int row) {
+        if (settling.budget.isSpent()) {
+            return false;
+        }
+        for (int rank = 0; rank < ranking.members(row); rank++) {
+            roster.quit(ranking.slot(row, rank));
+        }
+        if (!search.fill((NearestQuery) table.at(row))) {
+            return false;
+        }
+        for (int rank = 0; rank < ranking.members(row); rank++) {
+            roster.join(ranking.slot(row, rank));
+        }
+        return true;
+    }
+
+    private static boolean isMember(int rank, int k) {
+        return (~rank & (rank - k)) < 0;
     }
 }

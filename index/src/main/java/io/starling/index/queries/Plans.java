@@ -4,8 +4,10 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Grid;
 import io.starling.index.cells.Listings;
 import io.starling.index.cells.Reshaper;
+import io.starling.index.labels.LabelSets;
 import io.starling.index.matching.Hits;
 import io.starling.index.matching.Matcher;
+import io.starling.index.matching.Tickets;
 import io.starling.index.objects.Fleet;
 import io.starling.index.selections.Grids;
 import io.starling.index.selections.Planner;
@@ -14,8 +16,6 @@ import io.starling.index.selections.SelectionTree;
 import io.starling.index.selections.Waste;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps each query listed in the right grids, and the grids up to date. */
 final class Plans {
@@ -25,10 +25,14 @@ final class Plans {
     /** A hit costs as much as this many objects read by a search. */
     private static final int WASTE_PER_HIT = 4;
 
+    /** A listed disc may be this much wider than needed before the query is listed anew. */
+    private static final double LOOSEST_DISC = 1.4;
+
     final Cells cells;
     final Waste waste;
-    final Hits nearestHits = new Hits();
-    final Hits areaHits = new Hits();
+    final Tickets tickets = new Tickets();
+    final Hits nearestHits = new Hits(tickets);
+    final Hits areaHits = new Hits(tickets);
 
     private final Settling settling;
     private final QueryTable table;
@@ -42,8 +46,6 @@ final class Plans {
     /** The queries to list before the next matching. Some may have ended since. */
     private final IntArrayList unlisted = new IntArrayList();
 
-    private @Nullable StandingQuery[] byTicket = {};
-
     /** The queries whose plans are not exact. */
     private int inexact;
 
@@ -55,17 +57,15 @@ final class Plans {
         this.table = table;
         Fleet fleet = settling.fleet;
         cells = new Cells(fleet.ids);
-        listings = new Listings(cells, (ticket, zone) -> {
-            StandingQuery query = listedAs(ticket);
-            query.describe(query.listedMeters, zone);
-        });
+        listings = new Listings(
+                cells, (ticket, zone) -> table.at(tickets.row(ticket)).describe(zone));
         reshaper = new Reshaper(cells, fleet.table, listings);
         tree = new SelectionTree(fleet);
         Routes routes = new Routes(tree, fleet.labels);
         grids = new Grids(fleet, cells, reshaper, tree, routes);
         planner = new Planner(fleet, tree, grids);
         waste = new Waste(fleet, tree, grids);
-        matcher = new Matcher(fleet, cells, routes, settling.log, nearestHits, areaHits);
+        matcher = new Matcher(fleet, cells, routes, fleet.log, nearestHits, areaHits);
     }
 
     /** Whether it has no grid and no selection left. */
@@ -73,17 +73,17 @@ final class Plans {
         return grids.isEmpty() && tree.size() == 1;
     }
 
-    /** The ticket has not been cancelled. */
-    StandingQuery listedAs(int ticket) {
-        return Objects.requireNonNull(byTicket[ticket]);
+    boolean hasGrids() {
+        return !grids.isEmpty();
+    }
+
+    /** Whether any query's plan has objects that fail its filter. */
+    boolean areInexact() {
+        return inexact > 0;
     }
 
     /** Brings the cells to the snapshot, and finds the hits. */
     void matchChanges() {
-        if (!grids.isEmpty()) {
-            settling.fleet.changesSinceSettle(settling.log);
-            cells.fetchFor(settling.log.size());
-        }
         listings.sweep(settling.snapshot);
         for (int i = 0; i < unlisted.size(); i++) {
             StandingQuery query = table.find(unlisted.getInt(i));
@@ -97,7 +97,7 @@ final class Plans {
             matcher.matchChanges();
             reshaper.reshape();
             if (inexact > 0) {
-                settling.log.fetchTags(settling.fleet.labels);
+                settling.fleet.log.fetchTags(settling.fleet.labels);
             }
         }
         if (waste.onSnapshot(settling.snapshot)) {
@@ -122,20 +122,34 @@ final class Plans {
     }
 
     /** Notes a hit by an object that fails the query's filter. */
-    void onMismatch(StandingQuery query, int set) {
-        if (++mismatches % MISMATCHES_PER_LOOK == 0) {
+    void onMismatch(int row, int set) {
+        if (set != LabelSets.ABSENT && ++mismatches % MISMATCHES_PER_LOOK == 0) {
+            StandingQuery query = table.at(row);
             waste.onMismatches(query.plan, query.filter, set, MISMATCHES_PER_LOOK * WASTE_PER_HIT);
             wasteful = true;
         }
     }
 
     /** Looks for a better plan, if the turn had mismatches. All its hits must have been judged under the old one. */
-    void afterTurn(StandingQuery query) {
+    void afterTurn(int row) {
         if (wasteful) {
             wasteful = false;
-            if (query.live && !query.isGathering() && !settling.budget.isSpent()) {
+            StandingQuery query = table.at(row);
+            if (query.live
+                    && !query.isGathering()
+                    && !table.rows.is(row, QueryRows.LEAVING)
+                    && !settling.budget.isSpent()) {
                 replan(query);
             }
+        }
+    }
+
+    /** Lists it afresh unless the disc under which it is listed still fits its guard. */
+    void refit(NearestQuery query) {
+        double meters = query.reachMeters();
+        double shift = query.listedPlace == query.place() ? 0 : query.metersTo(query.listedPlace) + 0.001;
+        if (meters + shift > query.listedMeters || meters * LOOSEST_DISC < query.listedMeters) {
+            relist(query);
         }
     }
 
@@ -148,8 +162,7 @@ final class Plans {
     void unlist(StandingQuery query) {
         if (query.listedMeters != StandingQuery.UNLISTED) {
             listings.cancel(query.ticket);
-            hitsOf(query).ignore(query.ticket);
-            byTicket[query.ticket] = null;
+            tickets.cancel(query.ticket);
             query.listedMeters = StandingQuery.UNLISTED;
         }
     }
@@ -161,23 +174,16 @@ final class Plans {
 
     private void list(StandingQuery query) {
         int ticket = listings.newTicket();
-        if (ticket == byTicket.length) {
-            byTicket = Arrays.copyOf(byTicket, ticket + ticket / 2 + 2);
-        }
-        byTicket[ticket] = query;
         query.ticket = ticket;
+        query.listedPlace = query instanceof NearestQuery ? table.ranking.centre(query.row) : query.place();
         query.listedMeters = query.reachMeters();
-        hitsOf(query).accept(ticket);
+        tickets.accept(ticket, query.row);
         listings.list(ticket, query.plan);
     }
 
-    private Hits hitsOf(StandingQuery query) {
-        return query instanceof NearestQuery ? nearestHits : areaHits;
-    }
-
     private void setPlan(StandingQuery query, Grid[] plan, boolean exact) {
-        inexact += (exact ? 0 : 1) - (query.exact ? 0 : 1);
-        query.exact = exact;
+        inexact += (exact ? 0 : 1) - (query.isExact() ? 0 : 1);
+        table.rows.set(query.row, QueryRows.EXACT, exact);
         for (Grid grid : query.plan) {
             grid.users--;
         }

@@ -1,5 +1,8 @@
 package io.starling.index.queries;
 
+import io.starling.index.labels.Filters;
+import io.starling.index.labels.LabelFilter;
+import io.starling.index.objects.Fleet;
 import io.starling.index.store.IntsByKey;
 import io.starling.index.store.Numbers;
 import io.starling.model.Invariant;
@@ -11,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** A region's queries by number, and their subscribers by handle. Subscribers to equal nearest queries share one. */
 public final class QueryTable {
     private static final int NONE = -1;
+
+    final QueryRows rows = new QueryRows();
+    final AreaRows areas = new AreaRows(rows);
+    final Ranking ranking;
+    final Filters filters;
 
     private final Numbers numbers = new Numbers();
     private @Nullable StandingQuery[] byNumber = {};
@@ -24,6 +32,11 @@ public final class QueryTable {
     private int[] queries = {};
     private int[] positions = {};
     private long[] tags = {};
+
+    QueryTable(Fleet fleet) {
+        ranking = new Ranking(rows, fleet);
+        filters = new Filters(fleet.labels);
+    }
 
     public int subscribers() {
         return handles.inUse();
@@ -53,6 +66,18 @@ public final class QueryTable {
         return Objects.requireNonNull(byNumber[number]);
     }
 
+    StandingQuery at(int row) {
+        return get(rows.number(row));
+    }
+
+    LabelFilter filter(int row) {
+        return filters.get(rows.filter(row));
+    }
+
+    int newNumber() {
+        return numbers.take();
+    }
+
     int newHandle() {
         int handle = handles.take();
         if (handle == queries.length) {
@@ -69,7 +94,6 @@ public final class QueryTable {
     }
 
     void add(StandingQuery query) {
-        query.number = numbers.take();
         if (query.number == byNumber.length) {
             byNumber = Arrays.copyOf(byNumber, query.number + query.number / 2 + 2);
         }
@@ -79,11 +103,13 @@ public final class QueryTable {
     void remove(StandingQuery query) {
         byNumber[query.number] = null;
         numbers.giveBack(query.number);
+        rows.remove(query.block);
+        filters.release(query.filter);
     }
 
     void setFirstSubscriber(StandingQuery query, int handle, long tag) {
         query.handle = handle;
-        query.tag = tag;
+        rows.setTag(query.row, tag);
         queries[handle] = query.number;
         tags[handle] = tag;
     }
@@ -99,6 +125,7 @@ public final class QueryTable {
             positions[last] = positions[handle];
         }
         query.followers = followers.isEmpty() ? null : followers;
+        rows.set(query.row, QueryRows.SHARED, !followers.isEmpty());
     }
 
     /** Gives all the subscribers of one query to another. */
@@ -129,6 +156,7 @@ public final class QueryTable {
     private void follow(StandingQuery query, int handle) {
         if (query.followers == null) {
             query.followers = new IntArrayList(2);
+            rows.set(query.row, QueryRows.SHARED, true);
         }
         queries[handle] = query.number;
         positions[handle] = query.followers.size();

@@ -1,96 +1,220 @@
 package io.starling.index.queries;
 
+import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Ids;
+import io.starling.index.objects.Motion;
+import io.starling.index.objects.ObjectTable;
+import io.starling.index.results.ChangeWriter;
 import io.starling.index.store.Packed;
-import java.util.Arrays;
+import io.starling.model.geo.Place;
+import io.starling.model.geo.Projection;
+import io.starling.model.geo.Sphere;
 
 /**
- * Objects in rank order, by distance and then by id. Each carries a few flags for its owner. A ranking is a bare array,
- * since an object around it would cost every turn of a query one more cache miss. It holds its size, and then for each
- * object the bits of its distance and its flags with its slot.
+ * The rows of nearest queries. Each has the query's <i>candidates</i> in rank order: always a prefix of the true ranking
+ * that holds every object nearer than its <i>guard</i>, so the first k are the result.
+ *
+ * <p>A candidate is one word: its distance as a float, and its slot. Those with the same float rank by their exact
+ * distances, and then by id. Their records must agree with their words.
  */
-final class Ranking {
-    /** Fewer are moved one by one, which is quicker than a call. */
-    private static final int MANY = 12;
+final class Ranking implements ChangeWriter.Ruler {
+    static final int NONE = -1;
 
-    private Ranking() {}
+    /** In place of a guard: every object within the limit is a candidate. */
+    static final float SEES_ALL = Float.POSITIVE_INFINITY;
 
-    static long[] create(int capacity) {
-        return new long[1 + 2 * capacity];
+    private static final int K_AND_SIZE = QueryRows.HEAD_WORDS;
+    private static final int CENTRE = K_AND_SIZE + 1;
+    private static final int COS_LAT = CENTRE + 1;
+    private static final int LIMIT = COS_LAT + 1;
+    private static final int SECONDS = LIMIT + 1;
+    private static final int GUARD_AND_ROOM = SECONDS + 1;
+    private static final int FIRST = GUARD_AND_ROOM + 1;
+
+    private final QueryRows rows;
+    private final ObjectTable table;
+    private final Ids ids;
+    private final Projection projection = new Projection();
+
+    Ranking(QueryRows rows, Fleet fleet) {
+        this.rows = rows;
+        table = fleet.table;
+        ids = fleet.ids;
     }
 
-    /** Returns the ranking, or a copy with room for this many objects. */
-    static long[] withRoom(long[] ranking, int objects) {
-        return objects <= ranking.length / 2 ? ranking : Arrays.copyOf(ranking, 1 + 2 * (objects + objects / 4));
+    static int words(int room) {
+        return FIRST + room;
     }
 
-    static int size(long[] ranking) {
-        return (int) ranking[0];
+    /** Gives a row the query's centre and limit, and no candidates. */
+    void aim(NearestQuery query) {
+        long[] words = rows.words;
+        int row = query.row;
+        words[row + K_AND_SIZE] = Packed.of(query.k, 0);
+        words[row + CENTRE] = query.place();
+        words[row + COS_LAT] = Double.doubleToRawLongBits(query.cosLat);
+        words[row + LIMIT] = Double.doubleToRawLongBits(query.limitMeters);
+        words[row + SECONDS] = Double.doubleToRawLongBits(query.aheadSeconds);
+        words[row + GUARD_AND_ROOM] = Packed.of(Float.floatToRawIntBits(SEES_ALL), query.room());
     }
 
-    static void truncate(long[] ranking, int size) {
-        ranking[0] = size;
+    int k(int row) {
+        return Packed.high(rows.words[row + K_AND_SIZE]);
     }
 
-    static double meters(long[] ranking, int rank) {
-        return Double.longBitsToDouble(ranking[2 * rank + 1]);
+    int size(int row) {
+        return Packed.low(rows.words[row + K_AND_SIZE]);
     }
 
-    static int slot(long[] ranking, int rank) {
-        return Packed.low(ranking[2 * rank + 2]);
+    /** With this many candidates it must be {@link #trim}med. */
+    int room(int row) {
+        return Packed.low(rows.words[row + GUARD_AND_ROOM]);
     }
 
-    static int flags(long[] ranking, int rank) {
-        return Packed.high(ranking[2 * rank + 2]);
+    int members(int row) {
+        return Math.min(k(row), size(row));
     }
 
-    static void setFlags(long[] ranking, int rank, int flags) {
-        ranking[2 * rank + 2] = Packed.of(flags, slot(ranking, rank));
+    /** Whether it must search to know its result. */
+    boolean isShort(int row) {
+        return size(row) < k(row) && guard(row) != SEES_ALL;
     }
 
-    /** Returns the object's rank, or -1. */
-    static int find(long[] ranking, int slot) {
-        int rank = size(ranking) - 1;
-        while (rank >= 0 && slot(ranking, rank) != slot) {
-            rank--;
+    /** Returns where the words end that are in use. */
+    int end(int row) {
+        return row + FIRST + size(row);
+    }
+
+    long centre(int row) {
+        return rows.words[row + CENTRE];
+    }
+
+    double limitMeters(int row) {
+        return Double.longBitsToDouble(rows.words[row + LIMIT]);
+    }
+
+    boolean looksAhead(int row) {
+        return rows.words[row + SECONDS] != 0;
+    }
+
+    float guard(int row) {
+        return Float.intBitsToFloat(Packed.high(rows.words[row + GUARD_AND_ROOM]));
+    }
+
+    /** Says that every object within this distance is a candidate. */
+    void setKnownMeters(int row, double meters) {
+        setGuard(row, meters >= limitMeters(row) ? SEES_ALL : (float) Math.max(0, meters));
+    }
+
+    /** Every object within this distance is a candidate. */
+    double knownMeters(int row) {
+        return guard(row) == SEES_ALL ? limitMeters(row) : Math.nextDown(guard(row));
+    }
+
+    /** No candidate is farther than this, and no object that is can become one. */
+    double reachMeters(int row) {
+        return Math.min(Math.nextUp(guard(row)), limitMeters(row));
+    }
+
+    int slot(int row, int rank) {
+        return Packed.low(rows.words[row + FIRST + rank]);
+    }
+
+    /** Returns at least the distance of the last member, or 0 without any. */
+    double lastMeters(int row) {
+        int members = members(row);
+        int bits = Packed.high(rows.words[row + FIRST + members - 1]);
+        double meters = Float.intBitsToFloat(bits + (-bits >>> 31));
+        return members == 0 ? 0 : meters < limitMeters(row) ? meters : limitMeters(row);
+    }
+
+    @Override
+    public double meters(int row, int slot) {
+        return meters(row, table.place(slot), table.motion(slot));
+    }
+
+    /** Returns the distance to where the object counts as being. */
+    double meters(int row, long place, long motion) {
+        long[] words = rows.words;
+        double lonE7 = Place.lon(place);
+        double latE7 = Place.lat(place);
+        if (looksAhead(row)) {
+            Motion.project(place, motion, Double.longBitsToDouble(words[row + SECONDS]), projection);
+            lonE7 = projection.lonE7();
+            latE7 = projection.latE7();
         }
-        return rank;
+        long centre = words[row + CENTRE];
+        return Sphere.meters(
+                Place.lon(centre), Place.lat(centre), Double.longBitsToDouble(words[row + COS_LAT]), lonE7, latE7);
     }
 
-    /** Whether an object would rank before the last one here. */
-    static boolean beatsLast(long[] ranking, int slot, double meters, Ids ids) {
-        return size(ranking) > 0 && precedes(ranking, slot, meters, size(ranking) - 1, ids);
-    }
-
-    /** There must be room. Returns the object's rank. */
-    static int insert(long[] ranking, int slot, double meters, int flags, Ids ids) {
-        int size = (int) ranking[0]++;
-        int rank = size;
-        if (size > MANY && precedes(ranking, slot, meters, size - MANY, ids)) {
-            rank = firstAfter(ranking, slot, meters, size - MANY, ids);
-            System.arraycopy(ranking, 2 * rank + 1, ranking, 2 * rank + 3, 2 * (size - rank));
-        } else {
-            for (; rank > 0 && precedes(ranking, slot, meters, rank - 1, ids); rank--) {
-                copy(ranking, rank - 1, rank);
-            }
+    /** Returns the object's rank, or {@link #NONE}. */
+    int find(int row, int slot) {
+        long[] words = rows.words;
+        int found = 0;
+        for (int at = row + FIRST, end = end(row); at != end; at++) {
+            found |= at & ((Packed.low(words[at]) ^ slot) - 1) >> 31;
         }
-        ranking[2 * rank + 1] = Double.doubleToRawLongBits(meters);
-        ranking[2 * rank + 2] = Packed.of(flags, slot);
-        return rank;
+        return Math.max(NONE, found - row - FIRST);
     }
 
-    static void remove(long[] ranking, int rank) {
-        int size = (int) --ranking[0];
-        System.arraycopy(ranking, 2 * rank + 3, ranking, 2 * rank + 1, 2 * (size - rank));
+    void remove(int row, int rank) {
+        long[] words = rows.words;
+        for (int at = row + FIRST + rank + 1, end = end(row); at != end; at++) {
+            words[at - 1] = words[at];
+        }
+        words[row + K_AND_SIZE]--;
     }
 
-    /** Returns the first rank that the object precedes, which is at most {@code last}. */
-    private static int firstAfter(long[] ranking, int slot, double meters, int last, Ids ids) {
-        int low = 0;
-        int high = last;
+    /** Returns the rank that an object would have as a candidate, or {@link #NONE} if it is too far to be one. */
+    int rankFor(int row, int slot, double meters) {
+        if ((float) meters > guard(row) || meters > limitMeters(row)) {
+            return NONE;
+        }
+        long[] words = rows.words;
+        long least = Packed.of(Float.floatToRawIntBits((float) meters), 0);
+        int at = row + FIRST;
+        int end = end(row);
+        for (int each = at; each != end; each++) {
+            at += (int) ((words[each] - least) >>> 63);
+        }
+        if (Packed.high(words[at]) == Packed.high(least) && at < end) {
+            at = amongEquals(row, at, slot, meters);
+        }
+        // At the guard there may be unseen objects, such as the rest of a pile, but only behind the last candidate.
+        return (float) meters == guard(row) && at == end ? NONE : at - row - FIRST;
+    }
+
+    /** There must be room. */
+    void insert(int row, int rank, int slot, double meters) {
+        long[] words = rows.words;
+        int place = row + FIRST + rank;
+        for (int at = end(row); at != place; at--) {
+            words[at] = words[at - 1];
+        }
+        words[place] = Packed.of(Float.floatToRawIntBits((float) meters), slot);
+        words[row + K_AND_SIZE]++;
+    }
+
+    /** Keeps this many candidates, and draws the guard in to the last. */
+    void trim(int row, int size) {
+        rows.words[row + K_AND_SIZE] = Packed.of(k(row), size);
+        setGuard(row, Float.intBitsToFloat(Packed.high(rows.words[end(row) - 1])));
+    }
+
+    private void setGuard(int row, float guard) {
+        rows.words[row + GUARD_AND_ROOM] = Packed.of(Float.floatToRawIntBits(guard), room(row));
+    }
+
+    /** Returns where an object goes in the run of candidates that have its float. */
+    private int amongEquals(int row, int first, int slot, double meters) {
+        long[] words = rows.words;
+        int low = first;
+        int high = end(row);
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (precedes(ranking, slot, meters, middle, ids)) {
+            if (Packed.high(words[middle]) != Packed.high(words[first])
+                    || precedes(row, slot, meters, Packed.low(words[middle]))) {
                 high = middle;
             } else {
                 low = middle + 1;
@@ -99,13 +223,8 @@ final class Ranking {
         return low;
     }
 
-    private static void copy(long[] ranking, int from, int to) {
-        ranking[2 * to + 1] = ranking[2 * from + 1];
-        ranking[2 * to + 2] = ranking[2 * from + 2];
-    }
-
-    private static boolean precedes(long[] ranking, int slot, double meters, int rank, Ids ids) {
-        double other = meters(ranking, rank);
-        return meters < other || (meters == other && ids.compare(slot, slot(ranking, rank)) < 0);
+    private boolean precedes(int row, int slot, double meters, int other) {
+        double otherMeters = meters(row, other);
+        return meters < otherMeters || (meters == otherMeters && ids.compare(slot, other) < 0);
     }
 }

@@ -1,13 +1,11 @@
 package io.starling.index.queries;
 
-import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Budget;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Projection;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** The settle that is going on: its snapshot, what has changed, the time that is left, and where results go. */
 final class Settling {
@@ -22,7 +20,7 @@ final class Settling {
     static final int STEP_NANOS = 2_000_000;
 
     final Fleet fleet;
-    final ChangeLog log;
+    final QueryTable table;
     final Budget budget = new Budget();
     final ChangeWriter writer;
     final Projection projection = new Projection();
@@ -33,13 +31,10 @@ final class Settling {
     private long workedNanos;
     private long sentBytes;
 
-    private final QueryTable table;
-
     Settling(Fleet fleet, QueryTable table) {
         this.fleet = fleet;
         this.table = table;
-        log = new ChangeLog(fleet.table);
-        writer = new ChangeWriter(fleet);
+        writer = new ChangeWriter(fleet, table.ranking);
     }
 
     /** The price of all the hits, encoding and tests on polygons so far. Searches are paid from the budget. */
@@ -53,9 +48,9 @@ final class Settling {
     }
 
     /** Whether the present change is too long to follow those that this settle has sent. */
-    boolean isOverlong(StandingQuery query) {
+    boolean isOverlong(int row) {
         return writer.bytes() > PartialSink.SHORT_BYTES
-                && sentBytes + (long) writer.bytes() * query.subscribers() > PartialSink.SETTLE_BYTES;
+                && sentBytes + (long) writer.bytes() * subscribers(row) > PartialSink.SETTLE_BYTES;
     }
 
     /** First results that find it so wait for the next settle. */
@@ -63,26 +58,29 @@ final class Settling {
         return budget.isSpent() || sentBytes > PartialSink.SETTLE_BYTES;
     }
 
-    void countHit() {
-        workedNanos += HIT_NANOS;
+    void countHits(int hits) {
+        workedNanos += (long) HIT_NANOS * hits;
     }
 
     /** Says that a query's result is not known, in place of whatever has been written of its change. */
-    void sendPutOff(StandingQuery query, int count) {
+    void sendPutOff(int row, int count) {
         writer.cancel();
         writer.unfinished(false);
-        send(query, count, 0);
+        send(row, count, 0);
     }
 
     /** Ends the present change, for each of the query's subscribers. */
-    void send(StandingQuery query, int count, double lastMeters) {
-        workedNanos +=
-                (long) MEMBER_NANOS * writer.events() + (long) writer.bytes() * query.subscribers() / BYTES_PER_NANO;
-        sentBytes += (long) writer.bytes() * query.subscribers();
-        writer.end(query.tag, count, lastMeters);
-        IntArrayList followers = query.followers;
-        for (int i = 0; followers != null && i < followers.size(); i++) {
-            writer.repeat(table.tag(followers.getInt(i)));
+    void send(int row, int count, double lastMeters) {
+        long bytes = (long) writer.bytes() * subscribers(row);
+        workedNanos += (long) MEMBER_NANOS * writer.events() + bytes / BYTES_PER_NANO;
+        sentBytes += bytes;
+        writer.end(table.rows.tag(row), count, lastMeters);
+        for (int subscriber = 1; subscriber < subscribers(row); subscriber++) {
+            writer.repeat(table.tag(table.at(row).handle(subscriber)));
         }
+    }
+
+    private int subscribers(int row) {
+        return table.rows.is(row, QueryRows.SHARED) ? table.at(row).subscribers() : 1;
     }
 }

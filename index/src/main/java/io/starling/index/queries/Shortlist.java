@@ -6,7 +6,7 @@ import io.starling.index.objects.Fleet;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.store.Packed;
 import io.starling.model.geo.Place;
-import io.starling.model.geo.Projection;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /** The objects of one search that may still be among the nearest. It goes by rough distances until the end. */
@@ -15,6 +15,7 @@ final class Shortlist {
     private final ObjectTable table;
     private final Centre centre;
     private final Track track = new Track();
+    private final IntArrayList unchecked = new IntArrayList();
 
     @SuppressWarnings("NullAway.Init") // Each search sets it.
     private NearestQuery query;
@@ -69,7 +70,7 @@ final class Shortlist {
             addArriving(slots, count);
         }
         int near = size - from;
-        int mismatches = query.exact || near == 0 ? 0 : (int) ((long) count * dropMismatches(from) / near);
+        int mismatches = query.isExact() || near == 0 ? 0 : (int) ((long) count * dropMismatches(from) / near);
         if (query.exclusions != null) {
             dropExcluded(from);
         }
@@ -80,16 +81,20 @@ final class Shortlist {
     }
 
     /** Ranks exactly, and keeps as many as the query wants of those within the distance. */
-    void rank(long[] ranking, double mostMeters, Projection projection) {
+    void rank(Ranking ranking, double mostMeters) {
         sortAndDropRepeats();
-        Ranking.truncate(ranking, 0);
+        int row = query.row;
+        ranking.aim(query);
+        ranking.setKnownMeters(row, mostMeters);
         for (int i = 0; i < size; i++) {
             int slot = Packed.low(entries[i]);
-            double meters = query.meters(table.place(slot), table.motion(slot), projection);
-            boolean full = Ranking.size(ranking) == query.wanted;
-            if (meters <= mostMeters && (!full || Ranking.beatsLast(ranking, slot, meters, fleet.ids))) {
-                Ranking.truncate(ranking, Ranking.size(ranking) - (full ? 1 : 0));
-                Ranking.insert(ranking, slot, meters, 0, fleet.ids);
+            double meters = ranking.meters(row, slot);
+            int rank = meters <= mostMeters ? ranking.rankFor(row, slot, meters) : Ranking.NONE;
+            if (rank != Ranking.NONE) {
+                ranking.insert(row, rank, slot, meters);
+                if (ranking.size(row) >= query.wanted) {
+                    ranking.trim(row, query.wanted);
+                }
             }
         }
     }
@@ -143,9 +148,11 @@ final class Shortlist {
     }
 
     private void dropExcluded(int from) {
-        int[] slots = new int[size - from];
-        Arrays.setAll(slots, i -> Packed.low(entries[from + i]));
-        fleet.ids.fetch(slots, slots.length);
+        unchecked.clear();
+        for (int i = from; i < size; i++) {
+            unchecked.add(Packed.low(entries[i]));
+        }
+        fleet.ids.fetch(unchecked.elements(), unchecked.size());
         int before = size;
         size = from;
         for (int i = from; i < before; i++) {

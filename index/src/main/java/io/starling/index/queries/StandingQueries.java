@@ -2,12 +2,9 @@ package io.starling.index.queries;
 
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
-import io.starling.index.labels.Filters;
 import io.starling.index.labels.LabelFilter;
-import io.starling.index.matching.Hits;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.PartialSink;
-import io.starling.index.store.Prefetch;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,17 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends a region's standing queries, and orders their work in a settle. */
 public final class StandingQueries {
-    /** This many queries are fetched into the cache together, ahead of their turns. */
-    private static final int BATCH = 128;
-
-    public final QueryTable table = new QueryTable();
+    public final QueryTable table;
 
     private final Fleet fleet;
-    private final Filters filters;
     private final Settling settling;
     private final Plans plans;
-    private final NearestUpkeep nearest;
-    private final AreaUpkeep areas;
+    private final Turns turns;
+    private final NearestStart nearest;
     private final AreaSearch areaSearch;
     private final CatchUp catchUp;
 
@@ -42,11 +35,13 @@ public final class StandingQueries {
 
     public StandingQueries(Fleet fleet) {
         this.fleet = fleet;
-        filters = new Filters(fleet.labels);
+        table = new QueryTable(fleet);
         settling = new Settling(fleet, table);
         plans = new Plans(settling, table);
-        nearest = new NearestUpkeep(settling, plans);
-        areas = new AreaUpkeep(settling, plans);
+        NearestSearch search = new NearestSearch(settling, plans);
+        AreaUpkeep areas = new AreaUpkeep(settling, plans);
+        turns = new Turns(settling, plans, new NearestUpkeep(settling, plans, search), areas, this::putOff);
+        nearest = new NearestStart(settling, plans, search);
         areaSearch = new AreaSearch(settling, plans, areas);
         catchUp = new CatchUp(settling, areaSearch, areas);
     }
@@ -71,10 +66,10 @@ public final class StandingQueries {
 
     /** The polygons are null for a nearest query or a circle. */
     public int watch(Query source, @Nullable Polygons polygons, double reachMeters, boolean moves, long tag) {
-        LabelFilter filter = filters.acquire(source.getFilter());
+        LabelFilter filter = table.filters.acquire(source.getFilter());
         StandingQuery query = polygons == null && source.hasNearest()
                 ? nearestQuery(source, filter, reachMeters)
-                : new AreaQuery(source, polygons, filter, moves);
+                : new AreaQuery(table, source, polygons, filter, moves);
         table.add(query);
         int handle = table.newHandle();
         subscribe(query, handle, tag);
@@ -85,13 +80,19 @@ public final class StandingQueries {
         NearestQuery query = (NearestQuery) table.of(handle);
         guests -= isGuest(query) ? 1 : 0;
         if (query.followers == null) {
-            stop(query);
+            table.close(query);
         } else {
             table.unsubscribe(query, handle);
-            query = new NearestQuery(filters.retain(query.filter), query.aheadSeconds, null, query.k, query.maxMeters);
+            query = new NearestQuery(
+                    table, table.filters.retain(query.filter), query.aheadSeconds, null, query.k, query.maxMeters);
             table.add(query);
         }
         query.aim(lonE7, latE7, reachMeters);
+        if (query.live && nearest.mayKeepCandidates(query)) {
+            table.rows.set(query.row, QueryRows.LEAVING, true);
+        } else {
+            stop(query);
+        }
         subscribe(query, handle, tag);
     }
 
@@ -107,7 +108,7 @@ public final class StandingQueries {
     }
 
     public void countOnly(int handle) {
-        ((AreaQuery) table.of(handle)).countOnly = true;
+        ((AreaQuery) table.of(handle)).countOnly();
     }
 
     public void startFrom(int handle, long snapshot) {
@@ -115,8 +116,8 @@ public final class StandingQueries {
     }
 
     public void gatherMore(int handle) {
-        if (table.of(handle) instanceof AreaQuery area && area.unjudged != null) {
-            area.unjudged.paused = false;
+        if (table.of(handle) instanceof AreaQuery area && area.isGathering()) {
+            Objects.requireNonNull(area.unjudged()).paused = false;
             gathering.add(area.number);
         }
     }
@@ -126,14 +127,12 @@ public final class StandingQueries {
         settling.begin(snapshot);
         plans.matchChanges();
         settling.budget.renew(upkeepNanos);
-        followChanges(plans.areaHits, sink);
-        followChanges(plans.nearestHits, sink);
-        settling.log.close();
-        settling.log.clear();
+        turns.takeAll(sink);
         settling.budget.renew(startingNanos);
         startWaiting(sink);
         gatherPieces(sink);
         settling.writer.flush(sink);
+        fleet.logChanges(plans.hasGrids());
         if (!hasWork()) {
             catchUp.dropForgotten();
             settling.writer.trim();
@@ -141,49 +140,9 @@ public final class StandingQueries {
         }
     }
 
-    private void followChanges(Hits hits, PartialSink sink) {
-        for (int from = 0; from < hits.awakeCount(); from += BATCH) {
-            int to = Math.min(hits.awakeCount(), from + BATCH);
-            fetch(hits, from, to);
-            for (int i = from; i < to; i++) {
-                follow(plans.listedAs(hits.awake(i)), hits);
-                settling.writer.flushIfFull(sink);
-            }
-        }
-        hits.clear();
-    }
-
-    /** Each pass follows one reference. With more in one loop, the processor has too few misses in flight. */
-    private void fetch(Hits hits, int from, int to) {
-        long sum = 0;
-        for (int i = from; i < to; i++) {
-            sum += plans.listedAs(hits.awake(i)).touch();
-        }
-        for (int i = from; i < to; i++) {
-            long[] words = plans.listedAs(hits.awake(i)).words;
-            // A branch, unlike an index computed from the length, lets these reads start before the length has come.
-            sum += words.length > 22 ? words[6] + words[14] + words[22] : words[Math.min(words.length - 1, 6)];
-        }
-        for (int i = from; i < to && filters.areMany(); i++) {
-            sum += plans.listedAs(hits.awake(i)).filter.hash;
-        }
-        for (int i = from; i < to && filters.areMany(); i++) {
-            LabelFilter filter = plans.listedAs(hits.awake(i)).filter;
-            sum += filter.required.length + filter.alternatives.length;
-        }
-        Prefetch.keep(sum);
-    }
-
-    private void follow(StandingQuery query, Hits hits) {
-        long before = settling.workedNanos() - settling.budget.nanosLeft();
-        if (!(query instanceof NearestQuery near
-                ? nearest.follow(near, hits)
-                : areas.follow((AreaQuery) query, hits))) {
-            stop(query);
-            waiting.add(query.number);
-        }
-        plans.afterTurn(query);
-        query.charge(settling.workedNanos() - settling.budget.nanosLeft() - before, settling.snapshot);
+    private void putOff(StandingQuery query) {
+        stop(query);
+        waiting.add(query.number);
     }
 
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
@@ -205,7 +164,7 @@ public final class StandingQueries {
             AreaQuery query = (AreaQuery) table.get(gathering.removeFirstInt());
             long before = settling.workedNanos();
             long left = settling.budget.nanosLeft();
-            areaSearch.gatherPiece(query, Objects.requireNonNull(query.unjudged));
+            areaSearch.gatherPiece(query, Objects.requireNonNull(query.unjudged()));
             noteIfGathering(query);
             endStep(query, before, left, sink);
         }
@@ -216,23 +175,26 @@ public final class StandingQueries {
     /** In a first result, encoding and polygons count against the budget too. */
     private void endStep(StandingQuery query, long workedBefore, long budgetBefore, PartialSink sink) {
         settling.budget.spend(settling.workedNanos() - workedBefore);
-        query.charge(budgetBefore - settling.budget.nanosLeft(), settling.snapshot);
+        table.rows.charge(query.row, budgetBefore - settling.budget.nanosLeft(), settling.snapshot);
         settling.writer.flushIfFull(sink);
     }
 
     private boolean start(NearestQuery query) {
         NearestQuery equal = table.withSameResult(query);
         if (equal != null) {
-            nearest.startLike(query, equal);
+            nearest.send(query, equal);
             table.handOver(query, equal);
             remove(query);
             return true;
         }
-        query.live = nearest.start(query);
-        if (query.live) {
-            table.open(query);
+        if (!nearest.start(query)) {
+            stop(query);
+            return false;
         }
-        return query.live;
+        query.live = true;
+        table.rows.set(query.row, QueryRows.LEAVING, false);
+        table.open(query);
+        return true;
     }
 
     private boolean start(AreaQuery query) {
@@ -251,15 +213,17 @@ public final class StandingQueries {
     }
 
     private void noteIfGathering(AreaQuery query) {
-        if (query.unjudged != null && !query.unjudged.paused) {
+        AreaQuery.Unjudged unjudged = query.unjudged();
+        if (unjudged != null && !unjudged.paused) {
             handled.add(query.number);
         }
     }
 
-    private static NearestQuery nearestQuery(Query source, LabelFilter filter, double reachMeters) {
+    private NearestQuery nearestQuery(Query source, LabelFilter filter, double reachMeters) {
         Nearest shape = source.getNearest();
         double maxMeters = shape.hasMaxMeters() ? shape.getMaxMeters() : Double.POSITIVE_INFINITY;
-        var query = new NearestQuery(filter, source.getAheadSeconds(), Exclusions.of(source), shape.getK(), maxMeters);
+        var query = new NearestQuery(
+                table, filter, source.getAheadSeconds(), Exclusions.of(source), shape.getK(), maxMeters);
         query.aim(Degrees.toE7(shape.getLon()), Degrees.toE7(shape.getLat()), reachMeters);
         return query;
     }
@@ -276,17 +240,17 @@ public final class StandingQueries {
             table.close(near);
         }
         if (query.isGathering()) {
-            ((AreaQuery) query).unjudged = null;
+            ((AreaQuery) query).setUnjudged(null);
             gathering.remove(query.number);
         }
         plans.unlist(query);
+        table.rows.set(query.row, QueryRows.LEAVING, false);
         query.live = false;
     }
 
     private void remove(StandingQuery query) {
         stop(query);
         plans.release(query);
-        filters.release(query.filter);
         waiting.remove(query.number);
         table.remove(query);
     }

@@ -4,28 +4,34 @@ import io.starling.index.cells.Grid;
 import io.starling.index.cells.Zone;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.Ids;
-import io.starling.index.objects.Motion;
+import io.starling.index.store.Blocks;
 import io.starling.model.geo.Place;
-import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The state that all shapes of query have: a centre, a filter, a look-ahead time, a plan and subscribers. */
+/**
+ * What all shapes of query have: a centre, a filter, a look-ahead time, a plan and subscribers. Its usual turn does not
+ * come here, but only to its row.
+ */
 public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     static final double UNLISTED = -1;
     static final Grid[] NO_PLAN = {};
 
-    /** A cost loses half its weight in each such period of snapshot time, about half a second. */
-    private static final int COST_PERIOD_BITS = 19;
+    final QueryTable table;
 
     /** Its place in the table. Its subscribers know it by their handles. */
-    int number;
+    final int number;
+
+    final int block;
+    final int row;
+    final double aheadSeconds;
+    final LabelFilter filter;
+    final @Nullable Exclusions exclusions;
 
     // Its first subscriber, and the handles of any others.
     int handle;
-    long tag;
 
     @Nullable
     IntArrayList followers;
@@ -33,35 +39,26 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     int lonE7;
     int latE7;
     double cosLat;
-    double aheadSeconds;
-    LabelFilter filter;
-
-    @Nullable
-    Exclusions exclusions;
-
     Grid[] plan = NO_PLAN;
-
-    /** Whether every object in the plan's grids matches the filter. */
-    boolean exact = true;
 
     /** Whether it follows the changes. It does not while it waits for a search. */
     boolean live;
 
-    // The radius under which its covers are in the cells, and the ticket that they bear.
+    // The disc under which its covers are in the cells, and the ticket that they bear.
+    long listedPlace;
     double listedMeters = UNLISTED;
     int ticket;
 
-    /** The array that its turn reads, for fetching it ahead without a call that is hard to predict. */
-    long[] words;
-
-    private int recentCost;
-    private int costPeriod;
-
-    StandingQuery(LabelFilter filter, double aheadSeconds, @Nullable Exclusions exclusions, long[] words) {
+    StandingQuery(
+            QueryTable table, LabelFilter filter, double aheadSeconds, @Nullable Exclusions exclusions, int words) {
+        this.table = table;
         this.filter = filter;
-        this.aheadSeconds = aheadSeconds;
+        this.aheadSeconds = aheadSeconds + 0.0; // Not minus zero.
         this.exclusions = exclusions;
-        this.words = words;
+        number = table.newNumber();
+        block = table.rows.add(words, number, filter.number);
+        row = Blocks.firstLong(block);
+        table.rows.set(row, QueryRows.CHOOSY, exclusions != null);
     }
 
     public final int lonE7() {
@@ -95,13 +92,11 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
 
     /** Estimates the time that it has lately taken for each subscriber. */
     public final long nanosPerSecond(long snapshot) {
-        double periods = 1 + (double) (snapshot & ((1 << COST_PERIOD_BITS) - 1)) / (1 << COST_PERIOD_BITS);
-        return (long) (fadedCost(snapshot) / (periods * (1 << COST_PERIOD_BITS) / 1e6)) / subscribers();
+        return table.rows.nanosPerSecond(row, snapshot) / subscribers();
     }
 
-    final void charge(long nanos, long snapshot) {
-        recentCost = (int) Math.min(Integer.MAX_VALUE, fadedCost(snapshot) + nanos);
-        costPeriod = (int) (snapshot >> COST_PERIOD_BITS);
+    final long place() {
+        return Place.of(lonE7, latE7);
     }
 
     final void setCentre(int toLonE7, int toLatE7) {
@@ -110,33 +105,21 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         cosLat = Trig.cos(toLatE7);
     }
 
-    /** Reads fields from its start, middle and end, to bring it into the cache. */
-    abstract long touch();
+    /** Whether every object in the plan's grids matches the filter. */
+    final boolean isExact() {
+        return table.rows.is(row, QueryRows.EXACT);
+    }
 
     /** Whether it is partway through a first result. It then keeps its plan, since it relies on the hits from there. */
     boolean isGathering() {
         return false;
     }
 
-    /** Describes where objects matter to it, out to this radius. */
-    void describe(double meters, Zone into) {
-        into.ticket = ticket;
-        into.centre.moveTo(lonE7, latE7, cosLat);
-        into.meters = meters;
-        into.aheadSeconds = aheadSeconds;
-        into.area = false;
-        into.polygons = null;
-        into.coreMeters = 0;
-        into.ignoresMoves = false;
-    }
+    /** Describes where objects matter to it, once it is listed. */
+    abstract void describe(Zone into);
 
-    /** Returns the distance to where the object counts as being. */
-    final double meters(long place, long motion, Projection projection) {
-        if (aheadSeconds == 0) {
-            return Sphere.meters(lonE7, latE7, cosLat, Place.lon(place), Place.lat(place));
-        }
-        Motion.project(place, motion, aheadSeconds, projection);
-        return Sphere.meters(lonE7, latE7, cosLat, projection.lonE7(), projection.latE7());
+    final double metersTo(long place) {
+        return Sphere.meters(lonE7, latE7, cosLat, Place.lon(place), Place.lat(place));
     }
 
     final boolean excludes(int slot, Ids ids) {
@@ -145,9 +128,5 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
 
     final int exclusionBytes() {
         return exclusions == null ? 0 : exclusions.bytes();
-    }
-
-    private int fadedCost(long snapshot) {
-        return recentCost >> Math.min(31, ((int) (snapshot >> COST_PERIOD_BITS) - costPeriod) & Integer.MAX_VALUE);
     }
 }

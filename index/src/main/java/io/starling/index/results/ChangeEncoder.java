@@ -27,7 +27,7 @@ final class ChangeEncoder {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** The most that a member takes besides its labels. */
-    private static final int MEMBER_BYTES = 80 + Limits.ID_BYTES;
+    private static final int MEMBER_BYTES = 88 + Limits.ID_BYTES;
 
     private static final int KEPT_BYTES = 1 << 17;
 
@@ -91,7 +91,7 @@ final class ChangeEncoder {
         int body = tag(out, length, Change.LEFT_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED) + 1;
         int at = body;
         for (int i = 0; i < leftKeys.size(); i++) {
-            at = Varints.put(out, at, Integer.toUnsignedLong(leftKeys.getInt(i)));
+            at = varint(out, at, Integer.toUnsignedLong(leftKeys.getInt(i)));
         }
         close(body, at);
         leftKeys.clear();
@@ -121,7 +121,19 @@ final class ChangeEncoder {
     }
 
     private static int varintField(byte[] out, int at, int field, long value) {
-        return value == 0 ? at : Varints.put(out, tag(out, at, field, WIRETYPE_VARINT), value);
+        return at + ((varint(out, tag(out, at, field, WIRETYPE_VARINT), value) - at) & (int) ((value | -value) >> 63));
+    }
+
+    /** It may write eight bytes, whatever the length. Numbers of any usual size take no branch. */
+    private static int varint(byte[] out, int at, long value) {
+        if (value >>> 28 != 0) {
+            return Varints.put(out, at, value);
+        }
+        long halves = (value & 0x3FFF) | (value & 0xFFFC000) << 2;
+        long groups = (halves & 0x7F007F) | (halves & 0x3F803F80) << 1;
+        int more = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) & -Byte.SIZE;
+        LONGS.set(out, at, groups | (0x808080L & ((1L << more) - 1)));
+        return at + 1 + (more >> 3);
     }
 
     private static int fixed32Field(byte[] out, int at, int field, int value) {

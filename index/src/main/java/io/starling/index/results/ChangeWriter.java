@@ -3,7 +3,7 @@ package io.starling.index.results;
 import io.starling.api.v1.Change;
 import io.starling.index.objects.Fleet;
 import io.starling.index.store.Packed;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
@@ -11,13 +11,17 @@ import java.util.Arrays;
  * objects at once.
  */
 public final class ChangeWriter {
+    /** Gives the distances that were not known when a change was noted. */
+    public interface Ruler {
+        double meters(int row, int slot);
+    }
+
     /** More objects would no longer stay in the cache from their fetch until they are encoded. */
     private static final int MOST_EVENTS = 512;
 
     private static final int KEPT_WORDS = 1 << 13;
 
-    private static final int LEFT_BYTES = 5;
-    private static final int USUAL_BYTES = 70;
+    private static final int USUAL_BYTES = 90;
 
     // The kinds of event. A member's is the number of its field in a change.
     private static final int LEFT = Change.LEFT_FIELD_NUMBER;
@@ -39,21 +43,32 @@ public final class ChangeWriter {
 
     private final Fleet fleet;
     private final ChangeEncoder encoder;
+    private final Ruler ruler;
 
-    /** Two words each: the kind with the slot, and the metres. */
-    private long[] events = {};
+    // By event.
+    private byte[] kinds = {};
+    private int[] slots = {};
+    private double[] meters = {};
 
-    private int eventWords;
-    private int endedWords;
+    private int events;
+    private int endedEvents;
     private long[] changes = {};
     private int changeWords;
     private int flags;
-    private int bytes;
-    private final IntArrayList coldSlots = new IntArrayList();
-    private final IntArrayList enteredSlots = new IntArrayList();
 
-    public ChangeWriter(Fleet fleet) {
+    /** The bytes of the labels in the present change's first events. They are counted only while some are long. */
+    private int labelBytes;
+
+    private int countedEvents;
+
+    /** Each is an event, and the row of the query from which it is to be measured. */
+    private final LongArrayList unmeasured = new LongArrayList();
+
+    private int[] entered = {};
+
+    public ChangeWriter(Fleet fleet, Ruler ruler) {
         this.fleet = fleet;
+        this.ruler = ruler;
         encoder = new ChangeEncoder(fleet);
     }
 
@@ -67,38 +82,51 @@ public final class ChangeWriter {
         flags |= piece ? UNFINISHED | PIECE : UNFINISHED;
     }
 
-    public void entered(int slot, double meters) {
-        add(ENTERED, slot, meters);
-        enteredSlots.add(slot);
+    public void entered(int slot, double distance) {
+        add(ENTERED, slot, distance);
     }
 
-    public void moved(int slot, double meters) {
-        add(MOVED, slot, meters);
+    public void moved(int slot, double distance) {
+        add(MOVED, slot, distance);
     }
 
     public void left(int slot) {
         add(LEFT, slot, 0);
     }
 
-    /** Says that an object in the present change may not have been read lately. */
-    public void fetchLater(int slot) {
-        coldSlots.add(slot);
+    /** The object has entered a polygon if {@code inward} is 1, and has left it if that is 0. */
+    public void crossed(int slot, int inward) {
+        add(LEFT + (ENTERED - LEFT) * inward, slot, 0);
+    }
+
+    /** Has the last member measured from a query's centre, once its record is in the cache. */
+    public void measureLater(int row) {
+        unmeasured.add(Packed.of(events - 1, row));
     }
 
     /** Empties the present change. */
     public void cancel() {
-        eventWords = endedWords;
-        bytes = 0;
+        events = endedEvents;
+        countedEvents = events;
+        labelBytes = 0;
+        while (!unmeasured.isEmpty() && Packed.high(unmeasured.topLong()) >= events) {
+            unmeasured.popLong();
+        }
     }
 
-    /** About how long the present change is, once encoded. */
+    /** About how long the present change is once encoded, if all its objects enter. */
     public int bytes() {
-        return bytes;
+        for (; fleet.labels.areLong() && countedEvents < events; countedEvents++) {
+            if (kinds[countedEvents] != LEFT) {
+                labelBytes += fleet.labels.encoding(fleet.table.labels(slots[countedEvents])).length;
+            }
+        }
+        return USUAL_BYTES * events() + labelBytes;
     }
 
     /** Counts the members that the present change names. */
     public int events() {
-        return (eventWords - endedWords) / 2;
+        return events - endedEvents;
     }
 
     /** Ends one query's change, and starts the next. */
@@ -107,10 +135,11 @@ public final class ChangeWriter {
         changes[at + TAG] = tag;
         changes[at + LAST_METERS] = Double.doubleToRawLongBits(lastMeters);
         changes[at + FLAGS_AND_COUNT] = Packed.of(flags, count);
-        changes[at + EVENTS_END] = eventWords;
-        endedWords = eventWords;
+        changes[at + EVENTS_END] = events;
+        endedEvents = events;
+        countedEvents = events;
         flags = 0;
-        bytes = 0;
+        labelBytes = 0;
     }
 
     /** Gives the change that has just ended to one more query. It is encoded only once. */
@@ -122,7 +151,7 @@ public final class ChangeWriter {
     }
 
     public void flushIfFull(PartialSink sink) {
-        if (eventWords >= 2 * MOST_EVENTS) {
+        if (events >= MOST_EVENTS) {
             flush(sink);
         }
     }
@@ -149,39 +178,47 @@ public final class ChangeWriter {
                 sink.pieceEnded(changes[at + TAG]);
             }
         }
-        eventWords = 0;
-        endedWords = 0;
+        events = 0;
+        endedEvents = 0;
+        countedEvents = 0;
         changeWords = 0;
     }
 
     /** Lets go of buffers that large results have grown. */
     public void trim() {
-        events = events.length > KEPT_WORDS ? new long[KEPT_WORDS] : events;
+        if (slots.length > KEPT_WORDS) {
+            resize(KEPT_WORDS);
+        }
         changes = changes.length > KEPT_WORDS ? new long[KEPT_WORDS] : changes;
         encoder.trim();
     }
 
     private void encode(boolean reset, int from, int to) {
         encoder.begin(reset);
-        for (int at = from; at < to; at += 2) {
-            int kind = Packed.high(events[at]);
-            if (kind == LEFT) {
-                encoder.left(Packed.low(events[at]));
+        for (int event = from; event != to; event++) {
+            if (kinds[event] == LEFT) {
+                encoder.left(slots[event]);
             } else {
-                encoder.member(kind, Packed.low(events[at]), events[at + 1]);
+                encoder.member(kinds[event], slots[event], Double.doubleToRawLongBits(meters[event]));
             }
         }
         encoder.end();
     }
 
-    private void add(int kind, int slot, double meters) {
-        if (eventWords == events.length) {
-            events = Arrays.copyOf(events, 2 * eventWords + 2);
+    private void add(int kind, int slot, double distance) {
+        if (events == slots.length) {
+            resize(2 * events + 2);
         }
-        events[eventWords] = Packed.of(kind, slot);
-        events[eventWords + 1] = Double.doubleToRawLongBits(meters);
-        eventWords += 2;
-        bytes += kind == LEFT ? LEFT_BYTES : USUAL_BYTES + fleet.labels.encoding(fleet.table.labels(slot)).length;
+        kinds[events] = (byte) kind;
+        slots[events] = slot;
+        meters[events++] = distance;
+    }
+
+    private void resize(int room) {
+        kinds = Arrays.copyOf(kinds, room);
+        slots = Arrays.copyOf(slots, room);
+        meters = Arrays.copyOf(meters, room);
+        entered = new int[room];
     }
 
     private int addChange() {
@@ -194,17 +231,25 @@ public final class ChangeWriter {
 
     /** An object can enter or leave a nearest result with no report of its own, so its record may be cold. */
     private void fetch() {
-        fleet.table.fetch(coldSlots.elements(), coldSlots.size());
-        fleet.ids.fetch(enteredSlots.elements(), enteredSlots.size());
+        fleet.table.fetch(slots, events);
+        int count = 0;
+        for (int event = 0; event < events; event++) {
+            entered[count] = slots[event];
+            count += ((kinds[event] ^ ENTERED) - 1) >>> 31;
+        }
+        fleet.ids.fetch(entered, count);
         if (fleet.labels.areMany()) {
-            for (int at = 0; at < eventWords; at += 2) {
-                if (Packed.high(events[at]) != LEFT) {
-                    fleet.labels.fetchLater(fleet.table.labels(Packed.low(events[at])));
+            for (int event = 0; event < events; event++) {
+                if (kinds[event] != LEFT) {
+                    fleet.labels.fetchLater(fleet.table.labels(slots[event]));
                 }
             }
             fleet.labels.fetchEncodings();
         }
-        coldSlots.clear();
-        enteredSlots.clear();
+        for (int i = 0; i < unmeasured.size(); i++) {
+            int event = Packed.high(unmeasured.getLong(i));
+            meters[event] = ruler.meters(Packed.low(unmeasured.getLong(i)), slots[event]);
+        }
+        unmeasured.clear();
     }
 }

@@ -23,7 +23,8 @@ public interface PartialSink {
      *
      * @param tag the value given to {@code watch} or {@code move}
      * @param count the members after this change
-     * @param lastMeters for a complete nearest result with members, the distance of the farthest; else 0
+     * @param lastMeters for a complete nearest result with members, the distance of the farthest, rounded up by less
+     *     than a part in a million but not past its reach; else 0
      * @param complete false if the result is not known at this snapshot. Either a circle or area is still being gathered,
      *     and the changes so far describe a true subset. Or the query has been put off for lack of time: then this
      *     change is empty, and the next is a reset.

@@ -12,6 +12,11 @@ public final class Bits {
         return number >>> 6 < words.length && (words[number >>> 6] >>> number & 1) != 0;
     }
 
+    /** Returns 1 if it is there, or else 0. */
+    public int count(int number) {
+        return number >>> 6 < words.length ? (int) (words[number >>> 6] >>> number) & 1 : 0;
+    }
+
     /** Returns whether it was new. */
     public boolean add(int number) {
         if (number >>> 6 >= words.length) {
@@ -41,6 +46,13 @@ public final class Bits {
             }
         }
         return NONE;
+    }
+
+    /** Brings it into the cache, if this many uses would meet most of its lines anyway. */
+    public void fetchFor(int uses) {
+        if (words.length <= Blocks.LONGS_PER_LINE * uses) {
+            Prefetch.all(words, 0, words.length);
+        }
     }
 
     public int bytes() {

@@ -15,6 +15,7 @@ public final class IntsByKey {
     private final long[][] segments = new long[SEGMENTS][];
 
     private final int[] sizes = new int[SEGMENTS];
+    private int[] homes = {};
 
     public IntsByKey() {
         Arrays.fill(segments, new long[1]);
@@ -22,21 +23,27 @@ public final class IntsByKey {
 
     /** Replaces each key by its value, or by 0 if it has none. All their words are fetched together. */
     public void getAll(int[] keys, int count) {
-        long sum = 0;
+        if (homes.length < count) {
+            homes = new int[2 * count];
+        }
+        int[] at = homes;
+        long[][] all = segments;
         for (int i = 0; i < count; i++) {
             long hash = hash(keys[i]);
-            long[] words = segments[segment(hash)];
-            sum += words[home(hash, words)];
+            at[i] = home(hash, all[segment(hash)]) * SEGMENTS + segment(hash);
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += all[at[i] & (SEGMENTS - 1)][at[i] >>> 4];
         }
         Prefetch.keep(sum);
         for (int i = 0; i < count; i++) {
             int key = keys[i];
-            long hash = hash(key);
-            long[] words = segments[segment(hash)];
-            int at = home(hash, words);
+            long[] words = all[at[i] & (SEGMENTS - 1)];
+            int home = at[i] >>> 4;
             // Nine keys in ten are in one of their first two words. Choosing between those takes no branch.
-            int other = Packed.high(words[at]) ^ key;
-            long word = words[(at + ((other | -other) >>> 31)) & (words.length - 1)];
+            int other = Packed.high(words[home]) ^ key;
+            long word = words[(home + ((other | -other) >>> 31)) & (words.length - 1)];
             keys[i] = Math.max(0, Packed.high(word) == key ? Packed.low(word) - 1 : get(key));
         }
     }
@@ -101,8 +108,7 @@ public final class IntsByKey {
     }
 
     private static long hash(int key) {
-        long mixed = key * 0x9E3779B97F4A7C15L;
-        return (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
+        return (key ^ key >>> 13) * 0x9E3779B97F4A7C15L;
     }
 
     private static int segment(long hash) {
@@ -110,6 +116,6 @@ public final class IntsByKey {
     }
 
     private static int home(long hash, long[] words) {
-        return (int) (hash >>> 32) & (words.length - 1);
+        return (int) (((hash << 4 >>> 32) * words.length) >>> 32);
     }
 }

@@ -23,10 +23,27 @@ public final class Prefetch {
         keep(sum);
     }
 
-    public static void all(Object[] array, int length) {
+    /** Reads the words at the first {@code count} of these indexes. */
+    public static void at(long[] array, int[] indexes, int count) {
         long sum = 0;
-        for (int at = 0; at < length; at += INTS_PER_LINE) {
-            sum += array[at] == null ? 1 : 0;
+        for (int i = 0; i < count; i++) {
+            sum += array[indexes[i]];
+        }
+        keep(sum);
+    }
+
+    public static void at(int[] array, int[] indexes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += array[indexes[i]];
+        }
+        keep(sum);
+    }
+
+    public static void all(long[] array, int from, int to) {
+        long sum = 0;
+        for (int at = from; at < to; at += INTS_PER_LINE / 2) {
+            sum += array[at];
         }
         keep(sum);
     }

@@ -9,17 +9,22 @@ public final class Edges {
 
     /** Judges two places against a closed ring in one pass. Adds 1 if it holds the first, and 2 if the second. */
     public static int holdsEach(long[] ring, long first, long second) {
+        return holdsEach(ring, 0, ring.length, first, second);
+    }
+
+    /** The same for a ring that is a range of an array. */
+    public static int holdsEach(long[] ring, int start, int end, long first, long second) {
         long firstX = Place.lon(first);
         long firstY = Place.lat(first);
         long secondX = Place.lon(second);
         long secondY = Place.lat(second);
-        long fromX = Place.lon(ring[0]);
-        long fromY = Place.lat(ring[0]);
+        long fromX = Place.lon(ring[start]);
+        long fromY = Place.lat(ring[start]);
         // Only the sign bits count: whether each has crossed an odd number of edges, and has been in line with none.
         long firstOdd = 0;
         long secondOdd = 0;
         long clear = -1;
-        for (int corner = 1; corner < ring.length; corner++) {
+        for (int corner = start + 1; corner != end; corner++) {
             long dx = Place.lon(ring[corner]) - fromX;
             long dy = Place.lat(ring[corner]) - fromY;
             long firstTurn = (fromX - firstX) * dy - (fromY - firstY) * dx;
@@ -32,7 +37,7 @@ public final class Edges {
         }
         return clear < 0
                 ? (int) (firstOdd >>> 63 | secondOdd >>> 63 << 1)
-                : holds(ring, first) + 2 * holds(ring, second);
+                : holds(ring, start, end, first) + 2 * holds(ring, start, end, second);
     }
 
     /** Returns {@link #TOUCH} if the edge holds the place, 1 if it crosses the ray from there to the east, or else 0. */
@@ -95,9 +100,9 @@ public final class Edges {
         return Math.sqrt(least);
     }
 
-    private static int holds(long[] ring, long place) {
+    private static int holds(long[] ring, int start, int end, long place) {
         long crossings = 0;
-        for (int corner = 1; corner < ring.length; corner++) {
+        for (int corner = start + 1; corner < end; corner++) {
             crossings += crossing(ring[corner - 1], ring[corner], place);
         }
         return crossings >= TOUCH ? 1 : (int) crossings & 1;

@@ -1,0 +1,140 @@
+package io.starling.index.cells;
+
+import io.starling.index.store.Bits;
+import io.starling.index.store.Blocks;
+import io.starling.index.store.Prefetch;
+import java.util.Arrays;
+
+/** The {@link Cover}s of each leaf, all in one array: first those of circles and areas, then those of nearest queries. */
+public final class CoverLists {
+    // By cell: its block, and where its covers start, where those of areas end, and where all end.
+    private static final int BLOCK = 0;
+    private static final int START = 1;
+    private static final int AREAS_END = 2;
+    private static final int END = 3;
+    private static final int INTS = 4;
+
+    /** The processor follows a longer list by itself. */
+    private static final int FETCHED_LINES = 6;
+
+    private final Blocks blocks = new Blocks();
+    private long[] words = blocks.grown(new long[0]);
+    private int[] bounds = {};
+    private int[] lines = {};
+
+    /** The array is valid until a cover is added. */
+    public long[] words() {
+        return words;
+    }
+
+    public int start(int leaf) {
+        return bounds[leaf * INTS + START];
+    }
+
+    public int areasEnd(int leaf) {
+        return bounds[leaf * INTS + AREAS_END];
+    }
+
+    public int end(int leaf) {
+        return bounds[leaf * INTS + END];
+    }
+
+    /** Brings the lists of some leaves into the cache. */
+    public void fetch(int[] leaves, int count) {
+        if (lines.length < FETCHED_LINES * count) {
+            lines = new int[2 * FETCHED_LINES * count];
+        }
+        int[] at = lines;
+        for (int i = 0; i < count; i++) {
+            at[i] = leaves[i] * INTS + END;
+        }
+        Prefetch.at(bounds, at, count);
+        int size = 0;
+        for (int i = 0; i < count; i++) {
+            int start = start(leaves[i]);
+            for (int line = 0; line < FETCHED_LINES; line++) {
+                at[size + line] = start + line * Blocks.LONGS_PER_LINE;
+            }
+            int spare = FETCHED_LINES - linesOf(end(leaves[i]) - start);
+            size += FETCHED_LINES - (spare & ~(spare >> 31));
+        }
+        Prefetch.at(words, at, size);
+    }
+
+    void growTo(int cells) {
+        bounds = Arrays.copyOf(bounds, cells * INTS);
+    }
+
+    /** A full list first loses the covers whose tickets are cancelled. */
+    void add(int leaf, long centre, long shape, boolean area, Bits cancelled) {
+        if (end(leaf) - start(leaf) == room(leaf)) {
+            drop(leaf, cancelled);
+            if (5 * (end(leaf) - start(leaf)) >= 4 * room(leaf)) {
+                resize(leaf);
+            }
+        }
+        int at = end(leaf);
+        bounds[leaf * INTS + END] += Cover.WORDS;
+        if (area) {
+            copy(areasEnd(leaf), at);
+            at = areasEnd(leaf);
+            bounds[leaf * INTS + AREAS_END] += Cover.WORDS;
+        }
+        words[at] = centre;
+        words[at + 1] = shape;
+    }
+
+    /** Removes the covers with these tickets. */
+    void drop(int leaf, Bits tickets) {
+        int areasEnd = keep(start(leaf), areasEnd(leaf), start(leaf), tickets);
+        int end = keep(areasEnd(leaf), end(leaf), areasEnd, tickets);
+        bounds[leaf * INTS + AREAS_END] = areasEnd;
+        bounds[leaf * INTS + END] = end;
+        if (4 * (end - start(leaf) + Blocks.LONGS_PER_LINE) < room(leaf)) {
+            resize(leaf);
+        }
+    }
+
+    void clear(int leaf) {
+        blocks.giveBack(bounds[leaf * INTS + BLOCK]);
+        Arrays.fill(bounds, leaf * INTS, (leaf + 1) * INTS, 0);
+    }
+
+    private int keep(int from, int to, int target, Bits dropped) {
+        int end = target;
+        for (int at = from; at != to; at += Cover.WORDS) {
+            copy(at, end);
+            end += Cover.WORDS * (1 - dropped.count(Cover.ticket(words[at + 1])));
+        }
+        return end;
+    }
+
+    private int room(int leaf) {
+        return Blocks.lines(bounds[leaf * INTS + BLOCK]) * Blocks.LONGS_PER_LINE;
+    }
+
+    private void resize(int leaf) {
+        int start = start(leaf);
+        int length = end(leaf) - start;
+        int block = blocks.take(linesOf(length + length / 3 + Cover.WORDS));
+        if (!blocks.fit(words)) {
+            words = blocks.grown(words);
+        }
+        int shift = Blocks.firstLong(block) - start;
+        System.arraycopy(words, start, words, start + shift, length);
+        blocks.giveBack(bounds[leaf * INTS + BLOCK]);
+        bounds[leaf * INTS + BLOCK] = block;
+        bounds[leaf * INTS + START] += shift;
+        bounds[leaf * INTS + AREAS_END] += shift;
+        bounds[leaf * INTS + END] += shift;
+    }
+
+    private void copy(int from, int to) {
+        words[to] = words[from];
+        words[to + 1] = words[from + 1];
+    }
+
+    private static int linesOf(int length) {
+        return (length + Blocks.LONGS_PER_LINE - 1) >> 3;
+    }
+}

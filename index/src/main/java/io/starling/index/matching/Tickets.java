@@ -1,0 +1,52 @@
+package io.starling.index.matching;
+
+import io.starling.index.store.Packed;
+import io.starling.index.store.Prefetch;
+import java.util.Arrays;
+
+/** For each ticket that covers bear: where its query's row is, and its newest hit. */
+public final class Tickets {
+    /** The row of a ticket that has been cancelled. */
+    public static final int NO_ROW = 0;
+
+    static final int IDLE = -1;
+
+    private int[] words = {};
+
+    /** Takes the hits for a ticket, from now until it is {@link #cancel}led. */
+    public void accept(int ticket, int row) {
+        if (ticket >= limit()) {
+            words = Arrays.copyOf(words, 2 * (ticket + ticket / 2 + 2));
+        }
+        words[2 * ticket] = row;
+        words[2 * ticket + 1] = IDLE;
+    }
+
+    /** A ticket that is not idle is never woken. */
+    public void cancel(int ticket) {
+        words[2 * ticket] = NO_ROW;
+        words[2 * ticket + 1] = Hits.END;
+    }
+
+    public int row(int ticket) {
+        return words[2 * ticket];
+    }
+
+    int limit() {
+        return words.length / 2;
+    }
+
+    int swapNewest(int ticket, int hit) {
+        int before = words[2 * ticket + 1];
+        words[2 * ticket + 1] = hit;
+        return before;
+    }
+
+    void fetch(long[] hits, int from, int to) {
+        long sum = 0;
+        for (int hit = from; hit < to; hit++) {
+            sum += words[2 * Packed.low(hits[hit])];
+        }
+        Prefetch.keep(sum);
+    }
+}

@@ -1,0 +1,107 @@
+package io.starling.index.queries;
+
+import io.starling.index.store.Blocks;
+import io.starling.index.store.Packed;
+
+/**
+ * What a query's usual turn reads and writes, in a row of a few cache lines. All rows are in one array, and a query is
+ * known by where its row starts. This class has the words that every row starts with. {@link Ranking} and
+ * {@link AreaRows} have the rest.
+ */
+final class QueryRows {
+    /** Every object in its plan's grids matches its filter. */
+    static final int EXACT = 1;
+
+    /** It leaves out some objects that match its filter. */
+    static final int CHOOSY = 2;
+
+    /** It has several subscribers. */
+    static final int SHARED = 4;
+
+    /** It is an area that its row can judge alone. */
+    static final int SELF_CONTAINED = 8;
+
+    /** It is an area that reports its members' moves. */
+    static final int MOVES = 16;
+
+    /** It is a nearest query that keeps its candidates current, in silence, until it starts again at another place. */
+    static final int LEAVING = 32;
+
+    static final int HEAD_WORDS = 3;
+
+    private static final int TAG = 0;
+    private static final int COST_AND_PERIOD = 1;
+    private static final int NUMBER_FILTER_AND_FLAGS = 2;
+    private static final int FLAG_BITS = 8;
+
+    /** A cost loses half its weight in each such period of snapshot time, about half a second. */
+    private static final int COST_PERIOD_BITS = 19;
+
+    private final Blocks blocks = new Blocks();
+
+    /** It is valid until a row is added. */
+    long[] words = blocks.grown(new long[0]);
+
+    /** Returns the block of a new row, which has room for this many words. */
+    int add(int length, int number, int filter) {
+        int block = blocks.take((length + Blocks.LONGS_PER_LINE - 1) / Blocks.LONGS_PER_LINE);
+        if (!blocks.fit(words)) {
+            words = blocks.grown(words);
+        }
+        int row = Blocks.firstLong(block);
+        words[row + COST_AND_PERIOD] = 0;
+        words[row + NUMBER_FILTER_AND_FLAGS] = Packed.of(number, filter << FLAG_BITS | EXACT);
+        return block;
+    }
+
+    void remove(int block) {
+        blocks.giveBack(block);
+    }
+
+    long tag(int row) {
+        return words[row + TAG];
+    }
+
+    void setTag(int row, long tag) {
+        words[row + TAG] = tag;
+    }
+
+    int number(int row) {
+        return Packed.high(words[row + NUMBER_FILTER_AND_FLAGS]);
+    }
+
+    int filter(int row) {
+        return Packed.low(words[row + NUMBER_FILTER_AND_FLAGS]) >>> FLAG_BITS;
+    }
+
+    /** Returns those of the flags that it has. */
+    int flags(int row, int flags) {
+        return (int) words[row + NUMBER_FILTER_AND_FLAGS] & flags;
+    }
+
+    boolean is(int row, int flag) {
+        return flags(row, flag) != 0;
+    }
+
+    void set(int row, int flag, boolean on) {
+        words[row + NUMBER_FILTER_AND_FLAGS] = (words[row + NUMBER_FILTER_AND_FLAGS] & ~(long) flag) | (on ? flag : 0);
+    }
+
+    /** Estimates the time that it has lately taken. */
+    long nanosPerSecond(int row, long snapshot) {
+        double periods = 1 + (double) (snapshot & ((1 << COST_PERIOD_BITS) - 1)) / (1 << COST_PERIOD_BITS);
+        return (long) ((double) fadedCost(row, snapshot) / (periods * (1 << COST_PERIOD_BITS) / 1e6));
+    }
+
+    void charge(int row, long nanos, long snapshot) {
+        long cost = fadedCost(row, snapshot) + nanos;
+        words[row + COST_AND_PERIOD] = Packed.of(
+                cost > Integer.MAX_VALUE ? Integer.MAX_VALUE : (int) cost, (int) (snapshot >> COST_PERIOD_BITS));
+    }
+
+    private long fadedCost(int row, long snapshot) {
+        long word = words[row + COST_AND_PERIOD];
+        return Packed.high(word)
+                >> Math.min(31, ((int) (snapshot >> COST_PERIOD_BITS) - Packed.low(word)) & Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,126 @@
+package io.starling.index.queries;
+
+import io.starling.index.matching.Hits;
+import io.starling.index.results.PartialSink;
+import io.starling.index.store.Blocks;
+import io.starling.index.store.Prefetch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Consumer;
+
+/** Gives each query that changes have hit its turn. Their rows are fetched into the cache together, a batch ahead. */
+final class Turns {
+    private static final int BATCH = 128;
+
+    /** As many as the usual nearest query fills. */
+    private static final int FIRST_LINES = 3;
+
+    private final Settling settling;
+    private final QueryTable table;
+    private final QueryRows rows;
+    private final Plans plans;
+    private final NearestUpkeep nearest;
+    private final AreaUpkeep areas;
+    private final Consumer<StandingQuery> putOff;
+
+    // Of the present batch.
+    private final int[] batchRows = new int[BATCH];
+    private final IntArrayList lines = new IntArrayList();
+
+    Turns(Settling settling, Plans plans, NearestUpkeep nearest, AreaUpkeep areas, Consumer<StandingQuery> putOff) {
+        this.settling = settling;
+        this.plans = plans;
+        this.nearest = nearest;
+        this.areas = areas;
+        this.putOff = putOff;
+        table = settling.table;
+        rows = table.rows;
+    }
+
+    void takeAll(PartialSink sink) {
+        areas.sift(plans.areaHits);
+        takeAll(plans.areaHits, sink);
+        takeAll(plans.nearestHits, sink);
+    }
+
+    private void takeAll(Hits hits, PartialSink sink) {
+        hits.chain(settling.fleet.log.size());
+        for (int from = 0; from < hits.awakeCount(); from += BATCH) {
+            int count = Math.min(hits.awakeCount() - from, BATCH);
+            for (int i = 0; i < count; i++) {
+                batchRows[i] = plans.tickets.row(hits.awake(from + i));
+            }
+            if (hits == plans.areaHits) {
+                takeAreas(hits, from, count, sink);
+            } else {
+                takeNearest(hits, from, count, sink);
+            }
+        }
+        hits.clear();
+    }
+
+    private void takeAreas(Hits hits, int from, int count, PartialSink sink) {
+        Prefetch.at(rows.words, batchRows, count);
+        fetchUnusual(count, QueryRows.SELF_CONTAINED, 0);
+        for (int i = 0; i < count; i++) {
+            long before = spentNanos();
+            endTurn(batchRows[i], areas.follow(batchRows[i], hits.awake(from + i), hits), before, sink);
+        }
+    }
+
+    private void takeNearest(Hits hits, int from, int count, PartialSink sink) {
+        fetchCandidates(count);
+        fetchUnusual(count, QueryRows.CHOOSY, QueryRows.CHOOSY);
+        for (int i = 0; i < count; i++) {
+            long before = spentNanos();
+            endTurn(batchRows[i], nearest.follow(batchRows[i], hits.awake(from + i), hits), before, sink);
+        }
+    }
+
+    private void endTurn(int row, boolean followed, long nanosBefore, PartialSink sink) {
+        if (!followed) {
+            putOff.accept(table.at(row));
+        }
+        plans.afterTurn(row);
+        rows.charge(row, spentNanos() - nanosBefore, settling.snapshot);
+        settling.writer.flushIfFull(sink);
+    }
+
+    private long spentNanos() {
+        return settling.workedNanos() - settling.budget.nanosLeft();
+    }
+
+    private void fetchCandidates(int count) {
+        long[] words = rows.words;
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            int row = batchRows[i];
+            sum += words[row] + words[row + Blocks.LONGS_PER_LINE] + words[row + 2 * Blocks.LONGS_PER_LINE];
+        }
+        Prefetch.keep(sum);
+        lines.clear();
+        for (int i = 0; i < count; i++) {
+            int end = table.ranking.end(batchRows[i]);
+            for (int at = batchRows[i] + FIRST_LINES * Blocks.LONGS_PER_LINE; at < end; at += Blocks.LONGS_PER_LINE) {
+                lines.add(at);
+            }
+        }
+        Prefetch.at(words, lines.elements(), lines.size());
+    }
+
+    /** Fetches the queries whose flag has this value, and the filters that will be asked. Each pass follows one reference. */
+    private void fetchUnusual(int count, int flag, int value) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += rows.flags(batchRows[i], flag) == value ? table.at(batchRows[i]).ticket : 0;
+        }
+        if (plans.areInexact() && table.filters.areMany()) {
+            for (int i = 0; i < count; i++) {
+                sum += table.filter(batchRows[i]).hash;
+            }
+            for (int i = 0; i < count; i++) {
+                sum += table.filter(batchRows[i]).required.length;
+            }
+        }
+        Prefetch.keep(sum);
+    }
+}
