@@ -1,5 +1,6 @@
 package io.starling.cluster.agent;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -24,11 +25,14 @@ final class AdminCalls implements AdminPort {
 
     private final Env env;
     private final Leadership leadership;
+    private final Supplier<String> ownView;
     private final Map<Long, Reply<ClusterStatus>> waiting = new HashMap<>();
     private final Map<Long, String> refusals = new HashMap<>();
     private volatile Duty duty = Duty.SERVING;
 
-    AdminCalls(Env env, Leadership leadership) {
+    /** @param ownView says what this node holds, for when no leader gives a status */
+    AdminCalls(Env env, Leadership leadership, Supplier<String> ownView) {
+        this.ownView = ownView;
         this.env = env;
         this.leadership = leadership;
     }
@@ -86,7 +90,7 @@ final class AdminCalls implements AdminPort {
         }
         if (triesLeft == 0) {
             waiting.remove(call.getId());
-            reply.unavailable(Objects.requireNonNullElseGet(refusals.remove(call.getId()), leadership::describe));
+            reply.unavailable(Objects.requireNonNullElseGet(refusals.remove(call.getId()), leadership::describe) + " " + ownView.get());
             return;
         }
         leadership.send(MemberMessage.newBuilder().setCall(call));

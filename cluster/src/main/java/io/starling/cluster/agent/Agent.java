@@ -1,5 +1,6 @@
 package io.starling.cluster.agent;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -30,6 +31,8 @@ public final class Agent implements Actor {
     private static final long SEEK_NANOS = MILLISECONDS.toNanos(80);
     /** Often enough that the transport keeps the connections. */
     private static final long KNOCK_NANOS = SECONDS.toNanos(20);
+
+    private static final int MOST_NAMES = 16;
 
     private final Env env;
     private final NodeSettings settings;
@@ -66,7 +69,7 @@ public final class Agent implements Actor {
                 .setMayKeepCopies(settings.roles().contains(NodeSettings.Role.LEDGER))
                 .build();
         leadership = new Leadership(env, settings.seeds());
-        admin = new AdminCalls(env, leadership);
+        admin = new AdminCalls(env, leadership, reports::describe);
         cluster = ClusterIdFile.read(env.disk());
         knockNanos = env.nanos() + env.random().nextLong(KNOCK_NANOS / 4);
         env.execute(() -> tick(env.nanos()));
@@ -89,7 +92,7 @@ public final class Agent implements Actor {
         switch (body.getBodyCase()) {
             case POLL -> onPoll(from.node(), body.getPoll());
             case ANSWER -> admin.onAnswer(body.getAnswer());
-            case SEEK -> leadership.onSeek(from);
+            case SEEK -> leadership.onSeek(from, body.getSeek());
             case LEADER -> urgent |= leadership.onHint(from.node(), body.getLeader());
             case FOREIGN -> onForeign(from.node(), body.getForeign());
             case HEARTBEAT, CALL, BODY_NOT_SET -> {}
@@ -145,8 +148,8 @@ public final class Agent implements Actor {
     private void tick(long dueNanos) {
         long now = env.nanos();
         lateNanos += (Math.min(now - dueNanos, TICK_NANOS) - lateNanos) / 8;
-        if (leadership.isLost()) {
-            leadership.seek();
+        if (leadership.isLost() || leadership.isAmong(platform.unreachable())) {
+            leadership.seek(!turnedAway);
         } else if (now - knockNanos >= 0) {
             knockNanos = now + KNOCK_NANOS;
             knock();
@@ -171,7 +174,9 @@ public final class Agent implements Actor {
                 .setPolledNanos(poll.getSentNanos())
                 .setWallMicros(env.wallMicros())
                 .setTime(knowsTime ? timeOffsetMicros + NANOSECONDS.toMicros(now) : 0)
-                .setView(view);
+                .setView(view)
+                .addAllUnreachable(some(platform.unreachable()))
+                .addAllSeekers(some(leadership.seekers()));
         beat.getVitalsBuilder()
                 .setCpuMicros(usage.cpuMicros())
                 .setResidentBytes(usage.residentBytes())
@@ -180,5 +185,9 @@ public final class Agent implements Actor {
                 .setLateNanos(Math.max(0, lateNanos));
         reports.addTo(beat, now);
         return beat;
+    }
+
+    private static List<String> some(List<String> nodes) {
+        return nodes.subList(0, Math.min(nodes.size(), MOST_NAMES));
     }
 }

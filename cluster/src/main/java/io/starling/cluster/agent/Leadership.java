@@ -1,5 +1,6 @@
 package io.starling.cluster.agent;
 
+import java.util.TreeMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -21,13 +22,17 @@ final class Leadership {
 
     private final Env env;
     private final List<String> seeds;
-    private final Map<String, Long> answeredNanos = new HashMap<>();
+    private final Map<String, Hint> hints = new HashMap<>();
+    private final Map<String, Long> seekerNanos = new TreeMap<>();
 
     private List<String> voters = List.of();
     private @Nullable String leader;
     private boolean polled;
     private long polledNanos;
     private long step;
+
+    /** Whom another node follows, if anyone. */
+    private record Hint(String leader, long heardNanos) {}
 
     Leadership(Env env, List<String> seeds) {
         this.env = env;
@@ -51,18 +56,33 @@ final class Leadership {
         return true;
     }
 
-    void seek() {
-        known().forEach(node -> send(
-                new Address(node, Address.AGENT), MemberMessage.newBuilder().setSeek(true)));
+    /** Polls may still arrive while the answers do not. */
+    boolean isAmong(List<String> unreachable) {
+        return leader != null && unreachable.contains(leader);
     }
 
-    void onSeek(Address from) {
+    /** Takes whether the others should tell the leader of this node. */
+    void seek(boolean welcome) {
+        known().forEach(node -> send(
+                new Address(node, Address.AGENT), MemberMessage.newBuilder().setSeek(welcome)));
+    }
+
+    /** The nodes that have lately sought the leader here. */
+    List<String> seekers() {
+        seekerNanos.values().removeIf(nanos -> env.nanos() - nanos > DEPOSED_NANOS);
+        return List.copyOf(seekerNanos.keySet());
+    }
+
+    void onSeek(Address from, boolean welcome) {
+        if (welcome) {
+            seekerNanos.put(from.node(), env.nanos());
+        }
         send(from, MemberMessage.newBuilder().setLeader(leader == null || isLost() ? "" : leader));
     }
 
     /** Returns whether to introduce this node to the one named. */
     boolean onHint(String from, String hinted) {
-        answeredNanos.put(from, env.nanos());
+        hints.put(from, new Hint(hinted, env.nanos()));
         if (hinted.isEmpty() || !isLost()) {
             return false;
         }
@@ -76,23 +96,29 @@ final class Leadership {
         }
     }
 
-    /** This node's own view, for when no leader answers. */
+    /** Whom this node waits for and why, for when no leader answers. */
     String describe() {
-        long now = env.nanos();
-        List<String> silent = known().filter(
-                        node -> !answeredNanos.containsKey(node) || now - answeredNanos.get(node) > LOST_NANOS)
-                .toList();
         String heard = polled
-                ? "last heard from a leader " + NANOSECONDS.toMillis(now - polledNanos) + " ms ago"
+                ? "last heard from a leader " + NANOSECONDS.toMillis(env.nanos() - polledNanos) + " ms ago"
                 : "has not heard from a leader since it started";
-        String waiting = !isLost()
-                ? "The leader, " + leader + ", does not answer."
-                : silent.isEmpty()
-                        ? "All the voters and seeds that it knows of answer it, so they may be cut off from each other."
-                        : "It waits for " + String.join(", ", silent) + ". To elect a leader, most voters must be up;"
-                                + " after a restart, all three, or four of five.";
         return "%s cannot reach a leader that hears from a majority of the cluster. It %s. %s"
-                .formatted(env.self().node(), heard, waiting);
+                .formatted(env.self().node(), heard, isLost() ? whyLost() : "The leader, " + leader + ", does not answer.");
+    }
+
+    private String whyLost() {
+        hints.values().removeIf(hint -> env.nanos() - hint.heardNanos > LOST_NANOS);
+        for (String node : known().toList()) {
+            Hint hint = hints.get(node);
+            if (hint != null && !hint.leader.isEmpty()) {
+                return node + " follows " + hint.leader + ", so the link between that and this node is bad.";
+            }
+        }
+        List<String> silent = known().filter(node -> !hints.containsKey(node)).toList();
+        return silent.isEmpty()
+                ? "All the voters and seeds that it knows of answer it, so they may be cut off from each other."
+                : "It waits for " + String.join(", ", silent) + ", which do not answer. To elect a leader, most voters"
+                        + " must be up; after a restart, all three, or four of five."
+                        + (voters.isEmpty() ? "" : " The voters are " + String.join(", ", voters) + ".");
     }
 
     private Stream<String> known() {

@@ -1,5 +1,6 @@
 package io.starling.cluster.agent;
 
+import io.starling.cluster.wire.CopyReport;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.wire.Heartbeat;
@@ -56,6 +57,20 @@ final class Reports {
                 .setHost(host)
                 .setReport(timed.report)
                 .setAgeNanos(nowNanos - timed.madeNanos)));
+    }
+
+    String describe() {
+        List<CopyReport> copies = ledger == null ? List.of() : ledger.getCopiesList();
+        List<RegionReport> regions = hosts.values().stream()
+                .flatMap(host -> host.report.getRegionsList().stream())
+                .toList();
+        return "This node has copies of %d shards, with %d ids up to step %d, and %d regions with %d objects."
+                .formatted(
+                        copies.size(),
+                        copies.stream().mapToLong(CopyReport::getIds).sum(),
+                        copies.stream().mapToLong(CopyReport::getStep).max().orElse(0),
+                        regions.size(),
+                        regions.stream().mapToLong(RegionReport::getObjects).sum());
     }
 
     private static List<String> settled(HostReport report) {

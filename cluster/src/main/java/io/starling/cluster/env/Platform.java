@@ -1,5 +1,6 @@
 package io.starling.cluster.env;
 
+import java.util.List;
 import java.util.function.Function;
 
 /** What a node's actors run on. */
@@ -16,6 +17,11 @@ public interface Platform {
     /** The cores of its machine, which other nodes may share. */
     default int machineCores() {
         return 1;
+    }
+
+    /** The nodes to which a connection has failed in the last three seconds. May be called from any thread. */
+    default List<String> unreachable() {
+        return List.of();
     }
 
     /** May be called from any thread. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.manager.roles.Situation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,7 +23,7 @@ import java.util.random.RandomGenerator;
 /** Decides each change of configuration: first who the members are, and then a few times a second what they do. */
 final class Planner {
     private static final long ROUND_NANOS = MILLISECONDS.toNanos(200);
-    /** After a restart of the whole cluster, the time for the slower nodes to come back before work is given out. */
+    /** When nodes start or return together, the time for the slower ones to arrive before work is given out. */
     private static final long GATHER_NANOS = SECONDS.toNanos(3);
 
     final Membership membership;
@@ -45,6 +46,7 @@ final class Planner {
     /** The last step that was committed on one disk alone. */
     private long soloStep;
 
+    private long membersChangedNanos;
     private long roundNanos;
     private boolean roundWasLast = true;
 
@@ -62,9 +64,10 @@ final class Planner {
         this.self = self;
         this.random = random;
         startNanos = nowNanos;
+        membersChangedNanos = nowNanos;
         roundNanos = nowNanos - ROUND_NANOS;
         restarted = !configuration.isMember(self, incarnation);
-        membership = new Membership(configuration, roll, nowNanos);
+        membership = new Membership(configuration, roll, self, nowNanos);
         replicas = new Replicas(configuration, roll, nowNanos);
         voters = new Voters(configuration, self);
         regions = new Regions(configuration, roll, nowNanos);
@@ -110,8 +113,11 @@ final class Planner {
     }
 
     private void planMembers(Reconfiguration.Builder change, long timeMicros, long nowNanos) {
-        membership.plan(change, timeMicros, nowNanos);
+        membership.plan(change, views.relays()::relayOf, timeMicros, nowNanos);
         gateways.admit(change);
+        if (change.getRemovedCount() > 0 || !change.getJoinedList().stream().map(NodeRecord::getPeer).allMatch(configuration::isMember)) {
+            membersChangedNanos = nowNanos;
+        }
         if (restarted && roll.of(self).isEmpty() && isAllNew(change)) {
             change.setOutage(Configuration.STARTING);
         }
@@ -122,13 +128,22 @@ final class Planner {
         pace.review(configuration, roll, news.getTimeOffsetMicros());
         fullness = memory.review(
                 configuration.members().stream().map(this::memoryOf).toList());
-        gateways.plan(change, nowNanos);
-        replicas.plan(change, news, nowNanos);
+        Situation situation = situation(news, nowNanos);
+        gateways.plan(change, situation);
+        replicas.plan(change, news, situation);
         regions.plan(change, views.relays(), nowNanos);
         outage.review(change, regions.round);
-        advice.setRoom(fullness.room()).addAllVoters(voters.wanted(news.getVotersList()));
+        advice.setRoom(fullness.room()).addAllVoters(voters.wanted(situation));
         voters.successor(news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
                 .ifPresent(advice::setSuccessor);
+    }
+
+    Situation situation(CutNews news, long nowNanos) {
+        boolean calm = nowNanos - membersChangedNanos > GATHER_NANOS
+                || configuration.gateways().stream()
+                        .flatMap(gateway -> roll.of(gateway).stream())
+                        .allMatch(gateway -> gateway.beat().getWrites().getPerSecond() == 0);
+        return new Situation(self, news.getVotersList(), calm, nowNanos);
     }
 
     private NodeMemory memoryOf(NodeRecord member) {

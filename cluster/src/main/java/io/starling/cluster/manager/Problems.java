@@ -1,5 +1,7 @@
 package io.starling.cluster.manager;
 
+import io.starling.api.v1.HostStatus;
+import io.starling.cluster.manager.members.Links;
 import io.starling.api.v1.ClusterStatusOrBuilder;
 import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.manager.members.Contact;
@@ -15,18 +17,20 @@ import java.util.function.Function;
 
 /** Puts what is wrong with the cluster into words, the gravest first. */
 final class Problems {
-    private static final long LATE_MS = 100;
+    /** With the usual lag, this is when its results would be stale. */
+    private static final long LATE_MS = 250;
+
     private static final int MOST_PROBLEMS = 40;
     private static final int MOST_NAMES = 12;
 
     private final Configuration configuration;
-    private final Roll roll;
+    private final Links links;
     private final CutNews news;
     private final List<String> found = new ArrayList<>();
 
-    Problems(Configuration configuration, Roll roll, CutNews news) {
+    Problems(Configuration configuration, Links links, CutNews news) {
         this.configuration = configuration;
-        this.roll = roll;
+        this.links = links;
         this.news = news;
     }
 
@@ -69,9 +73,15 @@ final class Problems {
         addSpread("machine", NodeRecord::getMachine);
         addSpread("zone", NodeRecord::getZone);
         found.addAll(ofData);
+        addLinks();
         configuration.members().forEach(this::addHealth);
-        status.getNodesList().forEach(this::addLateHosts);
-        return found.subList(0, Math.min(found.size(), MOST_PROBLEMS));
+        status.getNodesList().forEach(this::addLateHost);
+        if (found.size() > MOST_PROBLEMS) {
+            int more = found.size() - MOST_PROBLEMS + 1;
+            found.subList(MOST_PROBLEMS - 1, found.size()).clear();
+            found.add("There are " + more + " more problems.");
+        }
+        return found;
     }
 
     /** While a shard's copies on other machines are away, two on one machine commit its writes. */
@@ -124,45 +134,27 @@ final class Problems {
         }
     }
 
+    private void addLinks() {
+        for (Links.Link link : links.bad()) {
+            found.add("The link between " + link.one() + " and " + link.other() + " is bad: both run, but their connections fail.");
+        }
+    }
+
     private void addHealth(NodeRecord member) {
         String name = Configuration.name(member);
         if (member.getHealth() == NodeRecord.Health.SILENT) {
             found.add("Node " + name + " does not answer the leader.");
         } else if (member.getHealth() == NodeRecord.Health.SLOW) {
-            found.add("Node " + name + " has been short of CPU, so it gets no work for now.");
-        }
-        roll.of(member).filter(contact -> isAnswering(name)).ifPresent(contact -> addLinks(name, contact));
-    }
-
-    /** Only links in use count: an actor without work reports no more, and a silent node has a line of its own. */
-    private void addLinks(String node, Contact contact) {
-        contact.beat().getLedger().getUnheardGatewaysList().stream()
-                .filter(gateway -> configuration.keepers().contains(node) && isGateway(gateway))
-                .filter(this::isAnswering)
-                .forEach(gateway -> found.add("The link from gateway " + gateway + " to ledger node " + node
-                        + " is bad. Its writes come by way of other copies."));
-        contact.beat().getHostsList().stream()
-                .filter(host -> host.getReport().getRegionsCount() > 0)
-                .flatMap(host -> host.getReport().getUnreachableLedgersList().stream())
-                .distinct()
-                .filter(configuration.keepers()::contains)
-                .filter(this::isAnswering)
-                .forEach(ledger -> found.add("The link between ledger node " + ledger + " and region node " + node
-                        + " is bad or slow. Its regions are fed by other copies."));
-    }
-
-    private void addLateHosts(NodeStatus node) {
-        for (int thread = 0; thread < node.getHostsCount() && isAnswering(node.getName()); thread++) {
-            int behindMs = node.getHosts(thread).getBehindMs();
-            if (behindMs > LATE_MS) {
-                found.add("Region host " + thread + " of " + node.getName() + " is " + behindMs + " ms behind.");
-            }
+            found.add("Node " + name + " has been short of CPU or badly connected, so it gets no work for now.");
         }
     }
 
-    private boolean isGateway(String node) {
-        NodeRecord member = configuration.member(node);
-        return member != null && Configuration.isGateway(member);
+    /** A host that is late where its twin is not delays nobody, but it leaves its regions without a spare. */
+    private void addLateHost(NodeStatus node) {
+        int behindMs = node.getHostsList().stream().mapToInt(HostStatus::getBehindMs).max().orElse(0);
+        if (behindMs > LATE_MS && isAnswering(node.getName())) {
+            found.add("The regions of " + node.getName() + " are " + behindMs + " ms behind.");
+        }
     }
 
     private boolean isAnswering(String node) {

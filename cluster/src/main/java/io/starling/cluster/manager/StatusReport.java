@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.manager.roles.Feeders;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.api.v1.ClusterStatus;
@@ -41,7 +42,7 @@ final class StatusReport {
         this.news = news;
         this.leader = leader;
         this.nowNanos = nowNanos;
-        wantedVoters = planner.voters.wanted(news.getVotersList());
+        wantedVoters = planner.voters.wanted(planner.situation(news, nowNanos));
     }
 
     ClusterStatus build() {
@@ -61,7 +62,7 @@ final class StatusReport {
                         .setSilentMs((int) Math.max(0, (news.getSnapshot() - loss.getSnapshot()) / 1000)));
             }
         }
-        List<String> problems = new Problems(configuration, roll, news)
+        List<String> problems = new Problems(configuration, planner.membership.links(), news)
                 .of(
                         status,
                         wantedVoters,
@@ -145,7 +146,7 @@ final class StatusReport {
                 || name.equals(leader)
                 || !planner.regions.hasEmptied(member)
                 || configuration.shards().stream()
-                        .anyMatch(shard -> shard.getReplicasList().indexOf(name) == 0)) {
+                        .anyMatch(shard -> Feeders.of(shard).contains(name))) {
             return false;
         }
         // What no other node could take stays where it is.

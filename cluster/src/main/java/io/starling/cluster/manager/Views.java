@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.manager.roles.Feeders;
 import io.starling.cluster.manager.roles.Relays;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Format1End;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Views {
     private final Configuration configuration;
     private final Map<String, Versioned> byNode = new HashMap<>();
+    private final Map<String, List<Shard>> lastShards = new HashMap<>();
     private @Nullable Relays relays;
 
     private record Content(
@@ -69,12 +71,13 @@ final class Views {
                 .filter(node -> node.getDuty() == NodeRecord.Duty.LISTED)
                 .map(NodeRecord::getApi)
                 .toList();
+        Map<String, List<Shard>> shardsByZone = new HashMap<>();
         List<String> changed = new ArrayList<>();
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
             var content = new Content(
                     member.getPeer(),
-                    configuration.shards(),
+                    shardsByZone.computeIfAbsent(member.getZone(), this::shardsSeenFrom),
                     Configuration.isGateway(member) ? regions : regionsByOwner.getOrDefault(name, List.of()),
                     gateways,
                     Relays.isCentral(member, configuration) ? groups.all() : groups.of(name),
@@ -89,6 +92,11 @@ final class Views {
             }
         }
         return changed;
+    }
+
+    /** It stays the same list while it is equal, which spares comparing it for every member. */
+    private List<Shard> shardsSeenFrom(String zone) {
+        return lastShards.merge(zone, Feeders.seenFrom(zone, configuration), (old, now) -> old.equals(now) ? old : now);
     }
 
     private Relays relaysAnew() {

@@ -37,7 +37,10 @@ public final class MemoryGauge {
         }
         double indexedBytes = Shards.COUNT
                 * tables.stream().mapToLong(TableSize::getIndexed).average().orElse(0);
-        int hosts = members.stream().mapToInt(NodeMemory::hosts).sum();
+        // Regions go where there is room, so in the end they are shared out by heap.
+        List<NodeMemory> hosts = members.stream().filter(node -> node.hosts() > 0).toList();
+        double hostsHeapBytes = hosts.size()
+                * hosts.stream().mapToLong(NodeMemory::heapBytes).filter(bytes -> bytes > 0).average().orElse(0);
         double largestRegionBytes = members.stream()
                 .mapToDouble(NodeMemory::largestRegionBytes)
                 .max()
@@ -49,9 +52,12 @@ public final class MemoryGauge {
         for (NodeMemory node : members) {
             if (node.takesData()) {
                 // Its share if a node like it fails. Reports miss expired objects, and regions that are yet to load.
-                double fairBytes = indexedBytes
-                        * Math.min(1, (double) REGION_COPIES * node.hosts() / Math.max(1, hosts - node.hosts()));
-                double bytes = node.ledgerBytes() + Math.max(fairBytes, node.regionBytes(largestRegionBytes));
+                double heapBytes = node.hosts() == 0 ? 0 : (double) node.heapBytes();
+                double fairBytes =
+                        indexedBytes * Math.min(1, REGION_COPIES * heapBytes / Math.max(1, hostsHeapBytes - heapBytes));
+                // Another node's region that is larger than this one's whole share goes to a larger node.
+                double oneMore = Math.max(node.largestRegionBytes(), Math.min(fairBytes, largestRegionBytes));
+                double bytes = node.ledgerBytes() + Math.max(fairBytes, node.regionBytes(oneMore));
                 double own = (bytes - node.spareBytes()) / node.budgetBytes();
                 fullest = own > share ? node.name() : fullest;
                 share = Math.max(share, own);
@@ -75,6 +81,11 @@ public final class MemoryGauge {
         return heaviest > 2 * weight && heaviest >= WARNING_SHARE * ceiling
                 ? new Fullness(Math.min(1, heaviest / Math.max(1, ceiling)), room, List.of(LOPSIDED))
                 : new Fullness(share, room, List.of());
+    }
+
+    /** What one copy of every shard takes. */
+    public static double tableBytes(List<NodeMemory> members) {
+        return (double) largestCopies(members).stream().mapToLong(TableSize::getHeld).sum();
     }
 
     private double noteWeight(List<TableSize> tables) {

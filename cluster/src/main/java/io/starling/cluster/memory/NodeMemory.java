@@ -28,7 +28,12 @@ public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport
 
     /** The share of its budget that its copies take alone. */
     public double ledgerShare() {
-        return heapBytes == 0 ? 0 : ledgerBytes() / budgetBytes();
+        return shareOf(ledgerBytes());
+    }
+
+    /** The share of its budget that so much would take. */
+    public double shareOf(double bytes) {
+        return heapBytes == 0 ? 0 : bytes / budgetBytes();
     }
 
     /** How much its regions may hold before other nodes should get some. */

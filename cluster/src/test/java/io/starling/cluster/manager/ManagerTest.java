@@ -94,6 +94,24 @@ class ManagerTest {
     }
 
     @Test
+    void aSmallNodeThatJoinsGetsOnlyWhatItCanHold() {
+        var cluster = new TestCluster(3);
+        cluster.place(100_000, 10);
+        cluster.world.runFor(World.millis(5_000));
+
+        cluster.world.node(name(3)).heapBytes(24 << 20);
+        cluster.start(3);
+
+        for (int round = 0; round < 15; round++) {
+            cluster.world.runFor(World.millis(1_000));
+            assertThat(cluster.place(100_001 + round, 10)).containsOnly(Outcome.APPLIED);
+        }
+        assertThat(cluster.await(s -> s.getProblemsCount() == 0).getShardsList())
+                .filteredOn(shard -> shard.getReplicasList().contains(name(3)))
+                .hasSizeBetween(1, 24);
+    }
+
+    @Test
     void aLostNodesCopiesAndVoteAreReplaced() {
         var cluster = new TestCluster(5);
         cluster.place(500, 10);

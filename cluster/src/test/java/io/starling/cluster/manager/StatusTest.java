@@ -1,5 +1,8 @@
 package io.starling.cluster.manager;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static io.starling.cluster.manager.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,20 +51,87 @@ class StatusTest {
     }
 
     @Test
-    void aBadLinkIsForgottenWithTheNodesLastCopy() {
+    void aBadLinkIsNamedWhileItIsUsed() {
         var cluster = new TestCluster(5);
-        cluster.world
-                .network()
-                .tap((from, to, message) -> from.equals(new Address(name(0), Address.WRITES))
-                                && to.equals(new Address(name(4), Address.LEDGER))
-                        ? null
-                        : message);
-        cluster.await(s -> cluster.place(200, 10).size() == 200 && hasBadLink(s));
+        List<String> followers = followers(cluster);
+        cluster.world.network().cut(followers.get(0), followers.get(3));
 
-        cluster.drain(4);
-        cluster.await(s -> cluster.place(200, 10).size() == 200 && s.getNodes(4).getDrained());
+        ClusterStatus status = cluster.await(s -> cluster.place(200, 10).size() == 200 && hasBadLink(s));
+        assertThat(status.getProblemsList())
+                .filteredOn(problem -> problem.contains("link"))
+                .singleElement(STRING)
+                .contains(followers.get(0) + " and " + followers.get(3));
 
-        assertThat(hasBadLink(cluster.status(0).orElseThrow())).isFalse();
+        cluster.world.network().heal();
+        cluster.world.runFor(World.millis(3_500));
+        assertThat(problems(cluster)).isEmpty();
+    }
+
+    @ParameterizedTest(name = "from the leader: {0}")
+    @ValueSource(booleans = {false, true})
+    void aBadLinkToTheLeaderIsNamed(boolean fromLeader) {
+        var cluster = new TestCluster(9);
+        ClusterStatus before = cluster.await(s -> true);
+        String leader = before.getLeader();
+        String node = before.getNodesList().stream()
+                .filter(other -> !other.getVoter() && other.getApi().isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .getName();
+        cluster.world.network().cut(fromLeader ? leader : node, fromLeader ? node : leader);
+
+        cluster.world.runFor(World.millis(12_000));
+
+        assertThat(problems(cluster))
+                .filteredOn(problem -> problem.contains("link"))
+                .singleElement(STRING)
+                .contains(leader, node);
+    }
+
+    @Test
+    void aNodeThatReachesOnlyTheLeaderRests() {
+        var cluster = new TestCluster(5);
+        List<String> followers = followers(cluster);
+        String node = followers.get(3);
+        for (String other : followers.subList(0, 3)) {
+            cluster.world.network().cut(node, other);
+            cluster.world.network().cut(other, node);
+        }
+
+        ClusterStatus status = cluster.await(s -> cluster.place(200, 10).size() == 200
+                && s.getProblemsList().stream().anyMatch(problem -> problem.contains("badly connected")));
+
+        assertThat(status.getProblemsList())
+                .filteredOn(problem -> problem.contains("badly connected"))
+                .singleElement(STRING)
+                .contains(node);
+    }
+
+    @Test
+    void aNodeThatWasCutOffLeavesNoBadLinksBehind() {
+        var cluster = new TestCluster(5);
+        cluster.place(200, 10);
+        cluster.world.network().isolate(List.of(followers(cluster).get(3)));
+        cluster.world.runFor(World.millis(6_000));
+        cluster.world.network().heal();
+
+        for (int look = 0; look < 30; look++) {
+            assertThat(problems(cluster)).noneMatch(problem -> problem.matches(".*(link|connected).*"));
+            cluster.world.runFor(World.millis(200));
+        }
+    }
+
+    @Test
+    void withoutAQuorumANodeGivesItsOwnView() {
+        var cluster = new TestCluster(3);
+        cluster.place(500, 10);
+        cluster.world.runFor(World.millis(1_000));
+        IntStream.of(1, 2).forEach(node -> cluster.world.node(name(node)).crash());
+        cluster.world.runFor(World.millis(3_000));
+
+        assertThat(cluster.status(0)).isEmpty();
+        assertThat(cluster.lastRefusal)
+                .contains("waits for n1, n2", "The voters are n0, n1, n2", "copies of 64 shards, with 500 ids");
     }
 
     @Test
@@ -92,6 +162,14 @@ class StatusTest {
         assertThat(cluster.status(0).orElseThrow().getLeader())
                 .isEqualTo(leader)
                 .isIn(name(3), name(4));
+    }
+
+    private static List<String> followers(TestCluster cluster) {
+        ClusterStatus status = cluster.await(s -> true);
+        return status.getNodesList().stream()
+                .map(NodeStatus::getName)
+                .filter(node -> !node.equals(status.getLeader()))
+                .toList();
     }
 
     private static List<String> problems(TestCluster cluster) {

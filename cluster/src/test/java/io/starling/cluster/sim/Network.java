@@ -35,8 +35,10 @@ public final class Network {
         boolean holding;
         long largestBytes = Long.MAX_VALUE;
         long losingUntilNanos;
+        final Pair pair;
 
         Link(Pair pair) {
+            this.pair = pair;
             sender = world.machineOf(pair.from);
             receiver = world.machineOf(pair.to);
         }
@@ -78,6 +80,9 @@ public final class Network {
         /** As a node's transport does, which gives up a connection that is stuck, and all that it holds. */
         private void sendOrLose(long bytes, Runnable arrive) {
             long nowNanos = world.nanos();
+            if (link.cut || bytes > link.largestBytes) {
+                world.node(link.pair.from).onFailedConnection(link.pair.to);
+            }
             if (link.cut || nowNanos < link.losingUntilNanos || nowNanos < brokenUntilNanos) {
                 return;
             }

@@ -29,6 +29,7 @@ public final class SimNode implements Platform {
     final class Incarnation {
         final Map<Integer, SimEnv> actors = new TreeMap<>();
         final List<Runnable> deferred = new ArrayList<>();
+        final Map<String, Long> failedNanos = new TreeMap<>();
         final long id = world.random().nextLong() | 1;
         final long originNanos = world.random().nextLong(-(1L << 60), 1L << 60);
         boolean alive = true;
@@ -73,6 +74,7 @@ public final class SimNode implements Platform {
     private final List<Runnable> resets = new ArrayList<>();
     private Machine machine;
     private @Nullable Incarnation process;
+    private long heapBytes = 4L << 30;
     private boolean powerless;
     private boolean diskFull;
     long clockErrorMicros;
@@ -157,7 +159,24 @@ public final class SimNode implements Platform {
 
     @Override
     public long heapBytes() {
-        return 4L << 30;
+        return heapBytes;
+    }
+
+    /** Call before it boots. */
+    public void heapBytes(long bytes) {
+        heapBytes = bytes;
+    }
+
+    @Override
+    public List<String> unreachable() {
+        running().failedNanos.values().removeIf(nanos -> world.nanos() - nanos > World.millis(3_000));
+        return List.copyOf(running().failedNanos.keySet());
+    }
+
+    void onFailedConnection(String to) {
+        if (process != null) {
+            process.failedNanos.put(to, world.nanos());
+        }
     }
 
     @Override

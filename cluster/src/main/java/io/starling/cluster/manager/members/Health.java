@@ -1,5 +1,6 @@
 package io.starling.cluster.manager.members;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,8 +11,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Finds the members that are silent or short of CPU, by comparing each with the others. Subscribers have long been served
- * by others when it does, so it can take its time: all that follows is that such a node is given no duties.
+ * Finds the members that are silent, short of CPU or badly connected, by comparing each with the others. Subscribers have
+ * long been served by others when it does, so it can take its time: all that follows is that such a node gets no duties.
  */
 final class Health {
     private static final long SILENT_NANOS = MILLISECONDS.toNanos(600);
@@ -20,43 +21,59 @@ final class Health {
     /** A node is unusual at this many times the median. */
     private static final int UNUSUAL = 4;
 
-    private static final long SLOW_AFTER_NANOS = SECONDS.toNanos(4);
-    /** A slow node that has been relieved of its work no longer looks slow. */
-    private static final long SLOW_FOR_NANOS = SECONDS.toNanos(60);
+    /** How long a node or a link must keep failing. */
+    private static final long PATIENCE_NANOS = SECONDS.toNanos(4);
+    /** A node that is relieved of its work no longer looks bad, so each relapse makes its rest this many times as long. */
+    private static final int RELAPSE = 4;
+
+    private static final long LONGEST_REST_NANOS = PATIENCE_NANOS * RELAPSE * RELAPSE * RELAPSE;
+
+    final Links links;
 
     private final Configuration configuration;
     private final Roll roll;
     private final Map<Peer, Long> lateSinceNanos = new HashMap<>();
-    private final Map<Peer, Long> slowNanos = new HashMap<>();
+    private final Map<Peer, Rest> rests = new HashMap<>();
 
     private long allowanceNanos;
     private long usualLateNanos;
 
-    Health(Configuration configuration, Roll roll, long nowNanos) {
+    /** Counts from when the node last looked bad. */
+    private record Rest(long fromNanos, long lengthNanos) {
+        long nanosPastEnd(long nowNanos) {
+            return nowNanos - fromNanos - lengthNanos;
+        }
+    }
+
+    Health(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
+        links = new Links(configuration, leader);
         configuration.members().stream()
                 .filter(member -> member.getHealth() == NodeRecord.Health.SLOW)
-                .forEach(member -> slowNanos.put(member.getPeer(), nowNanos));
+                .forEach(member -> rests.put(member.getPeer(), new Rest(nowNanos, RELAPSE * PATIENCE_NANOS)));
     }
 
     /** Comes before each round of verdicts. */
     void survey(long nowNanos) {
         allowanceNanos = UNUSUAL * roll.usualRoundTripNanos();
-        long[] late = roll.answering(nowNanos).stream()
+        List<Contact> answering = roll.answering(nowNanos);
+        long[] late = answering.stream()
                 .mapToLong(contact -> contact.beat().getVitals().getLateNanos())
                 .sorted()
                 .toArray();
         usualLateNanos = late.length == 0 ? 0 : late[(late.length - 1) / 2];
+        links.survey(answering, PATIENCE_NANOS, nowNanos);
         lateSinceNanos.keySet().removeIf(peer -> !configuration.isMember(peer));
-        slowNanos.values().removeIf(nanos -> nowNanos - nanos > SLOW_FOR_NANOS);
+        rests.values().removeIf(rest -> rest.nanosPastEnd(nowNanos) > LONGEST_REST_NANOS);
     }
 
     boolean isLost(NodeRecord member, long nowNanos) {
         return roll.silentNanos(Configuration.name(member), nowNanos) > LOST_NANOS + allowanceNanos;
     }
 
-    NodeRecord.Health of(NodeRecord member, long nowNanos) {
+    /** Takes the node that relays for it, or its own name. */
+    NodeRecord.Health of(NodeRecord member, String relay, long nowNanos) {
         Peer peer = member.getPeer();
         boolean answering = roll.of(member)
                 .filter(contact -> contact.hasAnsweredSince(nowNanos - SILENT_NANOS - allowanceNanos))
@@ -67,14 +84,24 @@ final class Health {
             lateSinceNanos.remove(peer);
             return NodeRecord.Health.SILENT;
         }
+        Rest rest = rests.get(peer);
+        boolean resting = rest != null && rest.nanosPastEnd(nowNanos) < 0;
+        if (isLate(member, nowNanos) || links.isCutOff(peer.getNode()) || links.isBad(peer.getNode(), relay)) {
+            long lengthNanos = rest == null ? PATIENCE_NANOS : rest.lengthNanos * (resting ? 1 : RELAPSE);
+            rests.put(peer, new Rest(nowNanos, Math.min(LONGEST_REST_NANOS, lengthNanos)));
+            return NodeRecord.Health.SLOW;
+        }
+        return resting ? NodeRecord.Health.SLOW : NodeRecord.Health.FIT;
+    }
+
+    private boolean isLate(NodeRecord member, long nowNanos) {
         long lateNanos = roll.of(member)
                 .map(contact -> contact.beat().getVitals().getLateNanos())
                 .orElse(0L);
         if (lateNanos < LATE_NANOS + UNUSUAL * usualLateNanos) {
-            lateSinceNanos.remove(peer);
-        } else if (nowNanos - lateSinceNanos.computeIfAbsent(peer, key -> nowNanos) > SLOW_AFTER_NANOS) {
-            slowNanos.put(peer, nowNanos);
+            lateSinceNanos.remove(member.getPeer());
+            return false;
         }
-        return slowNanos.containsKey(peer) ? NodeRecord.Health.SLOW : NodeRecord.Health.FIT;
+        return nowNanos - lateSinceNanos.computeIfAbsent(member.getPeer(), peer -> nowNanos) > PATIENCE_NANOS;
     }
 }

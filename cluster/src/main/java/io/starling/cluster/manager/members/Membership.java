@@ -1,5 +1,6 @@
 package io.starling.cluster.manager.members;
 
+import java.util.function.UnaryOperator;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.starling.api.v1.DrainRequest;
@@ -30,10 +31,14 @@ public final class Membership {
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
     private final Set<String> leavers = new HashSet<>();
 
-    public Membership(Configuration configuration, Roll roll, long nowNanos) {
+    public Membership(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
-        health = new Health(configuration, roll, nowNanos);
+        health = new Health(configuration, roll, leader, nowNanos);
+    }
+
+    public Links links() {
+        return health.links;
     }
 
     /**
@@ -82,7 +87,8 @@ public final class Membership {
                                 .count();
     }
 
-    public void plan(Reconfiguration.Builder change, long timeMicros, long nowNanos) {
+    /** @param relayOf gives the node that relays for a member, or else that member */
+    public void plan(Reconfiguration.Builder change, UnaryOperator<String> relayOf, long timeMicros, long nowNanos) {
         health.survey(nowNanos);
         List<Loss> losses = new ArrayList<>(recentLosses(timeMicros));
         int size = configuration.members().size();
@@ -102,7 +108,7 @@ public final class Membership {
                     losses.add(loss(member, timeMicros, size, losses));
                 }
             } else if (roll.heardFrom(name).isEmpty() || roll.of(name).isPresent()) {
-                review(member, change, nowNanos);
+                review(member, health.of(member, relayOf.apply(name), nowNanos), change);
             }
         }
         drains.clear();
@@ -140,10 +146,9 @@ public final class Membership {
                 .toList();
     }
 
-    private void review(NodeRecord member, Reconfiguration.Builder change, long nowNanos) {
+    private void review(NodeRecord member, NodeRecord.Health now, Reconfiguration.Builder change) {
         String name = Configuration.name(member);
         NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
-        NodeRecord.Health now = health.of(member, nowNanos);
         boolean leaving = drain == NodeRecord.Drain.FULL && (member.getLeaving() || leavers.contains(name));
         if (drains.containsKey(name) || now != member.getHealth() || leaving != member.getLeaving()) {
             LOG.info("{} is {}, and its drain is {}{}", name, now, drain, leaving ? ". It stops" : "");

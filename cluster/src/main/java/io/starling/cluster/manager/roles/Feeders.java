@@ -1,5 +1,8 @@
 package io.starling.cluster.manager.roles;
 
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.manager.members.Roll;
@@ -13,8 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Puts first in each shard's list the copy that should feed the regions, so that every ledger node feeds its share. */
-final class Feeders {
+/**
+ * Decides which copy of each shard feeds a host: the one in its own zone, so that it hears from few ledger nodes and
+ * another zone's trouble does not reach it. Else it is the first in the shard's list, where all get their turn.
+ */
+public final class Feeders {
     /** Each change makes every host subscribe again, so those for mere balance are gathered. */
     private static final long BALANCE_NANOS = SECONDS.toNanos(5);
 
@@ -26,6 +32,24 @@ final class Feeders {
         this.configuration = configuration;
         this.roll = roll;
         balancedNanos = nowNanos - BALANCE_NANOS;
+    }
+
+    /** The shards as the nodes of this zone see them. */
+    public static List<Shard> seenFrom(String zone, Configuration configuration) {
+        List<Shard> seen = new ArrayList<>();
+        for (Shard shard : configuration.shards()) {
+            List<String> near = configuration.membersAmong(of(shard)).stream()
+                    .filter(node -> node.getZone().equals(zone))
+                    .map(Configuration::name)
+                    .toList();
+            seen.add(withFirst(shard, near).clearFeeders().build());
+        }
+        return seen;
+    }
+
+    /** The nodes that some host may be told to read the shard from. */
+    public static List<String> of(Shard shard) {
+        return shard.getReplicasList().subList(0, Math.min(shard.getReplicasCount(), Math.max(1, shard.getFeeders())));
     }
 
     /** Takes whether no copy is on the move. */
@@ -49,8 +73,11 @@ final class Feeders {
                 balancedNanos = nowNanos;
                 fedByNode.merge(first, -1, Integer::sum);
                 fedByNode.merge(lightest.get(), 1, Integer::sum);
-                shards.set(number, withFirst(shard, lightest.get()));
+                first = lightest.get();
             }
+            Set<String> feeders = new LinkedHashSet<>(List.of(first));
+            feeders.addAll(able);
+            shards.set(number, withFirst(shard, feeders).setFeeders(feeders.size()).build());
         }
     }
 
@@ -72,12 +99,9 @@ final class Feeders {
                 .toList();
     }
 
-    private static Shard withFirst(Shard shard, String node) {
-        List<String> replicas = new ArrayList<>(shard.getReplicasList());
-        String old = replicas.remove(0);
-        replicas.remove(node);
-        replicas.add(0, node);
-        replicas.add(old);
-        return shard.toBuilder().clearReplicas().addAllReplicas(replicas).build();
+    private static Shard.Builder withFirst(Shard shard, Collection<String> nodes) {
+        Set<String> replicas = new LinkedHashSet<>(nodes);
+        replicas.addAll(shard.getReplicasList());
+        return shard.toBuilder().clearReplicas().addAllReplicas(replicas);
     }
 }

@@ -53,11 +53,12 @@ public final class Gateways {
         }
     }
 
-    public void plan(Reconfiguration.Builder change, long nowNanos) {
+    public void plan(Reconfiguration.Builder change, Situation situation) {
+        long nowNanos = situation.nowNanos();
         List<NodeRecord> able = configuration.members().stream()
                 .filter(node -> !node.getApi().isEmpty())
                 .toList();
-        List<String> wanted = Spread.names(wanted(able, nowNanos));
+        List<String> wanted = Spread.names(wanted(able, situation));
         usedNanos.keySet().removeIf(peer -> !configuration.isMember(peer));
         for (NodeRecord node : able) {
             Duty duty = wanted.contains(Configuration.name(node))
@@ -71,21 +72,32 @@ public final class Gateways {
     }
 
     /** Nodes with a port and no regions are there to be gateways, and are used alone once they are on three machines. */
-    private List<NodeRecord> wanted(List<NodeRecord> able, long nowNanos) {
+    private List<NodeRecord> wanted(List<NodeRecord> able, Situation situation) {
         List<NodeRecord> fit = able.stream().filter(Spread::isFit).toList();
         List<NodeRecord> pinned =
                 fit.stream().filter(node -> node.getHosts() == 0).toList();
         if (Spread.count(pinned, NodeRecord::getMachine) >= 3) {
             return pinned;
         }
-        count = headcount.review(count, listed(), fit, this::load, nowNanos);
+        count = headcount.review(count, 1, listed(), fit, this::load, situation.nowNanos());
         return Spread.pick(
                 fit.isEmpty() ? able : fit,
-                count,
+                seats(),
                 node -> Spread.Fitness.FIT,
+                situation.kept(Spread.names(listed())),
                 Spread.LARGEST
                         .thenComparing(NodeRecord::getDuty)
-                        .thenComparing(Spread.among(configuration.keepers()).reversed()));
+                        .thenComparing(Spread.among(configuration.keepers()).reversed())
+                        .thenComparing(situation.votersLast()));
+    }
+
+    /** A gateway that is silent or restarts keeps its seat, since a new one is cold and has regions to give away. */
+    private int seats() {
+        long away = configuration.gateways().stream()
+                .filter(node -> node.getHealth() == NodeRecord.Health.SILENT || node.getDrain() == NodeRecord.Drain.BRIEF)
+                .count();
+        long serving = listed().stream().filter(Spread::isFit).count();
+        return (int) Math.max(Math.max(count - away, count / 2), Math.min(count, serving));
     }
 
     private double load(NodeRecord node) {

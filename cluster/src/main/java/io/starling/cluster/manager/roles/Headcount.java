@@ -14,7 +14,7 @@ import java.util.function.ToDoubleFunction;
 final class Headcount {
     private static final double SHRINK_BELOW = 0.25;
     private static final int SMOOTHING_ROUNDS = 12;
-    /** New nodes take this long to get their share and compile their code. */
+    /** Nodes take this long to get their share and compile their code, so a shorter excess says nothing. */
     private static final long GROW_NANOS = SECONDS.toNanos(12);
 
     private static final long SHRINK_NANOS = SECONDS.toNanos(30);
@@ -24,19 +24,26 @@ final class Headcount {
     private final int least;
     private double load;
     private long resizedNanos;
+    /** For how long the load has been above 1. Time at twice that counts four times. */
+    private double excessNanos;
+
+    private long reviewedNanos;
 
     Headcount(int least, long nowNanos) {
         this.least = least;
         resizedNanos = nowNanos;
+        reviewedNanos = nowNanos;
     }
 
     /**
      * Returns the number that there should be now.
      *
+     * @param step it changes to a multiple of this
      * @param loadOfNode is 1 for a node that has as much as it should take, with room for a burst and for a lost peer
      */
     int review(
             int count,
+            int step,
             List<NodeRecord> holders,
             Collection<NodeRecord> able,
             ToDoubleFunction<NodeRecord> loadOfNode,
@@ -44,14 +51,17 @@ final class Headcount {
         double[] loads = holders.stream().mapToDouble(loadOfNode).sorted().toArray();
         load += ((loads.length == 0 ? 0 : loads[(loads.length - 1) / 2]) - load) / SMOOTHING_ROUNDS;
         int next = Math.max(least, count);
-        if (load > 1 && nowNanos - resizedNanos > GROW_NANOS) {
+        excessNanos = load > 1 ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
+        reviewedNanos = nowNanos;
+        if (excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
             NodeRecord smallest = holders.stream().max(Spread.LARGEST).orElse(NodeRecord.getDefaultInstance());
             long asLarge = able.stream()
                     .filter(node -> Spread.LARGEST.compare(node, smallest) <= 0)
                     .count();
-            next = (int) Math.max(next, Math.min(asLarge / ROLES, (long) Math.ceil(next * Math.max(1.5, load))));
+            long wanted = Math.min(asLarge / ROLES, (long) Math.ceil(next * Math.max(1.5, load)));
+            next = wanted > next ? (int) (wanted + step - 1) / step * step : next;
         } else if (load < SHRINK_BELOW && nowNanos - resizedNanos > SHRINK_NANOS) {
-            next = Math.max(least, next - 1);
+            next = Math.max(least, (next - 1) / step * step);
         }
         resizedNanos = next == Math.max(least, count) ? resizedNanos : nowNanos;
         return next;

@@ -31,7 +31,7 @@ final class LedgerNodes {
     }
 
     /** Nodes that may do nothing else are there to keep copies, and are used alone once they are on three machines. */
-    List<NodeRecord> choose(Reconfiguration.Builder change, long nowNanos) {
+    List<NodeRecord> choose(Reconfiguration.Builder change, Situation situation) {
         List<NodeRecord> able = configuration.members().stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() != NodeRecord.Drain.FULL)
                 .toList();
@@ -42,8 +42,11 @@ final class LedgerNodes {
             return pinned;
         }
         List<NodeRecord> holders = configuration.membersAmong(configuration.keepers());
+        // With a zone for each copy, only as many more nodes in every zone are of any help.
+        int step = Spread.count(configuration.recentMembers(), NodeRecord::getZone) == Replicas.COPIES ? Replicas.COPIES : 1;
         int count = Math.min(
-                Shards.COUNT, headcount.review(configuration.ledgerNodes(), holders, able, this::load, nowNanos));
+                Shards.COUNT,
+                headcount.review(configuration.ledgerNodes(), step, holders, able, this::load, situation.nowNanos()));
         if (count != configuration.ledgerNodes()) {
             change.setLedgerNodes(count);
         }
@@ -51,12 +54,14 @@ final class LedgerNodes {
                 able,
                 count,
                 node -> Spread.Fitness.of(node, configuration.keepers()),
+                situation.kept(chosen),
                 Comparator.<NodeRecord, Boolean>comparing(
                                 node -> node.getHosts() == 0 && !node.getApi().isEmpty())
                         .thenComparing(Spread.LARGEST)
                         .thenComparing(Configuration::isGateway)
                         .thenComparing(Spread.among(chosen))
-                        .thenComparing(Spread.among(configuration.keepers())));
+                        .thenComparing(Spread.among(configuration.keepers()))
+                        .thenComparing(situation.votersLast()));
         chosen = Set.copyOf(Spread.names(nodes));
         return nodes;
     }

@@ -1,5 +1,8 @@
 package io.starling.cluster.manager.roles;
 
+import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.memory.MemoryGauge;
+import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.state.Configuration;
@@ -32,11 +35,15 @@ public final class Replicas {
 
     private static final int MOVES_AT_ONCE = 8;
 
+    /** Of a node's memory for data, which its regions need too. */
+    private static final double EASY_SHARE = 0.25;
+
     private final Configuration configuration;
     private final Roll roll;
     private final LedgerNodes ledgerNodes;
     private final Feeders feeders;
     private final Map<String, Integer> copiesByNode = new HashMap<>();
+    private final Map<String, Double> shareByNode = new HashMap<>();
     /** By shard, a step by which its present leavers had stopped counting. */
     private final Map<Integer, Long> leftByStep = new HashMap<>();
     /** The draining nodes whose copies no other node can take. */
@@ -63,14 +70,15 @@ public final class Replicas {
                 .toList();
     }
 
-    public void plan(Reconfiguration.Builder change, CutNews news, long nowNanos) {
+    public void plan(Reconfiguration.Builder change, CutNews news, Situation situation) {
         List<NodeRecord> drained = configuration.members().stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL)
                 .toList();
         irreplaceable.clear();
         irreplaceable.addAll(Spread.names(drained));
         List<NodeRecord> able = new ArrayList<>(drained);
-        able.addAll(ledgerNodes.choose(change, nowNanos));
+        able.addAll(ledgerNodes.choose(change, situation));
+        weigh(able);
         countCopies();
         List<Shard> next = new ArrayList<>();
         for (int number = 0; number < Shards.COUNT; number++) {
@@ -79,7 +87,7 @@ public final class Replicas {
             count(before, -1);
             count(next.get(number), 1);
         }
-        feeders.order(next, copying == 0 && next.equals(configuration.shards()), nowNanos);
+        feeders.order(next, copying == 0 && next.equals(configuration.shards()), situation.nowNanos());
         for (int number = 0; number < Shards.COUNT; number++) {
             if (!next.get(number).equals(configuration.shards().get(number))) {
                 change.addShards(ShardRecord.newBuilder().setNumber(number).setShard(next.get(number)));
@@ -130,14 +138,15 @@ public final class Replicas {
         List<String> replicas = shard.getReplicasList();
         List<NodeRecord> answering = answering(shard);
         List<String> holders = answering.size() < 2 ? Spread.names(answering) : replicas;
-        // A copy moves only to a node that would still have fewer than the one that it leaves.
+        // A copy moves only to a node that would still be lighter than the one that it leaves.
         Comparator<NodeRecord> lightest = Comparator.comparingDouble(node -> {
             String name = Configuration.name(node);
-            return copiesByNode.getOrDefault(name, 0) - (replicas.contains(name) ? 1.5 : 0);
+            return (copiesByNode.getOrDefault(name, 0) + (replicas.contains(name) ? -0.5 : 1))
+                    / shareByNode.getOrDefault(name, 1.0);
         });
         Comparator<NodeRecord> awaited =
                 Comparator.comparing(node -> Spread.isFit(node) || !holders.contains(Configuration.name(node)));
-        return Spread.pick(able, COPIES, node -> Spread.Fitness.of(node, holders), awaited.thenComparing(lightest));
+        return Spread.pick(able, COPIES, node -> Spread.Fitness.of(node, holders), List.of(), awaited.thenComparing(lightest));
     }
 
     private boolean mayAdd(int number, Shard shard, String node) {
@@ -159,6 +168,17 @@ public final class Replicas {
             }
         }
         return news.getStored() > 0;
+    }
+
+    /** Nodes get equal shares, but less in proportion if that would take too much of their memory. */
+    private void weigh(List<NodeRecord> able) {
+        List<NodeMemory> memories = able.stream()
+                .flatMap(node -> roll.of(node).stream())
+                .map(Contact::memory)
+                .toList();
+        double evenBytes = COPIES * MemoryGauge.tableBytes(memories) / Math.max(1, able.size());
+        shareByNode.clear();
+        memories.forEach(node -> shareByNode.put(node.name(), Math.min(1, EASY_SHARE / node.shareOf(evenBytes))));
     }
 
     private void countCopies() {

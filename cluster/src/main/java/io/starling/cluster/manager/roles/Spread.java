@@ -58,11 +58,14 @@ public final class Spread {
     /**
      * Picks up to {@code count}, each on the least used machine, then by its fitness, then in the least used zone, then
      * by preference. So a node that rests or drains is picked only for its machine, or when no other is left.
+     *
+     * @param kept the nodes that give way to no other for its zone or by preference
      */
     static List<NodeRecord> pick(
             Collection<NodeRecord> candidates,
             int count,
             Function<NodeRecord, Fitness> fitness,
+            Collection<String> kept,
             Comparator<NodeRecord> preference) {
         List<NodeRecord> left = new ArrayList<>(candidates);
         List<NodeRecord> picked = new ArrayList<>();
@@ -71,6 +74,7 @@ public final class Spread {
         Comparator<NodeRecord> order = Comparator.<NodeRecord>comparingInt(
                         node -> byMachine.getOrDefault(node.getMachine(), 0))
                 .thenComparing(fitness)
+                .thenComparing(among(kept))
                 .thenComparingInt(node -> byZone.getOrDefault(node.getZone(), 0))
                 .thenComparing(preference)
                 .thenComparing(Configuration::name);

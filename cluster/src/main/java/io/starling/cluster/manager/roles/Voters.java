@@ -36,7 +36,8 @@ public final class Voters {
                 .findFirst();
     }
 
-    public List<String> wanted(List<String> voters) {
+    public List<String> wanted(Situation situation) {
+        List<String> voters = situation.voters();
         List<NodeRecord> able =
                 configuration.members().stream().filter(NodeRecord::getMayVote).toList();
         // Any voter may come to lead, and a leader that shares its cores with other duties makes every cut late.
@@ -47,11 +48,12 @@ public final class Voters {
         List<NodeRecord> fit = able.stream()
                 .filter(node -> Fitness.of(node, voters) == Fitness.FIT)
                 .toList();
-        List<NodeRecord> picked = Spread.pick(fit, MANY, node -> Fitness.FIT, preference);
-        if (picked.size() < MANY
-                || (Spread.isLopsided(picked, NodeRecord::getMachine) && Spread.count(able, NodeRecord::getMachine) > 1)
-                || (Spread.isLopsided(picked, NodeRecord::getZone) && Spread.count(able, NodeRecord::getZone) > 2)) {
-            picked = Spread.pick(able, FEW, node -> Fitness.of(node, voters), preference);
+        List<NodeRecord> picked = Spread.pick(fit, MANY, node -> Fitness.FIT, situation.kept(voters), preference);
+        if (isLopsided(picked, able)) {
+            picked = Spread.pick(fit, MANY, node -> Fitness.FIT, List.of(), preference);
+        }
+        if (picked.size() < MANY || isLopsided(picked, able)) {
+            picked = Spread.pick(able, FEW, node -> Fitness.of(node, voters), List.of(), preference);
         }
         Set<String> wanted = new TreeSet<>(Spread.names(picked));
         // A lost voter that nobody can replace keeps its seat, for when it returns.
@@ -61,5 +63,10 @@ public final class Voters {
             }
         }
         return List.copyOf(wanted);
+    }
+
+    private static boolean isLopsided(List<NodeRecord> picked, List<NodeRecord> able) {
+        return (Spread.isLopsided(picked, NodeRecord::getMachine) && Spread.count(able, NodeRecord::getMachine) > 1)
+                || (Spread.isLopsided(picked, NodeRecord::getZone) && Spread.count(able, NodeRecord::getZone) > 2);
     }
 }
