@@ -54,6 +54,7 @@ public final class World {
     SimThread running;
 
     public World(long seed) {
+        SimLog.follow(this::nanos);
         this.seed = seed;
         this.random = new SplittableRandom(seed);
     }
