@@ -1,6 +1,5 @@
 package io.starling.cluster.agent;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -16,6 +15,7 @@ import io.starling.cluster.wire.View;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Puts admin requests to the leader, again and again until one is answered or its time is up. */
 final class AdminCalls implements AdminPort {
@@ -90,7 +90,8 @@ final class AdminCalls implements AdminPort {
         }
         if (triesLeft == 0) {
             waiting.remove(call.getId());
-            reply.unavailable(Objects.requireNonNullElseGet(refusals.remove(call.getId()), leadership::describe) + " " + ownView.get());
+            reply.unavailable(Objects.requireNonNullElseGet(refusals.remove(call.getId()), leadership::describe) + " "
+                    + ownView.get());
             return;
         }
         leadership.send(MemberMessage.newBuilder().setCall(call));

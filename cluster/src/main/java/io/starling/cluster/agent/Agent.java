@@ -1,6 +1,5 @@
 package io.starling.cluster.agent;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,6 +17,7 @@ import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Poll;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package io.starling.cluster.agent;
 
-import java.util.TreeMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,6 +11,7 @@ import io.starling.cluster.wire.Poll;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +102,10 @@ final class Leadership {
                 ? "last heard from a leader " + NANOSECONDS.toMillis(env.nanos() - polledNanos) + " ms ago"
                 : "has not heard from a leader since it started";
         return "%s cannot reach a leader that hears from a majority of the cluster. It %s. %s"
-                .formatted(env.self().node(), heard, isLost() ? whyLost() : "The leader, " + leader + ", does not answer.");
+                .formatted(
+                        env.self().node(),
+                        heard,
+                        isLost() ? whyLost() : "The leader, " + leader + ", does not answer.");
     }
 
     private String whyLost() {

@@ -1,8 +1,8 @@
 package io.starling.cluster.agent;
 
-import io.starling.cluster.wire.CopyReport;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.LedgerReport;

@@ -1,6 +1,5 @@
 package io.starling.cluster.manager;
 
-import io.starling.cluster.manager.roles.Situation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Gateways;
 import io.starling.cluster.manager.roles.Replicas;
+import io.starling.cluster.manager.roles.Situation;
 import io.starling.cluster.manager.roles.Voters;
 import io.starling.cluster.memory.Fullness;
 import io.starling.cluster.memory.MemoryGauge;
@@ -115,7 +115,8 @@ final class Planner {
     private void planMembers(Reconfiguration.Builder change, long timeMicros, long nowNanos) {
         membership.plan(change, views.relays()::relayOf, timeMicros, nowNanos);
         gateways.admit(change);
-        if (change.getRemovedCount() > 0 || !change.getJoinedList().stream().map(NodeRecord::getPeer).allMatch(configuration::isMember)) {
+        if (change.getRemovedCount() > 0
+                || !change.getJoinedList().stream().map(NodeRecord::getPeer).allMatch(configuration::isMember)) {
             membersChangedNanos = nowNanos;
         }
         if (restarted && roll.of(self).isEmpty() && isAllNew(change)) {

@@ -1,10 +1,9 @@
 package io.starling.cluster.manager;
 
-import io.starling.api.v1.HostStatus;
-import io.starling.cluster.manager.members.Links;
 import io.starling.api.v1.ClusterStatusOrBuilder;
+import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
-import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Spread;
@@ -136,7 +135,8 @@ final class Problems {
 
     private void addLinks() {
         for (Links.Link link : links.bad()) {
-            found.add("The link between " + link.one() + " and " + link.other() + " is bad: both run, but their connections fail.");
+            found.add("The link between " + link.one() + " and " + link.other()
+                    + " is bad: both run, but their connections fail.");
         }
     }
 
@@ -151,7 +151,10 @@ final class Problems {
 
     /** A host that is late where its twin is not delays nobody, but it leaves its regions without a spare. */
     private void addLateHost(NodeStatus node) {
-        int behindMs = node.getHostsList().stream().mapToInt(HostStatus::getBehindMs).max().orElse(0);
+        int behindMs = node.getHostsList().stream()
+                .mapToInt(HostStatus::getBehindMs)
+                .max()
+                .orElse(0);
         if (behindMs > LATE_MS && isAnswering(node.getName())) {
             found.add("The regions of " + node.getName() + " are " + behindMs + " ms behind.");
         }

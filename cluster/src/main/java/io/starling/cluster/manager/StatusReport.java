@@ -1,6 +1,5 @@
 package io.starling.cluster.manager;
 
-import io.starling.cluster.manager.roles.Feeders;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.api.v1.ClusterStatus;
@@ -11,6 +10,7 @@ import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.Feeders;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.HostReport;

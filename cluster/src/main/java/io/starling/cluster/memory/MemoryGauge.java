@@ -38,9 +38,14 @@ public final class MemoryGauge {
         double indexedBytes = Shards.COUNT
                 * tables.stream().mapToLong(TableSize::getIndexed).average().orElse(0);
         // Regions go where there is room, so in the end they are shared out by heap.
-        List<NodeMemory> hosts = members.stream().filter(node -> node.hosts() > 0).toList();
+        List<NodeMemory> hosts =
+                members.stream().filter(node -> node.hosts() > 0).toList();
         double hostsHeapBytes = hosts.size()
-                * hosts.stream().mapToLong(NodeMemory::heapBytes).filter(bytes -> bytes > 0).average().orElse(0);
+                * hosts.stream()
+                        .mapToLong(NodeMemory::heapBytes)
+                        .filter(bytes -> bytes > 0)
+                        .average()
+                        .orElse(0);
         double largestRegionBytes = members.stream()
                 .mapToDouble(NodeMemory::largestRegionBytes)
                 .max()
@@ -85,7 +90,8 @@ public final class MemoryGauge {
 
     /** What one copy of every shard takes. */
     public static double tableBytes(List<NodeMemory> members) {
-        return (double) largestCopies(members).stream().mapToLong(TableSize::getHeld).sum();
+        return (double)
+                largestCopies(members).stream().mapToLong(TableSize::getHeld).sum();
     }
 
     private double noteWeight(List<TableSize> tables) {

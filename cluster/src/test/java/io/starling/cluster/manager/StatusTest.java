@@ -1,18 +1,17 @@
 package io.starling.cluster.manager;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static io.starling.cluster.manager.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
-import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the leader tells an operator must be so. */
 class StatusTest {

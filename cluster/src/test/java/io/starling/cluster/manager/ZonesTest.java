@@ -51,7 +51,8 @@ class ZonesTest {
 
     @Test
     void theFirstSmallNodesOfAZoneThatReturnsGetNoRole() {
-        List<Integer> zone = IntStream.range(0, NODES).filter(node -> node % 3 == 2).boxed().toList();
+        List<Integer> zone =
+                IntStream.range(0, NODES).filter(node -> node % 3 == 2).boxed().toList();
         zone.forEach(node -> cluster.world.node(name(node)).crash());
         write(14_000);
 
@@ -71,7 +72,9 @@ class ZonesTest {
     private ClusterStatus grow() {
         IntStream.range(0, 3).forEach(node -> cluster.world.node(name(node)).crash());
         IntStream.range(0, NODES).forEach(node -> cluster.start(node, node < LARGE ? 2 : 1));
-        cluster.await(s -> s.getNodesCount() == NODES && s.getProblemsCount() == 0 && ledgerNodes(s).size() == 6);
+        cluster.await(s -> s.getNodesCount() == NODES
+                && s.getProblemsCount() == 0
+                && ledgerNodes(s).size() == 6);
         write(12_000);
         return cluster.await(s -> s.getProblemsCount() == 0 && ledgerNodes(s).size() == 6);
     }

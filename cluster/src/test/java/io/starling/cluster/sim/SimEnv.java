@@ -47,7 +47,10 @@ final class SimEnv extends SimThread implements Env {
             if (received.size() == REMEMBERED_MESSAGES) {
                 received.removeLast();
             }
-            received.addFirst(new Received(message, encoded));
+            // Views have no bytes to give back, and many large ones would fill the heap.
+            if (!message.hasView()) {
+                received.addFirst(new Received(message, encoded));
+            }
             Objects.requireNonNull(actor).onMessage(from, message);
         });
     }

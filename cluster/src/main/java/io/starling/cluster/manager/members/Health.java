@@ -1,6 +1,5 @@
 package io.starling.cluster.manager.members;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +7,7 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**

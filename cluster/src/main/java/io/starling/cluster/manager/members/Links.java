@@ -39,7 +39,8 @@ public final class Links {
     /** Whether the node's bad links are its own doing: it has twice as many as any node at their other ends. */
     public boolean isCutOff(String node) {
         List<String> peers = peersOf(node);
-        return !peers.isEmpty() && peers.stream().allMatch(peer -> 2 * peersOf(peer).size() <= peers.size());
+        return !peers.isEmpty()
+                && peers.stream().allMatch(peer -> 2 * peersOf(peer).size() <= peers.size());
     }
 
     boolean isBad(String one, String other) {

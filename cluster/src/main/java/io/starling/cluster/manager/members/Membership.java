@@ -1,6 +1,5 @@
 package io.starling.cluster.manager.members;
 
-import java.util.function.UnaryOperator;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.starling.api.v1.DrainRequest;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,8 +1,5 @@
 package io.starling.cluster.manager.roles;
 
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.manager.members.Roll;
@@ -10,11 +7,14 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Shard;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides which copy of each shard feeds a host: the one in its own zone, so that it hears from few ledger nodes and
@@ -77,7 +77,8 @@ public final class Feeders {
             }
             Set<String> feeders = new LinkedHashSet<>(List.of(first));
             feeders.addAll(able);
-            shards.set(number, withFirst(shard, feeders).setFeeders(feeders.size()).build());
+            shards.set(
+                    number, withFirst(shard, feeders).setFeeders(feeders.size()).build());
         }
     }
 

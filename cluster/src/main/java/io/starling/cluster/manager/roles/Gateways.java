@@ -94,7 +94,8 @@ public final class Gateways {
     /** A gateway that is silent or restarts keeps its seat, since a new one is cold and has regions to give away. */
     private int seats() {
         long away = configuration.gateways().stream()
-                .filter(node -> node.getHealth() == NodeRecord.Health.SILENT || node.getDrain() == NodeRecord.Drain.BRIEF)
+                .filter(node ->
+                        node.getHealth() == NodeRecord.Health.SILENT || node.getDrain() == NodeRecord.Drain.BRIEF)
                 .count();
         long serving = listed().stream().filter(Spread::isFit).count();
         return (int) Math.max(Math.max(count - away, count / 2), Math.min(count, serving));

@@ -43,7 +43,9 @@ final class LedgerNodes {
         }
         List<NodeRecord> holders = configuration.membersAmong(configuration.keepers());
         // With a zone for each copy, only as many more nodes in every zone are of any help.
-        int step = Spread.count(configuration.recentMembers(), NodeRecord::getZone) == Replicas.COPIES ? Replicas.COPIES : 1;
+        int step = Spread.count(configuration.recentMembers(), NodeRecord::getZone) == Replicas.COPIES
+                ? Replicas.COPIES
+                : 1;
         int count = Math.min(
                 Shards.COUNT,
                 headcount.review(configuration.ledgerNodes(), step, holders, able, this::load, situation.nowNanos()));

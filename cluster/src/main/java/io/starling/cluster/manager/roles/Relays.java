@@ -1,7 +1,7 @@
 package io.starling.cluster.manager.roles;
 
 import static java.util.stream.Collectors.groupingBy;
-import java.util.Set;
+
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Relay;
@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -45,14 +46,15 @@ public final class Relays {
         int groupsPerZone = Integer.highestOneBit(Math.max(1, GROUPS_PER_CENTRAL_NODE * central / zones));
         Map<String, List<NodeRecord>> groups = new TreeMap<>();
         for (NodeRecord node : nodes) {
-            groups.computeIfAbsent(node.getZone() + "/" + hash(node.getMachine()) % groupsPerZone, key -> new ArrayList<>())
+            groups.computeIfAbsent(
+                            node.getZone() + "/" + hash(node.getMachine()) % groupsPerZone, key -> new ArrayList<>())
                     .add(node);
         }
         groups.values().removeIf(members -> members.size() < LEAST_GROUP);
         Map<String, List<NodeRecord>> byZone = nodes.stream().collect(groupingBy(NodeRecord::getZone));
         // Twins are in different zones if there are several, so there any node of the zone may relay.
-        groups.forEach((group, members) ->
-                add(group, members, zones > 1 ? byZone.getOrDefault(members.get(0).getZone(), members) : members));
+        groups.forEach((group, members) -> add(
+                group, members, zones > 1 ? byZone.getOrDefault(members.get(0).getZone(), members) : members));
     }
 
     public static boolean isCentral(NodeRecord node, Configuration configuration) {
@@ -86,7 +88,8 @@ public final class Relays {
         NodeRecord relay = Collections.min(
                 candidates,
                 Comparator.<NodeRecord, Boolean>comparing(node -> !Spread.isFit(node))
-                        .thenComparing(node -> groupsByRelay.getOrDefault(Configuration.name(node), 0) >= node.getHosts())
+                        .thenComparing(
+                                node -> groupsByRelay.getOrDefault(Configuration.name(node), 0) >= node.getHosts())
                         .thenComparing(Spread.LARGEST)
                         .thenComparing(Spread.among(own))
                         .thenComparing(node -> groupsByRelay.getOrDefault(Configuration.name(node), 0))

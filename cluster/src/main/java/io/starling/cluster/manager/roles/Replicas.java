@@ -1,10 +1,10 @@
 package io.starling.cluster.manager.roles;
 
+import io.starling.cluster.env.Shards;
 import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
-import io.starling.cluster.env.Shards;
-import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Format1End;
@@ -146,7 +146,8 @@ public final class Replicas {
         });
         Comparator<NodeRecord> awaited =
                 Comparator.comparing(node -> Spread.isFit(node) || !holders.contains(Configuration.name(node)));
-        return Spread.pick(able, COPIES, node -> Spread.Fitness.of(node, holders), List.of(), awaited.thenComparing(lightest));
+        return Spread.pick(
+                able, COPIES, node -> Spread.Fitness.of(node, holders), List.of(), awaited.thenComparing(lightest));
     }
 
     private boolean mayAdd(int number, Shard shard, String node) {

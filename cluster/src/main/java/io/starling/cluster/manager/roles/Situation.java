@@ -19,8 +19,6 @@ public record Situation(String leader, List<String> voters, boolean calm, long n
 
     /** A voter that gets other duties gives up its vote, and a leader its lead, so they come last. */
     Comparator<NodeRecord> votersLast() {
-        return Spread.among(List.of(leader))
-                .thenComparing(Spread.among(voters))
-                .reversed();
+        return Spread.among(List.of(leader)).thenComparing(Spread.among(voters)).reversed();
     }
 }
