@@ -20,9 +20,7 @@ public interface Platform {
     }
 
     /** The nodes to which a connection has failed in the last three seconds. May be called from any thread. */
-    default List<String> unreachable() {
-        return List.of();
-    }
+    List<String> unreachable();
 
     /** May be called from any thread. */
     Usage usage();

@@ -11,6 +11,7 @@ import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -90,6 +91,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Override
     public int machineCores() {
         return Integer.getInteger("starling.machine.cores", cores);
+    }
+
+    @Override
+    public List<String> unreachable() {
+        return transport.unreachable();
     }
 
     @Override

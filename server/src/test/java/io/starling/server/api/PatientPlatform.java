@@ -5,6 +5,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.Platform;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -47,6 +48,11 @@ final class PatientPlatform implements Platform, AutoCloseable {
             env.repeat(STEP_NANOS, () -> {});
             return constructor.apply(env);
         });
+    }
+
+    @Override
+    public List<String> unreachable() {
+        return real.unreachable();
     }
 
     @Override

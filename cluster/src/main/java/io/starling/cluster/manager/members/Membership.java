@@ -87,7 +87,7 @@ public final class Membership {
                                 .count();
     }
 
-    /** @param relayOf gives the node that relays for a member, or else that member */
+    /** Takes what gives the node that relays for a member, or else that member. */
     public void plan(Reconfiguration.Builder change, UnaryOperator<String> relayOf, long timeMicros, long nowNanos) {
         health.survey(nowNanos);
         List<Loss> losses = new ArrayList<>(recentLosses(timeMicros));
