@@ -25,7 +25,27 @@
         <include>CHANGELOG.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <!-- What the docs link to. -->
+        <include>api/src/main/protobuf/**</include>
+        <include>clients/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
+      <excludes>
+        <exclude>%regex[(.*/)?(node_modules|target|dist|build|generated|__pycache__)(/.*)?]</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>src/main/dist</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>THIRD-PARTY.md</include>
+        <include>licenses/*</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/licenses</directory>
+      <outputDirectory>licenses</outputDirectory>
     </fileSet>
   </fileSets>
   <files>
