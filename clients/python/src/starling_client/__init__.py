@@ -1,0 +1,9 @@
+"""An asyncio client for Starling. Operations and queries are the JSON of the HTTP interface, as typed dicts."""
+from .client import Starling
+from .messages import Filter, Mark, Member, Query, Remove, Result, StarlingError, Update, Write, WriteResult
+from .watch import Watch
+
+__all__ = [
+    "Filter", "Mark", "Member", "Query", "Remove", "Result", "Starling", "StarlingError", "Update", "Watch", "Write",
+    "WriteResult",
+]

@@ -1,0 +1,129 @@
+"""The client's calls."""
+import asyncio
+import json
+import ssl
+import uuid
+from typing import Any, Iterable, Self
+from urllib.parse import quote
+
+from .messages import Filter, Mark, Member, Query, Result, StarlingError, Write, WriteResult, to_member
+from .nodes import Nodes, Unanswered
+from .stream import Stream
+from .watch import Watch
+
+WRITES_IN_A_REQUEST = 5000
+UNSETTLED = ("refused", "unknown")
+
+
+class Starling:
+    """Make one for a process, inside its event loop.
+
+    :param servers: nodes or balancers, each as HOST:PORT or a URL
+    :param patience: seconds of silence after which a request or the stream goes to the next server
+    :param retry_for: seconds for which a call starts new attempts
+    """
+
+    def __init__(self, *servers: str, token: str | None = None, tls: ssl.SSLContext | None = None,
+                 patience: float = 1, retry_for: float = 10) -> None:
+        self._nodes = Nodes(servers, token, tls, patience)
+        self._stream = Stream(self._nodes)
+        self._retry_for = retry_for
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._stream.close()
+        await self._nodes.session.close()
+
+    async def write(self, writes: Iterable[Write], *, live: bool = True) -> list[WriteResult]:
+        """Gives each write's outcome, after any retries. `refused` means that no attempt can have applied.
+
+        :param live: False for a file's load, whose waits then make nobody's results stale
+        """
+        path = "/v1/write" if live else "/v1/write?live=false"
+        pending = list(writes)
+        results = []
+        for first in range(0, len(pending), WRITES_IN_A_REQUEST):
+            results += await self._settle(path, pending[first:first + WRITES_IN_A_REQUEST])
+        return results
+
+    async def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
+                    condition: Filter | None = None) -> WriteResult:
+        """Of the holders who want this mark on an object that is there and matches, one gets `applied`."""
+        return await self._mark({"op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds,
+                                 "if": condition or {}, "key": uuid.uuid4().hex})
+
+    async def renew(self, id: str, mark: str, holder: str, ttl_seconds: float) -> WriteResult:
+        """`conflict` means that the claim is lost."""
+        return await self._mark(
+            {"op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds, "renew": True})
+
+    async def release(self, id: str, mark: str, holder: str) -> WriteResult:
+        """Leaves another holder's mark alone."""
+        return await self._mark({"op": "mark", "id": id, "drop": [mark], "holder": holder})
+
+    async def query(self, query: Query) -> Result:
+        answer = await self._read("/v1/query", json.dumps(query).encode())
+        objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
+        return Result(answer["snapshot"], answer["stale"], objects, answer.get("count", len(objects)))
+
+    async def get(self, id: str) -> Member | None:
+        """None if the object is absent."""
+        answer = await self._read(f"/v1/objects/{quote(id, safe='')}", None)
+        return None if answer is None else to_member(answer, answer.pop("snapshot"))
+
+    def watch(self, query: Query, *, moves: bool = False) -> Watch:
+        """Starts a standing query. With `moves`, an area also tells of its members' new positions, tags and marks."""
+        return self._stream.watch(query, moves)
+
+    async def _mark(self, mark: Mark) -> WriteResult:
+        [result] = await self.write([mark])
+        if result["outcome"] == "invalid":
+            raise StarlingError(result["error"])
+        return result
+
+    async def _read(self, path: str, body: bytes | None) -> Any:
+        async for silence in self._nodes.attempts(self._retry_for):
+            try:
+                reply = await self._nodes.request(path, body, silence)
+                return None if reply is None else json.loads(reply)
+            except Unanswered as failure:
+                cause = failure
+        raise StarlingError(f"No node answered. The last was {cause}") from cause
+
+    async def _settle(self, path: str, writes: list[Write]) -> list[WriteResult]:
+        results: list[WriteResult] = [{"id": write.get("id"), "outcome": "refused"} for write in writes]
+        places = list(range(len(writes)))
+        async for silence in self._nodes.attempts(self._retry_for):
+            url = self._nodes.current
+            for place, result in zip(places, await self._attempt(path, [writes[at] for at in places], silence)):
+                if result["outcome"] == "refused" and results[place]["outcome"] == "unknown":
+                    result["outcome"] = "unknown"
+                results[place] = result
+            if not (places := worth_retrying(results)):
+                break
+            self._nodes.leave(url)
+            await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in places) / 1000)
+        return results
+
+    async def _attempt(self, path: str, writes: list[Write], silence: float) -> list[WriteResult]:
+        try:
+            reply = await self._nodes.request(path, "\n".join(map(json.dumps, writes)).encode(), silence)
+            lines, error = (reply or b"").split(b"\n")[:-1], "the reply was cut short"
+        except Unanswered as failure:
+            lines, error = [], str(failure)
+        results: list[WriteResult] = [line for line in map(json.loads, lines) if "outcome" in line]
+        for write in writes[len(results):]:
+            results.append({"id": write.get("id"), "outcome": "unknown", "error": error})
+        return results
+
+
+def worth_retrying(results: list[WriteResult]) -> list[int]:
+    """The places of the unsettled writes, but for those that would now apply after a later write to their object."""
+    last_applied = {result["id"]: place for place, result in enumerate(results) if result["outcome"] == "applied"}
+    return [place for place, result in enumerate(results)
+            if result["outcome"] in UNSETTLED and place > last_applied.get(result["id"], -1)]

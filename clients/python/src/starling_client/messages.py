@@ -1,0 +1,113 @@
+"""What goes to a node and what comes back. docs/api.md gives each field's meaning."""
+from dataclasses import dataclass
+from typing import Any, Literal, NotRequired, Required, Sequence, TypedDict, cast
+
+
+class StarlingError(Exception):
+    """A request was rejected, or no node answered in time."""
+
+
+class Filter(TypedDict, total=False):
+    all: list[str]
+    any: list[str]
+    none: list[str]
+
+
+class Update(TypedDict, total=False):
+    op: Required[Literal["update"]]
+    id: Required[str]
+    seq: Required[int]
+    lon: Required[float]
+    lat: Required[float]
+    epoch: int
+    speed: float | None
+    heading: float | None
+    tags: list[str]
+    ttlSeconds: float
+    fixTime: float
+
+
+class Remove(TypedDict):
+    op: Literal["remove"]
+    id: str
+    seq: int
+    epoch: NotRequired[int]
+
+
+Mark = TypedDict("Mark", {
+    "op": Required[Literal["mark"]], "id": Required[str], "key": str, "add": list[str], "drop": list[str],
+    "if": Filter, "ttlSeconds": float, "holder": str, "renew": bool,
+}, total=False)
+
+Write = Update | Remove | Mark
+
+
+class WriteResult(TypedDict, total=False):
+    id: Required[str | None]
+    outcome: Required[Literal["applied", "duplicate", "superseded", "conflict", "invalid", "refused", "unknown"]]
+    snapshot: int
+    epoch: int
+    seq: int
+    expires: int
+    reason: Literal["absent", "filter", "holder"]
+    error: str
+    retryAfterMs: int
+
+
+class Nearest(TypedDict):
+    lon: float
+    lat: float
+    k: int
+    maxMeters: NotRequired[float]
+
+
+class Circle(TypedDict):
+    lon: float
+    lat: float
+    meters: float
+
+
+class Query(TypedDict, total=False):
+    """Has one of nearest, circle, within and ids."""
+    nearest: Nearest
+    circle: Circle
+    within: dict[str, Any]
+    ids: list[str]
+    filter: Filter
+    exclude: list[str]
+    aheadSeconds: float
+    sampleOneIn: int
+    count: bool
+
+
+class Member(TypedDict):
+    """`fixTime`, in milliseconds since 1970, stands for `ageMs`, which would grow wrong while a member is kept."""
+    id: str
+    seq: int
+    lon: float
+    lat: float
+    tags: list[str]
+    fixTime: int
+    epoch: NotRequired[int]
+    marks: NotRequired[list[str]]
+    meters: NotRequired[float]
+    speed: NotRequired[float]
+    heading: NotRequired[float]
+    speedClass: NotRequired[int]
+    expires: NotRequired[int]
+    markExpires: NotRequired[dict[str, int]]
+    markHolders: NotRequired[dict[str, str]]
+
+
+@dataclass(frozen=True)
+class Result:
+    """Exact for its snapshot. If stale, that may be over 500 ms behind. A query for a count has no objects."""
+    snapshot: int
+    stale: bool
+    objects: Sequence[Member]
+    count: int
+
+
+def to_member(fields: dict[str, Any], snapshot: int) -> Member:
+    fields["fixTime"] = snapshot // 1000 - fields.pop("ageMs")
+    return cast(Member, fields)

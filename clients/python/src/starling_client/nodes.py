@@ -1,0 +1,84 @@
+"""Which node a request goes to, and when it goes to the next."""
+import asyncio
+import random
+import ssl
+import time
+from typing import AsyncIterator, Sequence
+
+import aiohttp
+from yarl import URL
+
+from .messages import StarlingError
+
+PAUSE_SECONDS = 0.05
+LONGEST_PAUSE_SECONDS = 1.0
+
+
+class Unanswered(Exception):
+    """A node failed a request, which may still take effect."""
+
+
+class Nodes:
+    """Keeps to one node until it fails. A balancer counts as a node."""
+
+    def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None, patience: float) -> None:
+        if not servers:
+            raise ValueError("Give at least one server, as HOST:PORT or a URL.")
+        scheme = "https" if tls else "http"
+        self._urls = [server.rstrip("/") if "://" in server else f"{scheme}://{server}" for server in servers]
+        random.shuffle(self._urls)
+        self.patience = patience
+        self.session = aiohttp.ClientSession(
+            headers={"Authorization": f"Bearer {token}"} if token else None,
+            connector=aiohttp.TCPConnector(ssl=tls) if tls else None)
+
+    @property
+    def current(self) -> str:
+        return self._urls[0]
+
+    def leave(self, url: str) -> None:
+        if url == self.current:
+            self._urls.append(self._urls.pop(0))
+
+    async def attempts(self, seconds: float) -> AsyncIterator[float]:
+        """Paces the attempts at a request for so long, and yields for each the silence after which it is given up."""
+        deadline = time.monotonic() + seconds
+        silence, pause = self.patience, PAUSE_SECONDS
+        while True:
+            start = time.monotonic()
+            yield silence
+            if time.monotonic() - start >= silence:
+                silence *= 2  # The request may just be a large one.
+            if time.monotonic() >= deadline:
+                return
+            await asyncio.sleep(random.uniform(0, pause))
+            pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+
+    async def request(self, path: str, body: bytes | None, silence: float) -> bytes | None:
+        """Returns the reply's body, or None if a GET finds nothing. The path must be percent-encoded."""
+        url = self.current
+        try:
+            async with asyncio.timeout(silence) as timer, self.session.request(
+                    "GET" if body is None else "POST", URL(url + path, encoded=True), data=body) as reply:
+                parts = []
+                async for part in reply.content.iter_any():
+                    parts.append(part)
+                    timer.reschedule(asyncio.get_running_loop().time() + silence)
+        except (aiohttp.ClientError, OSError) as failure:
+            self.leave(url)
+            raise Unanswered(f"{url}: {str(failure) or 'no answer'}") from failure
+        content = b"".join(parts)
+        if reply.status == 200:
+            return content
+        if reply.status == 404 and body is None:
+            return None
+        message = f"{url}: {reply.status} {content.decode(errors='replace').strip()}"
+        if is_final(reply.status):
+            raise StarlingError(message)
+        self.leave(url)
+        raise Unanswered(message)
+
+
+def is_final(status: int) -> bool:
+    """Whether every node would answer the same."""
+    return status < 500 and status not in (408, 429)

@@ -1,0 +1,144 @@
+"""One standing query: its members, and whether they are fresh."""
+import asyncio
+import contextlib
+import dataclasses
+import json
+import math
+import time
+from typing import Any, AsyncIterator, Callable, Self
+
+from .messages import Member, Query, Result, StarlingError, to_member
+
+MOST_LINE_BYTES = 16 << 20
+
+
+@dataclasses.dataclass(frozen=True)
+class Progress:
+    """A progress line. What it covers is fresh until `fresh_until` on the monotonic clock."""
+    snapshot: int = 0
+    fresh_until: float = -math.inf
+    lagging: frozenset[str] = frozenset()
+
+
+class WatchState:
+    """What a stream has said of a query. It does no I/O."""
+
+    def __init__(self, name: str, query: Query, moves: bool) -> None:
+        self.name = name
+        self.version = 0
+        self.closed = False
+        self.error: str | None = None
+        self.changed = asyncio.Event()
+        self._moves = moves
+        self._members: dict[str, Member] = {}
+        self._objects: list[Member] | None = None
+        self._count: int | None = None
+        self._snapshot = 0
+        self._shown: Result | None = None
+        self.ask(query)
+
+    def ask(self, query: Query) -> None:
+        # The node ranks a nearest result, so that comes whole. The name is first, for an error to echo it.
+        changes = ("circle" in query or "within" in query) and not query.get("count")
+        line = json.dumps({"op": "watch", "query": self.name, "version": self.version + 1, "moves": self._moves,
+                           "changes": changes, **query})
+        if len(line) >= MOST_LINE_BYTES:
+            raise StarlingError(f"The query has {len(line)} bytes, and the limit is {MOST_LINE_BYTES}.")
+        self.line = line
+        self.version += 1
+        self.on_unregistered()
+
+    def on_unregistered(self) -> None:
+        self.answered = False
+        self.fresh_until = -math.inf
+        self.changed.set()
+
+    def on_result(self, line: dict[str, Any], progress: Progress) -> None:
+        self._snapshot = line["snapshot"]
+        self._count = line.get("count")
+        self._objects = None
+        if "left" not in line:
+            self._members.clear()
+        for id in line.get("left", ()):
+            del self._members[id]
+        for kind in ("objects", "entered", "moved"):
+            self._members.update((fields["id"], to_member(fields, self._snapshot)) for fields in line.get(kind, ()))
+        if line["stale"]:
+            self.fresh_until = -math.inf
+        elif not self.answered and self._snapshot >= progress.snapshot:
+            self.fresh_until = progress.fresh_until
+        self.answered = True
+        self.changed.set()
+
+    def on_progress(self, progress: Progress) -> None:
+        if not self.answered:
+            return
+        if self.name in progress.lagging:
+            self.fresh_until = -math.inf
+        else:
+            self.fresh_until = progress.fresh_until
+            self._snapshot = max(self._snapshot, progress.snapshot)
+        if self._shown is None or self._shown.stale or self.fresh_until == -math.inf:
+            self.changed.set()
+
+    def end(self, error: str | None) -> None:
+        self.closed, self.error = True, error
+        self.on_unregistered()
+
+    def result(self) -> Result | None:
+        if self.error is not None:
+            raise StarlingError(self.error)
+        # A new node may start from an earlier snapshot than the last one reached.
+        if self.answered and (self._shown is None or self._snapshot >= self._shown.snapshot):
+            if self._objects is None:
+                self._objects = list(self._members.values())
+            count = len(self._objects) if self._count is None else self._count
+            self._shown = Result(self._snapshot, time.monotonic() >= self.fresh_until, self._objects, count)
+        elif self._shown is not None:
+            self._shown = dataclasses.replace(self._shown, stale=True)
+        return self._shown
+
+
+class Watch:
+    """A standing query, which outlasts the loss of nodes. Close it, or use it in a `with`."""
+
+    def __init__(self, state: WatchState, publish: Callable[[WatchState], None]) -> None:
+        self._state = state
+        self._publish = publish
+
+    @property
+    def result(self) -> Result | None:
+        """The newest result, judged stale or fresh at this moment. None before the first."""
+        return self._state.result()
+
+    async def __aiter__(self) -> AsyncIterator[Result]:
+        """Yields after each change, and on turning stale or fresh. A slow reader gets the newest, not a backlog."""
+        told = None
+        while True:
+            result = self.result
+            if self._state.closed:
+                return
+            if result and (told is None or result.objects is not told.objects or result.stale != told.stale):
+                told = result
+                yield result
+                continue
+            self._state.changed.clear()
+            fresh_seconds = self._state.fresh_until - time.monotonic() if result and not result.stale else None
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(fresh_seconds):
+                    await self._state.changed.wait()
+
+    def replace(self, query: Query) -> None:
+        """Moves or changes the query. The old result stays, as stale, until the new one comes."""
+        self._state.ask(query)
+        self._publish(self._state)
+
+    def close(self) -> None:
+        self._state.end(self._state.error)
+        self._publish(self._state)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,85 @@
+"""The client against the cluster in STARLING_SERVER, which must want the token in STARLING_TOKEN."""
+import asyncio
+import os
+import unittest
+
+from starling_client import Starling, StarlingError
+
+SERVER = os.environ["STARLING_SERVER"]
+
+
+def update(id, seq, lon, lat, **more):
+    return {"op": "update", "id": id, "seq": seq, "lon": lon, "lat": lat, **more}
+
+
+def ids(result):
+    return [member["id"] for member in result.objects]
+
+
+async def first(watch, holds):
+    async with asyncio.timeout(120):
+        async for result in watch:
+            if not result.stale and holds(result):
+                return result
+
+
+class ClusterTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        asyncio.get_running_loop().set_debug(False)
+        self.starling = Starling(SERVER, token=os.environ["STARLING_TOKEN"], retry_for=120)
+        self.addAsyncCleanup(self.starling.close)
+
+    async def test_a_large_area_comes_whole_and_then_as_changes(self):
+        area = {"circle": {"lon": 10, "lat": 10, "meters": 9000}}
+        results = await self.starling.write((update(f"py-{n}", 1, 10 + n / 1e6, 10) for n in range(20_000)), live=False)
+        self.assertLessEqual({result["outcome"] for result in results}, {"applied", "duplicate"})
+        self.assertEqual(len((await self.starling.query(area)).objects), 20_000)
+        self.assertEqual((await self.starling.query({**area, "count": True})).count, 20_000)
+        members, count = self.starling.watch(area, moves=True), self.starling.watch({**area, "count": True})
+        await first(members, lambda result: len(result.objects) == 20_000)
+
+        await self.starling.write([{"op": "remove", "id": "py-0", "seq": 2}, update("py-1", 2, 10, 10.01)])
+        result = await first(members, lambda result: result.count == 19_999 and any(
+            member["lat"] == 10.01 for member in result.objects))
+        self.assertEqual(set(ids(result)), {f"py-{n}" for n in range(1, 20_000)})
+        self.assertEqual((await first(count, lambda result: result.count == 19_999)).objects, [])
+
+    async def test_a_rider_moves_and_a_driver_is_followed(self):
+        odd = "py/ü +?#"
+        await self.starling.write([update(odd, 1, 11, 11, fixTime=1_790_000_000_000), update("py-b", 1, 11.01, 11)],
+                                  live=False)
+        self.assertAlmostEqual((await self.starling.get(odd))["fixTime"], 1_790_000_000_000, delta=1)
+        self.assertIsNone(await self.starling.get("py-nobody"))
+        with self.starling.watch({"nearest": {"lon": 11, "lat": 11, "k": 2}}) as watch:
+            self.assertEqual(ids(await first(watch, bool)), [odd, "py-b"])
+            watch.replace({"nearest": {"lon": 11.01, "lat": 11, "k": 2}})
+            self.assertTrue(watch.result.stale)
+            self.assertEqual(ids(await first(watch, bool)), ["py-b", odd])
+            watch.replace({"ids": ["py-b"]})
+            await self.starling.write([update("py-b", 2, -11, -11)])
+            await first(watch, lambda result: [member["lon"] for member in result.objects] == [-11])
+        self.assertEqual([result async for result in watch], [])
+
+    async def test_a_claim_belongs_to_its_holder(self):
+        await self.starling.write([update("py-car", 1, 12, 12)])
+        claim = await self.starling.claim("py-car", "claimed", "a", 600)
+        self.assertEqual(claim["expires"], claim["snapshot"] + 600_000_000)
+        self.assertEqual((await self.starling.claim("py-car", "claimed", "b", 600))["reason"], "holder")
+        self.assertEqual((await self.starling.claim("py-nobody", "claimed", "b", 600))["reason"], "absent")
+        self.assertEqual((await self.starling.renew("py-car", "claimed", "b", 600))["outcome"], "conflict")
+        await self.starling.release("py-car", "claimed", "b")
+        self.assertEqual((await self.starling.renew("py-car", "claimed", "a", 600))["outcome"], "applied")
+        await self.starling.release("py-car", "claimed", "a")
+        self.assertEqual((await self.starling.get("py-car"))["marks"], [])
+
+    async def test_bad_input_names_its_cause(self):
+        results = await self.starling.write([update("py-nan", 1, float("nan"), 0), update("py-good", 1, 13, 13)])
+        self.assertEqual([result["outcome"] == "invalid" for result in results], [True, False])
+        bad = {"nearest": {"lon": 0, "lat": 99, "k": 1}}
+        with self.assertRaisesRegex(StarlingError, "lat must be"):
+            await self.starling.query(bad)
+        with self.assertRaisesRegex(StarlingError, "lat must be"):
+            await first(self.starling.watch(bad), bool)
+        async with Starling(SERVER, token="not-the-right-token") as stranger:
+            with self.assertRaisesRegex(StarlingError, "401"), self.assertLogs("starling_client"):
+                await first(stranger.watch(bad), bool)

@@ -1,0 +1,85 @@
+"""The client against a mock node that fails in each way."""
+import asyncio
+import json
+import unittest
+
+from aiohttp import test_utils, web
+from starling_client import Starling
+
+MARK = {"op": "mark", "id": "car", "add": ["a"], "key": "1"}
+
+
+class FailuresTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        self.replies, self.bodies, self.sockets = [], [], asyncio.Queue()
+        app = web.Application()
+        app.add_routes([web.post("/{node}/v1/write", self.write), web.get("/{node}/v1/watch", self.watch)])
+        server = await self.enterAsyncContext(test_utils.TestServer(app))
+        self.starling = await self.enterAsyncContext(
+            Starling(str(server.make_url("/a")), str(server.make_url("/b")), patience=60, retry_for=1))
+
+    async def write(self, request):
+        self.bodies.append((request.match_info["node"], (await request.text()).count('"op"')))
+        outcomes = self.replies.pop(0) if self.replies else ["refused"]
+        if outcomes is None:
+            return web.Response(status=502)
+        return web.Response(text="".join(json.dumps({"id": "car", "outcome": each}) + "\n" for each in outcomes))
+
+    async def watch(self, request):
+        socket, pings = web.WebSocketResponse(), asyncio.LifoQueue()
+        await socket.prepare(request)
+        async for message in socket:
+            line = message.json()
+            if line["op"] == "ping":
+                pings.put_nowait(line["token"])
+            else:
+                self.sockets.put_nowait((socket, pings))
+        return socket
+
+    async def outcomes(self, writes):
+        return [result["outcome"] for result in await self.starling.write(writes)]
+
+    async def test_refused_is_said_only_if_no_attempt_can_have_applied(self):
+        self.assertEqual(await self.outcomes([MARK]), ["refused"])
+        self.replies = [None]
+        self.assertEqual(await self.outcomes([MARK]), ["unknown"])
+
+    async def test_the_rest_of_a_short_reply_goes_to_the_next_node(self):
+        self.replies = [["applied"], ["applied", "conflict"]]
+        self.assertEqual(await self.outcomes([MARK] * 3), ["applied", "applied", "conflict"])
+        self.assertIn(self.bodies, ([("a", 3), ("b", 2)], [("b", 3), ("a", 2)]))
+
+    async def test_no_write_is_retried_behind_a_later_one(self):
+        self.replies = [["refused", "applied"], ["applied"]]
+        self.assertEqual(await self.outcomes([MARK] * 2), ["refused", "applied"])
+
+    async def test_results_turn_stale_unprompted_and_never_go_back(self):
+        async def serve(snapshot, count):
+            socket, pings = await self.sockets.get()
+            await socket.send_json({"query": "1", "version": 1, "snapshot": snapshot, "stale": False, "count": count})
+            return socket, pings
+
+        async def keep_fresh(socket, pings, snapshot):
+            while True:
+                await socket.send_json({"progress": snapshot, "stale": False, "except": [], "pong": await pings.get()})
+
+        async def first(stale):
+            async with asyncio.timeout(30):
+                async for result in watch:
+                    if result.stale == stale:
+                        return result.snapshot, result.count
+
+        watch = self.starling.watch({"circle": {"lon": 0, "lat": 0, "meters": 1}, "count": True})
+        socket, pings = await serve(100, 1)
+        ponging = asyncio.create_task(keep_fresh(socket, pings, 110))
+        self.assertEqual(await first(stale=False), (110, 1))
+        ponging.cancel()
+        self.assertEqual(await first(stale=True), (110, 1))
+
+        await socket.send_json({"leaving": True})
+        socket, pings = await serve(90, 2)
+        await asyncio.sleep(0.1)
+        self.assertEqual(await first(stale=True), (110, 1))
+        ponging = asyncio.create_task(keep_fresh(socket, pings, 120))
+        self.assertEqual(await first(stale=False), (120, 2))
+        ponging.cancel()

@@ -1,0 +1,148 @@
+// The client's calls.
+import { randomUUID } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { StarlingError, toMember } from './messages.js';
+import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
+import { Nodes, Unanswered } from './nodes.js';
+import { Stream } from './stream.js';
+import type { Watch } from './watch.js';
+
+const WRITES_IN_A_REQUEST = 5000;
+
+export interface Options {
+  token?: string;
+  /** The silence after which a request or the stream goes to the next server. Default: 1000. */
+  patienceMs?: number;
+  /** For how long a call starts new attempts. Default: 10000. */
+  retryForMs?: number;
+}
+
+/** Make one for a process. */
+export class Starling {
+  readonly #nodes: Nodes;
+  readonly #stream: Stream;
+  readonly #retryForMs: number;
+
+  /** @param servers nodes or balancers, each as HOST:PORT or a URL */
+  constructor(servers: readonly string[], { token, patienceMs = 1000, retryForMs = 10_000 }: Options = {}) {
+    this.#nodes = new Nodes(servers, token, patienceMs);
+    this.#stream = new Stream(this.#nodes);
+    this.#retryForMs = retryForMs;
+  }
+
+  /** Ends the standing queries. */
+  close(): void {
+    this.#stream.close();
+  }
+
+  /**
+   * Gives each write's outcome, after any retries. `refused` means that no attempt can have applied.
+   * `live: false` is for a file's load, whose waits then make nobody's results stale.
+   */
+  async write(writes: readonly Write[], { live = true } = {}): Promise<WriteResult[]> {
+    const path = live ? '/v1/write' : '/v1/write?live=false';
+    const results: WriteResult[] = [];
+    for (let first = 0; first < writes.length; first += WRITES_IN_A_REQUEST) {
+      results.push(...(await this.#settle(path, writes.slice(first, first + WRITES_IN_A_REQUEST))));
+    }
+    return results;
+  }
+
+  /** Of the holders who want this mark on an object that is there and matches, one gets `applied`. */
+  claim(id: string, mark: string, holder: string, ttlSeconds: number, condition: Filter = {}): Promise<WriteResult> {
+    return this.#mark({ op: 'mark', id, add: [mark], holder, ttlSeconds, if: condition, key: randomUUID() });
+  }
+
+  /** `conflict` means that the claim is lost. */
+  renew(id: string, mark: string, holder: string, ttlSeconds: number): Promise<WriteResult> {
+    return this.#mark({ op: 'mark', id, add: [mark], holder, ttlSeconds, renew: true });
+  }
+
+  /** Leaves another holder's mark alone. */
+  release(id: string, mark: string, holder: string): Promise<WriteResult> {
+    return this.#mark({ op: 'mark', id, drop: [mark], holder });
+  }
+
+  async query(query: Query): Promise<Result> {
+    const { snapshot, stale, objects = [], count } = (await this.#read<SentResult>('/v1/query', query))!;
+    const members = objects.map((sent) => toMember(sent, snapshot));
+    return { snapshot, stale, objects: members, count: count ?? members.length };
+  }
+
+  /** Undefined if the object is absent. */
+  async get(id: string): Promise<Member | undefined> {
+    if (id === '.' || id === '..') throw new StarlingError(`fetch takes '${id}' for a folder. Use a query by id.`);
+    const answer = await this.#read<SentMember & { snapshot: number }>(`/v1/objects/${encodeURIComponent(id)}`);
+    if (!answer) return undefined;
+    const { snapshot, ...sent } = answer;
+    return toMember(sent, snapshot);
+  }
+
+  /** Starts a standing query. With `moves`, an area also tells of its members' new positions, tags and marks. */
+  watch(query: Query, { moves = false } = {}): Watch {
+    return this.#stream.watch(query, moves);
+  }
+
+  async #mark(mark: Mark): Promise<WriteResult> {
+    const result = (await this.write([mark]))[0]!;
+    if (result.outcome === 'invalid') throw new StarlingError(result.error);
+    return result;
+  }
+
+  async #read<Answer>(path: string, body?: Query): Promise<Answer | undefined> {
+    let cause: Unanswered | undefined;
+    for await (const silenceMs of this.#nodes.attempts(this.#retryForMs)) {
+      try {
+        const reply = await this.#nodes.request(path, body && JSON.stringify(body), silenceMs);
+        return reply === undefined ? undefined : JSON.parse(reply);
+      } catch (failure) {
+        if (!(failure instanceof Unanswered)) throw failure;
+        cause = failure;
+      }
+    }
+    throw new StarlingError(`No node answered. The last was ${cause?.message}`, { cause });
+  }
+
+  async #settle(path: string, writes: Write[]): Promise<WriteResult[]> {
+    const results = writes.map(({ id }): WriteResult => ({ id, outcome: 'refused' }));
+    let places = [...writes.keys()];
+    for await (const silenceMs of this.#nodes.attempts(this.#retryForMs)) {
+      const url = this.#nodes.current;
+      const sent = places.map((place) => writes[place]!);
+      for (const [index, result] of (await this.#attempt(path, sent, silenceMs)).entries()) {
+        const place = places[index]!;
+        if (result.outcome === 'refused' && results[place]!.outcome === 'unknown') result.outcome = 'unknown';
+        results[place] = result;
+      }
+      places = worthRetrying(results);
+      if (places.length === 0) break;
+      this.#nodes.leave(url);
+      await sleep(Math.max(...places.map((place) => results[place]!.retryAfterMs ?? 0)));
+    }
+    return results;
+  }
+
+  async #attempt(path: string, writes: Write[], silenceMs: number): Promise<WriteResult[]> {
+    let lines: string[] = [];
+    let error = 'the reply was cut short';
+    try {
+      const body = writes.map((write) => JSON.stringify(write)).join('\n');
+      lines = (await this.#nodes.request(path, body, silenceMs))!.split('\n').slice(0, -1);
+    } catch (failure) {
+      if (!(failure instanceof Unanswered)) throw failure;
+      error = failure.message;
+    }
+    const results = lines.map((line): WriteResult => JSON.parse(line)).filter((line) => 'outcome' in line);
+    return writes.map(({ id }, index) => results[index] ?? { id, outcome: 'unknown', error });
+  }
+}
+
+/** The places of the unsettled writes, but for those that would now apply after a later write to their object. */
+function worthRetrying(results: WriteResult[]): number[] {
+  const lastApplied = new Map(
+    results.flatMap(({ id, outcome }, place) => (outcome === 'applied' ? [[id, place]] : [])),
+  );
+  return results.flatMap(({ id, outcome }, place) =>
+    (outcome === 'refused' || outcome === 'unknown') && place > (lastApplied.get(id) ?? -1) ? [place] : [],
+  );
+}

@@ -1,0 +1,109 @@
+// What goes to a node and what comes back. docs/api.md gives each field's meaning.
+
+/** A request was rejected, or no node answered in time. */
+export class StarlingError extends Error {
+  override name = 'StarlingError';
+}
+
+export interface Filter {
+  all?: string[];
+  any?: string[];
+  none?: string[];
+}
+
+export interface Update {
+  op: 'update';
+  id: string;
+  seq: number;
+  lon: number;
+  lat: number;
+  epoch?: number;
+  speed?: number | null;
+  heading?: number | null;
+  tags?: string[];
+  ttlSeconds?: number;
+  fixTime?: number;
+}
+
+export interface Remove {
+  op: 'remove';
+  id: string;
+  seq: number;
+  epoch?: number;
+}
+
+export interface Mark {
+  op: 'mark';
+  id: string;
+  key?: string;
+  add?: string[];
+  drop?: string[];
+  if?: Filter;
+  ttlSeconds?: number;
+  holder?: string;
+  renew?: boolean;
+}
+
+export type Write = Update | Remove | Mark;
+
+export interface WriteResult {
+  id: string | null;
+  outcome: 'applied' | 'duplicate' | 'superseded' | 'conflict' | 'invalid' | 'refused' | 'unknown';
+  snapshot?: number;
+  epoch?: number;
+  seq?: number;
+  expires?: number;
+  reason?: 'absent' | 'filter' | 'holder';
+  error?: string;
+  retryAfterMs?: number;
+}
+
+export type Query = (
+  | { nearest: { lon: number; lat: number; k: number; maxMeters?: number } }
+  | { circle: { lon: number; lat: number; meters: number }; count?: boolean; sampleOneIn?: number }
+  | { within: object; count?: boolean; sampleOneIn?: number }
+  | { ids: string[] }
+) & { filter?: Filter; exclude?: string[]; aheadSeconds?: number };
+
+export interface Member {
+  id: string;
+  seq: number;
+  lon: number;
+  lat: number;
+  tags: string[];
+  /** In milliseconds since 1970. It stands for `ageMs`, which would grow wrong while a member is kept. */
+  fixTime: number;
+  epoch?: number;
+  marks?: string[];
+  meters?: number;
+  speed?: number;
+  heading?: number;
+  speedClass?: number;
+  expires?: number;
+  markExpires?: Record<string, number>;
+  markHolders?: Record<string, string>;
+}
+
+/** Exact for its snapshot. If stale, that may be over 500 ms behind. A query for a count has no objects. */
+export interface Result {
+  readonly snapshot: number;
+  readonly stale: boolean;
+  readonly objects: readonly Member[];
+  readonly count: number;
+}
+
+export type SentMember = Omit<Member, 'fixTime'> & { ageMs: number };
+
+export interface SentResult {
+  snapshot: number;
+  stale: boolean;
+  objects?: SentMember[];
+  entered?: SentMember[];
+  moved?: SentMember[];
+  left?: string[];
+  count?: number;
+}
+
+export function toMember({ ageMs, ...fields }: SentMember, snapshot: number): Member {
+  return Object.assign(fields, { fixTime: Math.floor(snapshot / 1000) - ageMs });
+}

@@ -1,0 +1,86 @@
+// Which node a request goes to, and when it goes to the next.
+import { setTimeout as sleep } from 'node:timers/promises';
+import { StarlingError } from './messages.js';
+
+export const PAUSE_MS = 50;
+export const LONGEST_PAUSE_MS = 1000;
+
+/** A node failed a request, which may still take effect. */
+export class Unanswered extends Error {}
+
+/** Keeps to one node until it fails. A balancer counts as a node. */
+export class Nodes {
+  readonly headers: Record<string, string>;
+  readonly patienceMs: number;
+  readonly #urls: string[];
+  #at: number;
+
+  constructor(servers: readonly string[], token: string | undefined, patienceMs: number) {
+    if (servers.length === 0) throw new TypeError('Give at least one server, as HOST:PORT or a URL.');
+    this.#urls = servers.map((server) =>
+      new URL(server.includes('://') ? server : `http://${server}`).href.replace(/\/$/, ''),
+    );
+    this.#at = Math.floor(Math.random() * servers.length);
+    this.headers = Object.fromEntries(new Headers(token ? { Authorization: `Bearer ${token}` } : {}));
+    this.patienceMs = patienceMs;
+  }
+
+  get current(): string {
+    return this.#urls[this.#at]!;
+  }
+
+  leave(url: string): void {
+    if (url === this.current) this.#at = (this.#at + 1) % this.#urls.length;
+  }
+
+  /** Paces the attempts at a request for so long, and yields for each the silence after which it is given up. */
+  async *attempts(forMs: number): AsyncGenerator<number> {
+    const deadline = performance.now() + forMs;
+    let silenceMs = this.patienceMs;
+    for (let pauseMs = PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+      const start = performance.now();
+      yield silenceMs;
+      // The request may just be a large one. A timer can fire a little early.
+      if (performance.now() - start >= 0.9 * silenceMs) silenceMs *= 2;
+      if (performance.now() >= deadline) return;
+      await sleep(Math.random() * pauseMs);
+    }
+  }
+
+  /** Returns the reply's body, or undefined if a GET finds nothing. */
+  async request(path: string, body: string | undefined, silenceMs: number): Promise<string | undefined> {
+    const url = this.current;
+    const { status, text } = await this.#exchange(url + path, body, silenceMs).catch((failure: Error) => {
+      this.leave(url);
+      throw new Unanswered(`${url}: ${failure.cause ?? failure.message}`, { cause: failure });
+    });
+    if (status === 200) return text;
+    if (status === 404 && body === undefined) return undefined;
+    const message = `${url}: ${status} ${text.trim()}`;
+    if (isFinal(status)) throw new StarlingError(message);
+    this.leave(url);
+    throw new Unanswered(message);
+  }
+
+  async #exchange(url: string, body: string | undefined, silenceMs: number): Promise<{ status: number; text: string }> {
+    const abort = new AbortController();
+    const timer = setTimeout(() => abort.abort(new Error('no answer')), silenceMs);
+    try {
+      const method = body === undefined ? 'GET' : 'POST';
+      const reply = await fetch(url, { method, body, headers: this.headers, signal: abort.signal });
+      const parts: Uint8Array[] = [];
+      for await (const part of reply.body ?? []) {
+        parts.push(part);
+        timer.refresh();
+      }
+      return { status: reply.status, text: Buffer.concat(parts).toString() };
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}
+
+/** Whether every node would answer the same. */
+export function isFinal(status: number): boolean {
+  return status < 500 && status !== 408 && status !== 429;
+}

@@ -1,0 +1,141 @@
+// One standing query: its members, and whether they are fresh.
+import { StarlingError, toMember } from './messages.js';
+import type { Member, Query, Result, SentResult } from './messages.js';
+
+const MOST_LINE_BYTES = 16 << 20;
+
+/** A progress line. What it covers is fresh until `freshUntil` on the clock of `performance.now()`. */
+export interface Progress {
+  snapshot: number;
+  freshUntil: number;
+  lagging: ReadonlySet<string>;
+}
+
+/** A standing query, which outlasts the loss of nodes until it is closed. */
+export interface Watch extends AsyncIterable<Result> {
+  /** The newest result, judged stale or fresh at this moment. Undefined before the first. */
+  readonly result: Result | undefined;
+  /** Yields after each change, and on turning stale or fresh. A slow reader gets the newest, not a backlog. */
+  [Symbol.asyncIterator](): AsyncIterator<Result>;
+  /** Moves or changes the query. The old result stays, as stale, until the new one comes. */
+  replace(query: Query): void;
+  close(): void;
+}
+
+/** What a stream has said of a query. It does no I/O, and calls `publish` when the node must be told something. */
+export class WatchState implements Watch {
+  readonly name: string;
+  line = '';
+  version = 0;
+  answered = false;
+  closed = false;
+  readonly #moves: boolean;
+  readonly #publish: (state: WatchState) => void;
+  readonly #members = new Map<string, Member>();
+  readonly #waiters = new Set<() => void>();
+  #objects: Member[] | undefined;
+  #count: number | undefined;
+  #snapshot = 0;
+  #freshUntil = -Infinity;
+  #shown: Result | undefined;
+  #error: string | undefined;
+
+  constructor(name: string, moves: boolean, publish: (state: WatchState) => void) {
+    this.name = name;
+    this.#moves = moves;
+    this.#publish = publish;
+  }
+
+  get result(): Result | undefined {
+    if (this.#error !== undefined) throw new StarlingError(this.#error);
+    // A new node may start from an earlier snapshot than the last one reached.
+    if (this.answered && this.#snapshot >= (this.#shown?.snapshot ?? 0)) {
+      const objects = (this.#objects ??= [...this.#members.values()]);
+      const stale = performance.now() >= this.#freshUntil;
+      this.#shown = { snapshot: this.#snapshot, stale, objects, count: this.#count ?? objects.length };
+    } else if (this.#shown) {
+      this.#shown = { ...this.#shown, stale: true };
+    }
+    return this.#shown;
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<Result> {
+    let told: Result | undefined;
+    for (let result = this.result; !this.closed; result = this.result) {
+      if (result && (result.objects !== told?.objects || result.stale !== told.stale)) yield (told = result);
+      else await this.#change(result?.stale === false);
+    }
+  }
+
+  replace(query: Query): void {
+    // The node ranks a nearest result, so that comes whole. The name is first, for an error to echo it.
+    const changes = ('circle' in query || 'within' in query) && !query.count;
+    const head = { op: 'watch', query: this.name, version: this.version + 1, moves: this.#moves, changes };
+    const line = JSON.stringify({ ...head, ...query });
+    const bytes = Buffer.byteLength(line);
+    if (bytes >= MOST_LINE_BYTES) {
+      throw new StarlingError(`The query has ${bytes} bytes, and the limit is ${MOST_LINE_BYTES}.`);
+    }
+    this.line = line;
+    this.version++;
+    this.onUnregistered();
+    this.#publish(this);
+  }
+
+  close(): void {
+    this.closed = true;
+    this.onUnregistered();
+    this.#publish(this);
+  }
+
+  fail(error: string): void {
+    this.#error = error;
+    this.close();
+  }
+
+  onUnregistered(): void {
+    this.answered = false;
+    this.#freshUntil = -Infinity;
+    this.#wake();
+  }
+
+  onResult(line: SentResult, progress: Progress): void {
+    this.#snapshot = line.snapshot;
+    this.#count = line.count;
+    this.#objects = undefined;
+    if (!line.left) this.#members.clear();
+    for (const id of line.left ?? []) this.#members.delete(id);
+    for (const members of [line.objects, line.entered, line.moved]) {
+      for (const sent of members ?? []) this.#members.set(sent.id, toMember(sent, line.snapshot));
+    }
+    if (line.stale) this.#freshUntil = -Infinity;
+    else if (!this.answered && line.snapshot >= progress.snapshot) this.#freshUntil = progress.freshUntil;
+    this.answered = true;
+    this.#wake();
+  }
+
+  onProgress(progress: Progress): void {
+    if (!this.answered) return;
+    const lags = progress.lagging.has(this.name);
+    this.#freshUntil = lags ? -Infinity : progress.freshUntil;
+    if (!lags) this.#snapshot = Math.max(this.#snapshot, progress.snapshot);
+    if (this.#shown?.stale !== false || this.#freshUntil === -Infinity) this.#wake();
+  }
+
+  /** Ends with the next news, or when a fresh result's time is up. */
+  #change(fresh: boolean): Promise<void> {
+    return new Promise((resolve) => {
+      const wake = (): void => {
+        clearTimeout(timer);
+        this.#waiters.delete(wake);
+        resolve();
+      };
+      const timer = fresh ? setTimeout(wake, Math.max(1, this.#freshUntil - performance.now())) : undefined;
+      this.#waiters.add(wake);
+    });
+  }
+
+  #wake(): void {
+    for (const wake of this.#waiters) wake();
+  }
+}

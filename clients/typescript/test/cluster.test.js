@@ -1,0 +1,75 @@
+// The client against the cluster in STARLING_SERVER, which must want the token in STARLING_TOKEN.
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+import { Starling } from 'starling-client';
+
+const servers = [process.env.STARLING_SERVER];
+const starling = new Starling(servers, { token: process.env.STARLING_TOKEN, retryForMs: 120_000 });
+const limit = { timeout: 240_000 };
+after(() => starling.close());
+
+const update = (id, seq, lon, lat, more) => ({ op: 'update', id, seq, lon, lat, ...more });
+const ids = (result) => result.objects.map(({ id }) => id);
+
+async function first(watch, holds = () => true) {
+  for await (const result of watch) if (!result.stale && holds(result)) return result;
+}
+
+test('a large area comes whole and then as changes', limit, async () => {
+  const area = { circle: { lon: 20, lat: 20, meters: 9000 } };
+  const fleet = Array.from({ length: 20_000 }, (_, n) => update(`ts-${n}`, 1, 20 + n / 1e6, 20));
+  const results = await starling.write(fleet, { live: false });
+  assert.equal(results.filter(({ outcome }) => outcome === 'applied' || outcome === 'duplicate').length, 20_000);
+  assert.equal((await starling.query(area)).objects.length, 20_000);
+  assert.equal((await starling.query({ ...area, count: true })).count, 20_000);
+  const members = starling.watch(area, { moves: true });
+  const counted = starling.watch({ ...area, count: true });
+  await first(members, ({ objects }) => objects.length === 20_000);
+
+  await starling.write([{ op: 'remove', id: 'ts-0', seq: 2 }, update('ts-1', 2, 20, 20.01)]);
+  const result = await first(members, ({ count, objects }) => count === 19_999 && objects.some((o) => o.lat === 20.01));
+  assert.deepEqual(new Set(ids(result)), new Set(ids({ objects: fleet.slice(1) })));
+  assert.deepEqual((await first(counted, ({ count }) => count === 19_999)).objects, []);
+});
+
+test('a rider moves and a driver is followed', limit, async () => {
+  const odd = 'ts/ü +?#';
+  await starling.write([update(odd, 1, 21, 21, { fixTime: 1.79e12 }), update('ts-b', 1, 21.01, 21)], { live: false });
+  assert.ok(Math.abs((await starling.get(odd)).fixTime - 1.79e12) <= 1);
+  assert.equal(await starling.get('ts-nobody'), undefined);
+  const watch = starling.watch({ nearest: { lon: 21, lat: 21, k: 2 } });
+  assert.deepEqual(ids(await first(watch)), [odd, 'ts-b']);
+  watch.replace({ nearest: { lon: 21.01, lat: 21, k: 2 } });
+  assert.equal(watch.result.stale, true);
+  assert.deepEqual(ids(await first(watch)), ['ts-b', odd]);
+  watch.replace({ ids: ['ts-b'] });
+  await starling.write([update('ts-b', 2, -21, -21)]);
+  await first(watch, ({ objects }) => objects[0].lon === -21);
+  watch.close();
+  assert.equal(await first(watch), undefined);
+});
+
+test('a claim belongs to its holder', limit, async () => {
+  await starling.write([update('ts-car', 1, 22, 22)]);
+  const claim = await starling.claim('ts-car', 'claimed', 'a', 600);
+  assert.equal(claim.expires, claim.snapshot + 600e6);
+  assert.equal((await starling.claim('ts-car', 'claimed', 'b', 600)).reason, 'holder');
+  assert.equal((await starling.claim('ts-nobody', 'claimed', 'b', 600)).reason, 'absent');
+  assert.equal((await starling.renew('ts-car', 'claimed', 'b', 600)).outcome, 'conflict');
+  await starling.release('ts-car', 'claimed', 'b');
+  assert.equal((await starling.renew('ts-car', 'claimed', 'a', 600)).outcome, 'applied');
+  await starling.release('ts-car', 'claimed', 'a');
+  assert.deepEqual((await starling.get('ts-car')).marks, []);
+});
+
+test('bad input names its cause', limit, async () => {
+  const results = await starling.write([update('ts-nan', 1, NaN, 0), update('ts-good', 1, 23, 23)]);
+  assert.deepEqual(
+    results.map(({ outcome }) => outcome === 'invalid'),
+    [true, false],
+  );
+  const bad = { nearest: { lon: 0, lat: 99, k: 1 } };
+  await assert.rejects(starling.query(bad), /lat must be/);
+  await assert.rejects(first(starling.watch(bad)), /lat must be/);
+  await assert.rejects(first(new Starling(servers, { token: 'not-the-right-token' }).watch(bad)), /401/);
+});
