@@ -28,10 +28,10 @@ post query <<JSON
 {"nearest":{"lon":2.35,"lat":48.85,"k":2,"maxMeters":5000},"filter":{"all":["free"]}}
 JSON
 
-# Two rides want the same car. One line says "applied" and the other "conflict". A second mark names the winner.
+# Two rides want the same car. One line says "applied" and the other "conflict".
 write <<JSON
-{"op":"mark","id":"curl-1","add":["claimed","ride:a"],"if":{"all":["free"],"none":["claimed"]},"ttlSeconds":30,"key":"ride-a-$now"}
-{"op":"mark","id":"curl-1","add":["claimed","ride:b"],"if":{"all":["free"],"none":["claimed"]},"ttlSeconds":30,"key":"ride-b-$now"}
+{"op":"mark","id":"curl-1","add":["claimed"],"holder":"ride-a","if":{"all":["free"]},"ttlSeconds":30,"key":"ride-a-$now"}
+{"op":"mark","id":"curl-1","add":["claimed"],"holder":"ride-b","if":{"all":["free"]},"ttlSeconds":30,"key":"ride-b-$now"}
 JSON
 
 call "$api/objects/curl-1"
@@ -43,6 +43,6 @@ JSON
 
 # Renew, then release. Neither can touch the claim of a later ride.
 write <<JSON
-{"op":"mark","id":"curl-1","add":["claimed","ride:a"],"if":{"all":["ride:a"]},"ttlSeconds":30,"key":"renew-$now"}
-{"op":"mark","id":"curl-1","drop":["claimed","ride:a"],"if":{"all":["ride:a"]},"key":"done-$now"}
+{"op":"mark","id":"curl-1","holder":"ride-a","renew":true,"ttlSeconds":30}
+{"op":"mark","id":"curl-1","holder":"ride-a","drop":["claimed"]}
 JSON

@@ -1,7 +1,5 @@
 package example;
 
-import io.starling.api.v1.Filter;
-import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
@@ -30,6 +28,9 @@ public final class Dispatcher {
     private static final double LON = -73.9855;
     private static final double LAT = 40.7580;
     private static final Duration LEASE = Duration.ofSeconds(30);
+
+    /** Only its holder can renew or release it. */
+    private record Claim(String car, String holder) {}
 
     private final StarlingClient starling;
 
@@ -61,19 +62,16 @@ public final class Dispatcher {
     }
 
     private String ride(String rider) throws InterruptedException {
-        // The second mark names this ride, so that its renewal and release cannot touch the claim of a later one.
-        List<String> marks = List.of("claimed", "ride:" + UUID.randomUUID());
-        String car = claimNearest(rider, marks);
+        Claim claim = claimNearest(rider);
         Thread.sleep(200);
-        if (!write(Writes.renew(car, marks, UUID.randomUUID().toString(), LEASE))) {
-            return rider + " lost " + car;
+        if (!write(Writes.renewHeld(claim.car(), claim.holder(), LEASE))) {
+            return rider + " lost " + claim.car();
         }
-        Filter.Builder stillOurs = Filter.newBuilder().addAllAll(marks);
-        write(Writes.mark(car, keyed().addAllDrop(marks).setCondition(stillOurs)));
-        return rider + " rode in " + car;
+        write(Writes.releaseHeld(claim.car(), "claimed", claim.holder()));
+        return rider + " rode in " + claim.car();
     }
 
-    private String claimNearest(String rider, List<String> marks) throws InterruptedException {
+    private Claim claimNearest(String rider) throws InterruptedException {
         Query nearestFree = Queries.nearest(LON, LAT, 5, 3000)
                 .setFilter(Queries.having("free").addNone("claimed"))
                 .build();
@@ -83,18 +81,14 @@ public final class Dispatcher {
                 QueryResult result = cars.result();
                 for (Member car : result.stale() ? List.<Member>of() : result.members()) {
                     // Other riders see the same car in results just as exact. Only the claim settles who gets it.
-                    Mark.Builder claim = keyed().addAllAdd(marks).setCondition(nearestFree.getFilter());
-                    if (write(Writes.mark(car.getId(), claim).toBuilder().setTtlSeconds(LEASE.toSeconds()).build())) {
-                        return car.getId();
+                    String holder = UUID.randomUUID().toString();
+                    if (write(Writes.hold(car.getId(), "claimed", Queries.having("free"), holder, LEASE))) {
+                        return new Claim(car.getId(), holder);
                     }
                 }
             }
         }
         throw new IllegalStateException("No car for " + rider);
-    }
-
-    private static Mark.Builder keyed() {
-        return Mark.newBuilder().setKey(UUID.randomUUID().toString());
     }
 
     /** Returns false for a claim that lost. The client has already retried whatever was refused or unknown. */
