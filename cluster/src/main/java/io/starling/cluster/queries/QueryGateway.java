@@ -9,24 +9,28 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ReadBarrier;
+import io.starling.cluster.env.Stage;
+import io.starling.cluster.env.Timer;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.QueryPort.Subscriber;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.follows.Follows;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.oneshots.OneShots;
 import io.starling.cluster.queries.plans.Plans;
-import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.streams.Mailbox;
 import io.starling.cluster.queries.streams.Streams;
 import io.starling.cluster.region.Strain;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.RegionMessage;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * The actor that answers a gateway's queries, standing and one-shot, from the regions. It keeps time for the others: at
@@ -34,16 +38,14 @@ import java.util.Optional;
  * theirs.
  */
 public final class QueryGateway implements Actor, QueryPort {
-    /** How long results wait for those of other hosts to share their frames. */
-    private static final long LINGER_NANOS = MILLISECONDS.toNanos(6);
+    /** How long results wait for those of their stream's other hosts, to share their frames. */
+    private static final long LINGER_NANOS = MILLISECONDS.toNanos(3);
 
-    /** How long the orders of a cut wait for a flood of plans to be placed. */
-    private static final long ORDERS_WAIT_NANOS = MILLISECONDS.toNanos(8);
-
-    /** Streams get progress this often even if nothing arrives. */
+    /** Streams get progress and hosts are judged this often, even if nothing arrives. */
     private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
 
     private static final long REPORT_NANOS = MILLISECONDS.toNanos(100);
+    private static final long IDLE_NANOS = 10 * REPORT_NANOS;
 
     private final Env env;
     private final Timeline timeline;
@@ -56,10 +58,13 @@ public final class QueryGateway implements Actor, QueryPort {
     private final OneShots oneShots;
     private final Strain strain;
     private final GatewayMeters meters;
+    private final LongConsumer published;
+    private final Timer linger;
+    private final Timer tick;
     private volatile boolean draining;
 
     private boolean cutArrived;
-    private long cutNanos;
+    private long reviewedNanos;
     private boolean ordersDue;
     private boolean pacing;
 
@@ -67,10 +72,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private boolean news;
 
     private boolean newsDue;
-    private long sends;
     private long sentNanos;
-    private boolean lingering;
-    private boolean ticking;
     private long reportedNanos;
 
     /** @param heapBytes the most that the node's heap can hold, of which queries get a share */
@@ -87,17 +89,20 @@ public final class QueryGateway implements Actor, QueryPort {
         strain = new Strain(env.nanos());
         meters = new GatewayMeters(env.meters());
         reportedNanos = env.nanos();
-        cutNanos = reportedNanos;
+        reviewedNanos = reportedNanos;
         sentNanos = reportedNanos;
-        env.repeat(REPORT_NANOS, this::report);
+        published = Stage.PUBLISHED.meter(env);
+        linger = new Timer(env, () -> newsDue = true);
+        tick = new Timer(env, () -> newsDue |= env.nanos() - sentNanos >= TICK_NANOS);
+        tick.setAt(reportedNanos + REPORT_NANOS);
     }
 
     @Override
     public void query(Query query, Reply<Answers> reply) {
         long arrivedNanos = env.nanos();
         // With moves, since the places in the answer must be those of its snapshot.
-        Search search = Search.of(query, true);
-        mailbox.post(() -> oneShots.add(search, reply, arrivedNanos));
+        Request request = plans.searches.of(query, true);
+        mailbox.post(() -> oneShots.add(request, reply, arrivedNanos));
     }
 
     @Override
@@ -117,7 +122,7 @@ public final class QueryGateway implements Actor, QueryPort {
         switch (message.getBodyCase()) {
             case VIEW -> onView(message.getView());
             case CUT -> onCut(message.getCut());
-            case REGION -> onHostMessage(from, message.getRegion());
+            case REGION -> onHostMessage(from, message);
             case LEDGER -> {
                 follows.onReport(from.node(), message.getLedger().getFollowReport());
                 news = true;
@@ -130,18 +135,21 @@ public final class QueryGateway implements Actor, QueryPort {
     public void onIdle() {
         mailbox.empty();
         publish();
-        if (cutArrived) {
-            cutArrived = false;
+        if (cutArrived || env.nanos() - reviewedNanos >= TICK_NANOS) {
+            reviewedNanos = env.nanos();
             ordersDue = true;
             hosts.review(plans);
-            plans.onCut();
+            plans.migrate();
+        }
+        if (cutArrived) {
+            cutArrived = false;
             oneShots.onCut();
             streams.onCut();
             follows.onCut();
         }
         boolean unfinished = streams.turn();
         unfinished |= plans.placeSome();
-        if (ordersDue && (!unfinished || env.nanos() - cutNanos >= ORDERS_WAIT_NANOS)) {
+        if (ordersDue && (!unfinished || env.nanos() - reviewedNanos >= LINGER_NANOS)) {
             ordersDue = false;
             pacing = plans.pace();
             hosts.sendOrders(plans);
@@ -153,8 +161,11 @@ public final class QueryGateway implements Actor, QueryPort {
         if (awaitsCut) {
             barrier.want();
         }
-        startTimers();
-        mailbox.setDueSoon(awaitsCut && ticking);
+        if (env.nanos() - reportedNanos >= REPORT_NANOS) {
+            report();
+        }
+        setTimers();
+        mailbox.setDueSoon(awaitsCut);
     }
 
     private void onView(View view) {
@@ -168,14 +179,14 @@ public final class QueryGateway implements Actor, QueryPort {
         timeline.onCut(cut);
         barrier.onCut(cut);
         cutArrived = true;
-        cutNanos = env.nanos();
         newsDue |= news || !hosts.haveParts();
     }
 
-    private void onHostMessage(Address from, RegionMessage message) {
+    private void onHostMessage(Address from, Envelope message) {
         long beganNanos = env.nanos();
-        long snapshot = hosts.onMessage(from, message, plans);
+        long snapshot = hosts.onMessage(from, message.getRegion(), plans);
         if (snapshot != 0) {
+            env.recycle(message);
             news = true;
             strain.onSnapshot(snapshot, beganNanos);
         }
@@ -189,10 +200,12 @@ public final class QueryGateway implements Actor, QueryPort {
         if (newsDue || (news && hosts.areLevel())) {
             news = false;
             newsDue = false;
-            lingering = false;
-            sends++;
+            linger.cancel();
             sentNanos = beganNanos;
-            streams.send();
+            streams.sendAll();
+            published.accept(timeline.newestReported());
+        } else if (news) {
+            streams.sendLevel();
         }
         long now = env.nanos();
         strain.onWork(now - beganNanos);
@@ -201,25 +214,17 @@ public final class QueryGateway implements Actor, QueryPort {
         }
     }
 
-    /** An idle gateway has no timer but that of its report. */
-    private void startTimers() {
-        if (news && !lingering) {
-            lingering = true;
-            long awaited = sends;
-            env.schedule(LINGER_NANOS, () -> newsDue |= sends == awaited);
+    /** While the cuts and the hosts keep time, neither timer ever wakes the thread. */
+    private void setTimers() {
+        if (news) {
+            linger.setBy(env.nanos() + LINGER_NANOS);
         }
-        if (!ticking && !(streams.isEmpty() && oneShots.isEmpty())) {
-            ticking = true;
-            env.schedule(TICK_NANOS, () -> {
-                ticking = false;
-                newsDue |= env.nanos() - sentNanos >= TICK_NANOS;
-            });
-        }
+        boolean idle = streams.isEmpty() && oneShots.isEmpty() && !hosts.haveSessions();
+        tick.setAt(idle ? reportedNanos + IDLE_NANOS : sentNanos + Math.min(0, reviewedNanos - sentNanos) + TICK_NANOS);
     }
 
     private void report() {
         long now = env.nanos();
-        ordersDue |= now - cutNanos > 2 * REPORT_NANOS; // Sessions outlast a pause in the cuts.
         streams.endHopeless();
         oneShots.tick();
         follows.keepSessions();

@@ -40,6 +40,12 @@ final class FrameSender {
         return begun || entries.size() > 0 || hasClosedRegions();
     }
 
+    void reuseIfHeard() {
+        if (session.unheardBytes() == 0 && frame.getBatchesCount() == 0) {
+            entries.spool.reuse();
+        }
+    }
+
     void sendIfFull() {
         if (entries.size() >= MESSAGE_BYTES) {
             frame.setContinued(true);
@@ -61,7 +67,7 @@ final class FrameSender {
 
     private void endBatch() {
         if (entries.size() > 0) {
-            frame.addBatches(EntryBatch.newBuilder().setSnapshot(snapshot).setEntries(entries.take()));
+            frame.addBatches(EntryBatch.newBuilder().setSnapshot(snapshot).setEntries(entries.spool.take()));
             begun = true;
         }
     }

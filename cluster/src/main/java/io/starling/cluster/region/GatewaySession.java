@@ -1,15 +1,12 @@
 package io.starling.cluster.region;
 
 import io.starling.cluster.region.PartialEntries.Kind;
-import io.starling.cluster.wire.Install;
 import io.starling.cluster.wire.Orders;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RegionMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +17,8 @@ final class GatewaySession {
 
     private static final int NUMBER_SHIFT = PartIds.BITS + 1;
 
-    /** A long query takes as long to start as one short one for each of these. */
-    private static final int BYTES_PER_START = 2000;
-
-    private record Waiting(HostedPart part, long id, long notBefore) {
-        boolean isVoid() {
-            return part.waiting == null || part.id != id;
-        }
-    }
+    /** A long query takes as long to start as one short one for each of these that it is charged. */
+    private static final int BYTES_PER_START = 6000;
 
     final Peer gateway;
     final Session session;
@@ -38,8 +29,9 @@ final class GatewaySession {
 
     private final QueryRoom room;
     private final Int2ObjectOpenHashMap<HostedPart> parts = new Int2ObjectOpenHashMap<>();
-    private final ArrayDeque<Waiting> urgent = new ArrayDeque<>();
-    private final ArrayDeque<Waiting> patient = new ArrayDeque<>();
+    private final WaitingInstalls urgent = new WaitingInstalls();
+    private final WaitingInstalls patient = new WaitingInstalls();
+    private final Install install = new Install();
     private final LongArrayList answeredOnce = new LongArrayList();
     private boolean owesFrame;
     private boolean owesFrameNow;
@@ -61,12 +53,12 @@ final class GatewaySession {
         Orders orders = message.getOrders();
         owesFrame = true;
         owesFrameNow |= orders.getOverdue();
-        if (!session.receive(message)) {
+        boolean next = session.receive(message);
+        frame.reuseIfHeard();
+        if (!next) {
             return;
         }
-        for (Install install : orders.getInstallsList()) {
-            accept(install, orders.getNotBefore());
-        }
+        accept(orders.getInstalls().toByteArray(), orders.getNotBefore());
         for (int i = 0; i < orders.getDropsCount(); i++) {
             drop(orders.getDrops(i));
         }
@@ -79,27 +71,19 @@ final class GatewaySession {
     }
 
     boolean hasDueParts(long snapshot) {
-        return isDue(urgent, snapshot) || isDue(patient, snapshot);
+        return urgent.isDue(snapshot) || patient.isDue(snapshot);
     }
 
     /** Starts about this many of the parts that wait for no later snapshot. */
     void startParts(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
         for (int left = most; left > 0 && hasDueParts(snapshot); ) {
-            HostedPart part =
-                    (isDue(urgent, snapshot) ? urgent : patient).removeFirst().part();
-            Install install = Objects.requireNonNull(part.waiting);
-            part.waiting = null;
-            HostedRegion region = regions.apply(install.getRegion());
-            if (region == null || !region.isReady()) {
-                // A gateway learns of a region only after it was ready, so this one is gone and will not be back.
-                frame.onRegionClosed(install.getRegion());
-                drop(part.id);
-                continue;
+            boolean urgently = urgent.isDue(snapshot);
+            byte[] bytes = (urgently ? urgent : patient).take(install);
+            HostedPart part = install.urgent == urgently ? find(install.part) : null;
+            if (part != null) {
+                start(part, bytes, regions.apply(install.region));
+                left -= 1 + part.bytes / BYTES_PER_START;
             }
-            region.begin();
-            part.start(install, region, (long) number << NUMBER_SHIFT | (install.getOnce() ? ONCE : 0) | part.id);
-            region.endQueryWork();
-            left -= 1 + (install.getQuery().size() + install.getPolygons().size()) / BYTES_PER_START;
         }
     }
 
@@ -161,21 +145,51 @@ final class GatewaySession {
         parts.values().forEach(this::release);
     }
 
-    private void accept(Install install, long notBefore) {
-        HostedPart part = parts.computeIfAbsent(PartIds.slot(install.getPart()), slot -> new HostedPart());
-        part.id = install.getPart();
-        if (!room.fits(install.getBytes() - part.bytes)) {
+    /** Each queue gets the whole block if it holds any of its own, and skips the other's. */
+    private void accept(byte[] installs, long notBefore) {
+        boolean anyUrgent = false;
+        boolean anyPatient = false;
+        for (int at = 0; at < installs.length; ) {
+            at = install.read(installs, at);
+            accept();
+            anyUrgent |= install.urgent;
+            anyPatient |= !install.urgent;
+        }
+        if (anyUrgent) {
+            urgent.add(installs, notBefore);
+        }
+        if (anyPatient) {
+            patient.add(installs, notBefore);
+        }
+    }
+
+    private void accept() {
+        HostedPart part = parts.computeIfAbsent(PartIds.slot(install.part), slot -> new HostedPart());
+        part.id = install.part;
+        if (!room.fits(install.chargedBytes - part.bytes)) {
             drop(part.id);
             note(part.id, Kind.REFUSED, 0);
             return;
         }
-        room.charge(install.getBytes() - part.bytes);
-        part.bytes = install.getBytes();
-        if (!part.canMoveTo(install)) {
+        room.charge(install.chargedBytes - part.bytes);
+        part.bytes = install.chargedBytes;
+        if (!install.sameQuery) {
             part.stop();
         }
-        part.waiting = install;
-        (install.getUrgent() ? urgent : patient).add(new Waiting(part, part.id, notBefore));
+        part.waiting = true;
+    }
+
+    private void start(HostedPart part, byte[] bytes, @Nullable HostedRegion region) {
+        part.waiting = false;
+        if (region == null || !region.isReady()) {
+            // A gateway learns of a region only after it was ready, so this one is gone and will not be back.
+            frame.onRegionClosed(install.region);
+            drop(part.id);
+            return;
+        }
+        region.begin();
+        part.start(install, bytes, region, (long) number << NUMBER_SHIFT | (install.once ? ONCE : 0) | part.id);
+        region.endQueryWork();
     }
 
     /** Returns whether there was such a part. */
@@ -190,19 +204,11 @@ final class GatewaySession {
 
     private void release(HostedPart part) {
         part.stop();
-        part.waiting = null;
         room.charge(-part.bytes);
     }
 
     private @Nullable HostedPart find(long id) {
         HostedPart part = parts.get(PartIds.slot(id));
         return part != null && part.id == id ? part : null;
-    }
-
-    private static boolean isDue(ArrayDeque<Waiting> queue, long snapshot) {
-        while (!queue.isEmpty() && queue.getFirst().isVoid()) {
-            queue.removeFirst();
-        }
-        return !queue.isEmpty() && queue.getFirst().notBefore <= snapshot;
     }
 }

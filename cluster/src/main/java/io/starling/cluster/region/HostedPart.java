@@ -2,7 +2,6 @@ package io.starling.cluster.region;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Query;
-import io.starling.cluster.wire.Install;
 import io.starling.index.RegionIndex;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
@@ -15,34 +14,28 @@ final class HostedPart {
 
     int bytes;
 
-    @Nullable
-    Install waiting;
+    /** That install has not started yet. */
+    boolean waiting;
 
     /** Where it runs, if it does. */
     @Nullable
     HostedRegion region;
 
     private int handle;
-    private long lineage;
 
-    /** Whether the index can turn the running query into this one. */
-    boolean canMoveTo(Install install) {
-        return region != null && region.id == install.getRegion() && lineage != 0 && lineage == install.getLineage();
-    }
-
-    void start(Install install, HostedRegion in, long tag) {
-        if (canMoveTo(install)) {
-            in.index.move(handle, install.getLonE7(), install.getLatE7(), install.getReachMeters(), tag);
-        } else {
-            handle = watch(install, in.index, tag);
+    /** @param bytes the array that the install was read from */
+    void start(Install install, byte[] bytes, HostedRegion in, long tag) {
+        if (region == null) {
+            handle = watch(install, bytes, in.index, tag);
             region = in;
-            lineage = install.getLineage();
+        } else {
+            in.index.move(handle, install.lonE7, install.latE7, install.reachMeters, tag);
         }
         in.onNewWork();
     }
 
     void pull() {
-        if (region != null && waiting == null) {
+        if (region != null && !waiting) {
             region.index.gatherMore(handle);
             region.onNewWork();
         }
@@ -55,31 +48,29 @@ final class HostedPart {
         }
     }
 
-    private static int watch(Install install, RegionIndex index, long tag) {
-        Query.Builder query = parse(install);
+    private static int watch(Install install, byte[] bytes, RegionIndex index, long tag) {
+        Query.Builder query = parse(install, bytes);
         if (query.hasNearest()) {
-            query.getNearestBuilder()
-                    .setLon(Degrees.fromE7(install.getLonE7()))
-                    .setLat(Degrees.fromE7(install.getLatE7()));
-            return index.watch(query.build(), install.getReachMeters(), true, tag);
+            query.getNearestBuilder().setLon(Degrees.fromE7(install.lonE7)).setLat(Degrees.fromE7(install.latE7));
+            return index.watch(query.build(), install.reachMeters, true, tag);
         }
-        int handle = install.getPolygons().isEmpty()
-                ? index.watch(query.build(), Double.POSITIVE_INFINITY, install.getMoves(), tag)
-                : index.watch(query.build(), Polygons.fromBytes(install.getPolygons()), install.getMoves(), tag);
+        int handle = install.polygons(bytes).isEmpty()
+                ? index.watch(query.build(), Double.POSITIVE_INFINITY, install.moves, tag)
+                : index.watch(query.build(), Polygons.fromBytes(install.polygons(bytes)), install.moves, tag);
         if (query.getCount()) {
             index.countOnly(handle);
         }
-        if (install.getSince() != 0) {
-            index.startFrom(handle, install.getSince());
+        if (install.since != 0) {
+            index.startFrom(handle, install.since);
         }
         return handle;
     }
 
-    private static Query.Builder parse(Install install) {
+    private static Query.Builder parse(Install install, byte[] bytes) {
         try {
-            return Query.newBuilder().mergeFrom(install.getQuery());
+            return Query.newBuilder().mergeFrom(install.query(bytes));
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A gateway sent a broken query for region " + install.getRegion(), e);
+            throw new IllegalStateException("A gateway sent a broken query for region " + install.region, e);
         }
     }
 }

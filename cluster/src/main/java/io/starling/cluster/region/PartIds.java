@@ -14,6 +14,10 @@ public final class PartIds {
 
     private PartIds() {}
 
+    public static long of(int slot, int use) {
+        return (long) use << SLOT_BITS | slot;
+    }
+
     public static int slot(long id) {
         return (int) id & (SLOTS - 1);
     }

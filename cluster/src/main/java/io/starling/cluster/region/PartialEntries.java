@@ -6,7 +6,6 @@ import io.starling.api.v1.Change;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * What a host says of its parts, packed. Each entry holds, little-endian: the part's id (6 bytes), the kind (2), the
@@ -46,22 +45,16 @@ public final class PartialEntries {
     }
 
     static final class Writer {
-        private static final int KEPT_BYTES = 1 << 21;
-
-        private byte[] bytes = EMPTY;
-        private int size;
+        final Spool spool = new Spool();
 
         void add(long part, Kind kind, int count, double measure, byte[] change, int offset, int length) {
-            int end = size + HEADER_BYTES + length;
-            if (end > bytes.length) {
-                bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, end));
-            }
-            LONGS.set(bytes, size, (long) kind.ordinal() << PartIds.BITS | part);
-            INTS.set(bytes, size + 8, count);
-            LONGS.set(bytes, size + 12, Double.doubleToRawLongBits(measure));
-            INTS.set(bytes, size + 20, length);
-            System.arraycopy(change, offset, bytes, size + HEADER_BYTES, length);
-            size = end;
+            int at = spool.extend(HEADER_BYTES + length);
+            byte[] bytes = spool.array();
+            LONGS.set(bytes, at, (long) kind.ordinal() << PartIds.BITS | part);
+            INTS.set(bytes, at + 8, count);
+            LONGS.set(bytes, at + 12, Double.doubleToRawLongBits(measure));
+            INTS.set(bytes, at + 20, length);
+            System.arraycopy(change, offset, bytes, at + HEADER_BYTES, length);
         }
 
         void add(long part, Kind kind, double measure) {
@@ -69,14 +62,7 @@ public final class PartialEntries {
         }
 
         int size() {
-            return size;
-        }
-
-        ByteString take() {
-            ByteString entries = ByteString.copyFrom(bytes, 0, size);
-            bytes = bytes.length > KEPT_BYTES ? EMPTY : bytes;
-            size = 0;
-            return entries;
+            return spool.size();
         }
     }
 

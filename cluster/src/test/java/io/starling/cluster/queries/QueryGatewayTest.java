@@ -150,7 +150,7 @@ final class QueryGatewayTest {
         Set<Address> toLoseOne = new HashSet<>();
         Set<Long> installed = new HashSet<>();
         rig.world.network().tap((from, to, message) -> {
-            message.getRegion().getOrders().getInstallsList().forEach(install -> installed.add(install.getPart()));
+            Installs.in(message).forEach(seen -> installed.add(seen.install().part));
             return message.hasRegion()
                             && toLoseOne.add(from.slot() == Address.QUERIES ? new Address(to.node(), 0) : from)
                     ? null
@@ -227,7 +227,7 @@ final class QueryGatewayTest {
     }
 
     @Test
-    void equalQueriesShareTheirParts() {
+    void equalQueriesStayFreshAsTheyComeAndGo() {
         Rig rig = new Rig(17, OBJECTS);
         List<CheckingSubscriber> riders = new ArrayList<>();
         for (int i = 0; i < 20; i++) {
@@ -238,12 +238,12 @@ final class QueryGatewayTest {
         riders.remove(0).stream.close();
         rig.world.runFor(millis(500));
         assertThat(riders).allMatch(CheckingSubscriber::allFresh).allMatch(rider -> rider.progressesWithStaleness == 0);
-        assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
+        assertThat(rig.parts()).containsExactly(19, 0, 0, 0);
     }
 
     @ParameterizedTest(name = "{0} ms apart")
     @ValueSource(ints = {0, 5, 10, 15, 20, 30, 100})
-    void aRiderJoinsAnEqualQueryWhoseHostIsAheadOfTheCuts(int apartMillis) {
+    void aRiderStartsAnEqualQueryWhoseHostIsAheadOfTheCuts(int apartMillis) {
         Rig rig = new Rig(23, OBJECTS);
         rig.cutDelayNanos = millis(4);
         CheckingSubscriber first = new CheckingSubscriber(rig, true);
@@ -265,10 +265,52 @@ final class QueryGatewayTest {
             query.getFilterBuilder().addAll("rare");
             subscriber.watch("q" + i, query.build(), false, 0);
         }
-        rig.world.runFor(millis(10_000));
-        assertThat(subscriber.resets).as("they had to change their reach").isGreaterThan(2 * NAMES);
+        rig.world.runFor(millis(500));
+        List<Installs.Seen> installs = tapInstalls(rig);
+        rig.world.runFor(millis(9_500));
+        assertThat(installs).as("they had to change their reach").hasSizeGreaterThan(NAMES);
         assertThat(subscriber.progressesWithStaleness).isZero();
         assertThat(subscriber.mostBehindMicros).isLessThan(100_000);
+    }
+
+    @Test
+    void aRiderWhoMovesLeavesTheEmptyGuardsWhereTheyAre() {
+        Rig rig = new Rig(24, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        List<Installs.Seen> installs = List.of();
+        for (int step = 0; step < 10; step++) {
+            Query.Builder query = nearest(step * Town.STEP_E7, 1).toBuilder();
+            query.getFilterBuilder().addAll("nobody's");
+            subscriber.watch("rider", query.build(), false, 0);
+            assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
+            installs = step == 0 ? tapInstalls(rig) : installs;
+        }
+        rig.world.runFor(millis(300));
+
+        assertThat(rig.parts()).containsExactly(1, 1, 1, 1);
+        assertThat(installs).isEmpty();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {25, 26, 27})
+    void farRidersStayExactAsTheyCreepAndTheirGuardsGetMembers(long seed) {
+        Rig rig = new Rig(seed, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int step = 0; step < 60; step++) {
+            for (int i = 0; i < NAMES; i++) {
+                int place = (i * Town.STEPS / NAMES) * Town.STEP_E7 + step * Town.STEP_E7 / (1 + i % 7);
+                Query.Builder query = nearest(place, 1 + i % 3).toBuilder();
+                query.getFilterBuilder().addAll("rare");
+                if (i % 4 == 0) {
+                    query.getNearestBuilder().setMaxMeters(Town.STEPS * Town.STEP_E7 * 0.005);
+                }
+                subscriber.watch("q" + i, query.build(), false, 0);
+            }
+            assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
+            rig.world.runFor(millis(40));
+        }
+
+        assertThat(subscriber.progressesWithStaleness).isZero();
     }
 
     @Test
@@ -284,10 +326,7 @@ final class QueryGatewayTest {
         }
         List<Integer> sizes = new ArrayList<>();
         rig.world.network().tap((from, to, message) -> {
-            message.getRegion()
-                    .getOrders()
-                    .getInstallsList()
-                    .forEach(install -> sizes.add(install.getSerializedSize()));
+            Installs.in(message).forEach(seen -> sizes.add(seen.bytes()));
             return message;
         });
         callers.ask(rig, query.build());
@@ -578,5 +617,14 @@ final class QueryGatewayTest {
         assertThat(greedy.ending).contains("limit of 4 MiB");
         assertThat(modest.ending).isEmpty();
         assertThat(modest.allFresh()).isTrue();
+    }
+
+    private static List<Installs.Seen> tapInstalls(Rig rig) {
+        List<Installs.Seen> installs = new ArrayList<>();
+        rig.world.network().tap((from, to, message) -> {
+            installs.addAll(Installs.in(message));
+            return message;
+        });
+        return installs;
     }
 }

@@ -90,7 +90,7 @@ class TwinsTest {
         CheckingSubscriber subscriber = watchAreas(rig);
         int[] installs = {0};
         rig.world.network().tap((from, to, message) -> {
-            installs[0] += message.getRegion().getOrders().getInstallsCount();
+            installs[0] += Installs.in(message).size();
             return message;
         });
         // All feeds are late; one turns to another ledger copy; the cuts pause, and then one feed turns.

@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Masks;
+import io.starling.cluster.queries.Installs;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Holdings;
@@ -31,12 +32,7 @@ enum PlantedBug {
         if (!message.getRegion().hasOrders()) {
             return message;
         }
-        Envelope.Builder changed = message.toBuilder();
-        changed.getRegionBuilder()
-                .getOrdersBuilder()
-                .getInstallsBuilderList()
-                .forEach(install -> install.setReachMeters(install.getReachMeters() / 2));
-        return changed.build();
+        return Installs.rewritten(message, install -> install.reachMeters /= 2);
     }
 
     /** A gateway whose log was sealed puts the writes that waited meanwhile into its next one. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.queries.Installs;
 import io.starling.cluster.simulation.Moment.Kind;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
@@ -94,9 +95,7 @@ final class Wire {
             }
             case REGION -> {
                 var region = message.getRegion();
-                region.getOrders()
-                        .getInstallsList()
-                        .forEach(part -> scales.add(Cargo.QUERIES, part.getSerializedSize()));
+                Installs.in(message).forEach(part -> scales.add(Cargo.QUERIES, part.bytes()));
                 region.getFrame()
                         .getBatchesList()
                         .forEach(batch ->

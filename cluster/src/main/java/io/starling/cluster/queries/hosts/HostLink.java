@@ -2,74 +2,67 @@ package io.starling.cluster.queries.hosts;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.region.Install;
 import io.starling.cluster.region.Session;
+import io.starling.cluster.region.Spool;
 import io.starling.cluster.region.Strain;
 import io.starling.cluster.wire.EntryBatch;
-import io.starling.cluster.wire.Install;
 import io.starling.cluster.wire.Orders;
 import io.starling.cluster.wire.PartialFrame;
 import io.starling.cluster.wire.RegionMessage;
+import io.starling.model.Invariant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The gateway's end of its sessions with one region host: the orders to send, and what the host has said of itself. */
 public final class HostLink {
+    /** How much more than the grace a host may be later than a twin. */
+    private static final long MARGIN_NANOS = MILLISECONDS.toNanos(50);
+
+    /** How long a host goes on reporting after it was asked to, and how far its word on its spare time lags. */
+    private static final long INTEREST_NANOS = MILLISECONDS.toNanos(300);
+
+    /** Well before the host takes silence for the session's end. An unused one is forgotten after two of these. */
+    private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(1000);
+
     private static final int MESSAGE_BYTES = 1 << 20;
 
     /** A host keeps its frames until they are confirmed. */
-    private static final long UNCONFIRMED_BYTES = 1 << 20;
+    private static final long UNCONFIRMED_BYTES = 256 << 10;
 
-    /** Longer than cuts are apart. A host that is silent for longer is asked to answer at once. */
-    private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(60);
+    /** Parts that need not start go to a host only while it owes fewer first entries, so it sets their pace itself. */
+    private static final int MOST_STARTING = 2000;
 
-    private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(40);
-    private static final long LOST_ORDERS_NANOS = MILLISECONDS.toNanos(120);
-    private static final long DROPS_WAIT_NANOS = MILLISECONDS.toNanos(100);
-    private static final long INTEREST_NANOS = MILLISECONDS.toNanos(250);
-    private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(1000);
-
-    /** Well before the host takes the silence of an unused session for its end. */
-    private static final long FORGET_NANOS = MILLISECONDS.toNanos(2000);
-
-    /** The host's measure of its spare time lags by about this much, and other gateways draw on it too. */
-    private static final long PROMISE_NANOS = MILLISECONDS.toNanos(400);
-
+    /** Other gateways draw on a host's spare time too. */
     private static final int PROMISED_PARTS_OF_SPARE = 4;
 
-    /** In the order in which hosts are preferred. */
-    enum Health {
-        WELL,
-        /** It is well now, but gets only parts that have nowhere better to go. */
-        ON_PROBATION,
-        SLOW,
-        /** So far behind that its queries are about to be stale. */
-        STUCK,
-        UNREACHABLE;
-
-        boolean isFailing() {
-            return compareTo(SLOW) >= 0;
-        }
-    }
+    /** Above 0, and no other link of this gateway has had it. */
+    public final int number;
 
     /** It outlasts a session, since what was said of earlier snapshots stays true. */
     public final Reported reported = new Reported();
+
+    /** How many installs the host has not answered yet. */
+    public int starting;
 
     final Address address;
     final long incarnation;
     final List<Route> routes = new ArrayList<>();
     final Failover.Conduct conduct = new Failover.Conduct();
-    Health health = Health.WELL;
 
     private final Env env;
     private final Timeline timeline;
     private final List<EntryBatch> batches = new ArrayList<>();
     private Session session;
+    private Spool installs = new Spool();
     private Orders.Builder orders = Orders.newBuilder();
-    private int ordersBytes;
     private int parts;
     private long unconfirmedBytes;
+    private long sessionSnapshot;
     private long sentNanos;
     private long heardNanos;
     private long interestNanos;
@@ -83,14 +76,14 @@ public final class HostLink {
     private double promised;
     private long promisedNanos;
 
-    /** @param firstSession above any session that this gateway has had with the host */
-    HostLink(Env env, Timeline timeline, Address address, long incarnation, long firstSession) {
+    HostLink(Env env, Timeline timeline, Address address, long incarnation, int number) {
         this.env = env;
         this.timeline = timeline;
         this.address = address;
         this.incarnation = incarnation;
-        session = new Session(env, address, env.incarnation(), firstSession);
-        sentNanos = env.nanos() - FORGET_NANOS;
+        this.number = number;
+        session = new Session(env, address, env.incarnation(), (long) number << Integer.SIZE);
+        sentNanos = env.nanos() - TimeUnit.DAYS.toNanos(1);
         heardNanos = sentNanos;
         interestNanos = sentNanos;
         wantedNanos = sentNanos;
@@ -98,16 +91,16 @@ public final class HostLink {
     }
 
     /** If it is {@code replacing}, the part has another install here, which this one takes the place of. */
-    public void install(Install install, boolean replacing) {
+    public void install(Install install, ByteString query, ByteString polygons, boolean replacing) {
         parts += replacing ? 0 : 1;
-        orders.addInstalls(install);
-        onOrder(install.getSerializedSize());
+        install.write(installs, query, polygons);
+        sendIfFull();
     }
 
     public void drop(long part) {
         parts--;
         orders.addDrops(part);
-        onOrder(Long.BYTES);
+        sendIfFull();
     }
 
     /** The host has ended a part by itself. */
@@ -117,7 +110,6 @@ public final class HostLink {
 
     public void pull(long part) {
         orders.addPulls(part);
-        onOrder(Long.BYTES);
     }
 
     /** Makes the host report its snapshots for a while, because parts may come to it. */
@@ -135,77 +127,113 @@ public final class HostLink {
         return hasParts() || nowNanos - wantedNanos < INTEREST_NANOS;
     }
 
-    public boolean isAnswering(long nowNanos) {
-        return nowNanos - heardNanos < 2 * OVERDUE_NANOS && session.unheardNanos(nowNanos) < LOST_ORDERS_NANOS;
+    /** The most that it can be behind: in speaking, in its snapshots, or in confirming orders. */
+    long delayNanos(long nowNanos) {
+        long lagNanos = timeline.lagNanos(reported.newest(), nowNanos);
+        return Math.max(nowNanos - heardNanos, Math.max(lagNanos, session.unheardNanos(nowNanos)));
     }
 
-    /** How far behind it is known to be at worst. */
-    public long lagNanos(long nowNanos) {
-        return timeline.lagNanos(reported.newest(), nowNanos);
-    }
-
-    /** How far behind it is, counting only the time in which it should have spoken. */
+    /** The same, counting only the time in which it should have spoken. */
     long overdueNanos(long nowNanos) {
-        return expected ? Math.min(lagNanos(nowNanos), nowNanos - expectedNanos) : 0;
+        return expected ? Math.min(delayNanos(nowNanos), nowNanos - expectedNanos) : 0;
     }
 
-    long silentNanos(long nowNanos) {
-        return expected ? Math.min(nowNanos - heardNanos, nowNanos - expectedNanos) : 0;
+    /** 0 if it is known to be on time. */
+    public long lateNanos(long nowNanos) {
+        return Math.max(0, delayNanos(nowNanos) - graceNanos());
     }
 
-    long unansweredNanos(long nowNanos) {
-        return session.unheardNanos(nowNanos);
+    /** Whether it has failed to speak, or to hear, for so many times the grace. */
+    boolean isMute(int graces, long nowNanos) {
+        return Math.max(silentNanos(nowNanos), session.unheardNanos(nowNanos)) > graces * graceNanos();
+    }
+
+    /**
+     * The one test for taking parts off a host. The later this one is itself, the greater its lead must be, so that an
+     * overload does not slosh. A host that still speaks has longer, since its feed may be turning to another copy.
+     */
+    public boolean outruns(HostLink other, long nowNanos) {
+        long otherNanos = Math.max(other.silentNanos(nowNanos), other.overdueNanos(nowNanos) - graceNanos());
+        return otherNanos > graceNanos() + MARGIN_NANOS + 2 * lateNanos(nowNanos);
+    }
+
+    public boolean isAvoided() {
+        return conduct.avoided;
+    }
+
+    /** 0 unless it is avoided. Of such hosts the least late is the best. */
+    long handicapNanos(long nowNanos) {
+        return conduct.avoided ? 1 + delayNanos(nowNanos) : 0;
+    }
+
+    /** Whether it has been well for long enough to get back the parts that left it. */
+    public boolean isTrusted(long nowNanos) {
+        return conduct.isTrusted(nowNanos);
+    }
+
+    public boolean hasRoom() {
+        return starting < MOST_STARTING;
+    }
+
+    /** Whether it can be given a part that could also stay where it is. If that is not known, it is asked. */
+    public boolean isAtEase(long nowNanos) {
+        ask();
+        return hasRoom() && lateNanos(nowNanos) == 0;
     }
 
     /** Whether the host has time for a part that takes this share of a thread. If so, it is counted as taken. */
     public boolean takeTime(double load, long nowNanos) {
-        if (nowNanos - promisedNanos > PROMISE_NANOS) {
+        if (nowNanos - promisedNanos > INTEREST_NANOS) {
             promisedNanos = nowNanos;
             promised = 0;
         }
-        ask();
         double spare = Strain.spareAt(hostLoad);
-        boolean room = isAnswering(nowNanos) && load < spare && promised < spare / PROMISED_PARTS_OF_SPARE;
+        boolean room = isAtEase(nowNanos) && load < spare && promised < spare / PROMISED_PARTS_OF_SPARE;
         promised += room ? load : 0;
         return room;
     }
 
     boolean hasInstallsToSend() {
-        return orders.getInstallsCount() + orders.getPullsCount() > 0;
+        return installs.size() + orders.getPullsCount() > 0;
     }
 
     boolean isStuck(long nowNanos) {
         return session.isStuck(nowNanos);
     }
 
-    boolean isSaturated() {
-        return Strain.isSaturatedAt(hostLoad);
-    }
-
     boolean hasParts() {
         return parts > 0;
     }
 
-    /** Sends the orders, if there are any or the host must hear from the gateway for another reason. */
+    boolean hasSession() {
+        return hasParts() || !session.isUnused() || orders.getDropsCount() > 0;
+    }
+
+    /**
+     * Sends the orders, if there are any or the host must hear from the gateway for another reason. One that is silent
+     * is asked to answer at once. A live one does, even while the cuts pause or its feed turns to another ledger copy.
+     */
     void sendIfDue(long nowNanos) {
-        boolean asked = nowNanos - interestNanos < INTEREST_NANOS;
         expectedNanos = expected ? expectedNanos : nowNanos;
-        expected = hasParts() || asked;
+        expected = hasParts() || nowNanos - interestNanos < INTEREST_NANOS;
         long sinceSentNanos = nowNanos - sentNanos;
-        long unansweredNanos = unansweredNanos(nowNanos);
-        boolean overdue = hasParts() ? silentNanos(nowNanos) > OVERDUE_NANOS : nowNanos - heardNanos > OVERDUE_NANOS;
-        boolean inquiring = (expected && (overdue || !hasParts())) || unansweredNanos > LOST_ORDERS_NANOS;
+        long unansweredNanos = session.unheardNanos(nowNanos);
+        boolean overdue = expected && (hasParts() ? silentNanos(nowNanos) : nowNanos - heardNanos) > graceNanos();
+        boolean inquiring = overdue || (expected && !hasParts()) || unansweredNanos > graceNanos();
         // A host that does not answer is asked ever less often.
-        boolean mayInquire = unansweredNanos < 0 || sinceSentNanos >= Math.max(ASK_AGAIN_NANOS, unansweredNanos / 4);
+        boolean mayInquire = unansweredNanos < 0 || sinceSentNanos >= Math.max(graceNanos() / 2, unansweredNanos / 4);
         if (hasInstallsToSend()
-                || (ordersBytes > 0 && sinceSentNanos >= DROPS_WAIT_NANOS)
+                || (orders.getDropsCount() > 0 && sinceSentNanos >= graceNanos())
                 || (inquiring && mayInquire)
                 || session.hasMissed()
                 || unconfirmedBytes >= UNCONFIRMED_BYTES
                 || (hasParts() && sinceSentNanos >= KEEP_ALIVE_NANOS)) {
-            orders.setOverdue(expected && overdue);
+            orders.setOverdue(overdue);
             send();
-        } else if (!hasParts() && unansweredNanos < 0 && !session.isUnused() && sinceSentNanos >= FORGET_NANOS) {
+        } else if (!hasParts()
+                && unansweredNanos < 0
+                && !session.isUnused()
+                && sinceSentNanos >= 2 * KEEP_ALIVE_NANOS) {
             startSession();
         }
     }
@@ -217,16 +245,19 @@ public final class HostLink {
     /** Returns whether the message is the next part of a frame. */
     boolean receive(RegionMessage message) {
         heardNanos = env.nanos();
-        if (!session.receive(message)) {
-            return false;
+        boolean next = session.receive(message);
+        if (session.unheardBytes() == 0) {
+            installs.reuse();
         }
-        PartialFrame frame = message.getFrame();
-        hostLoad = frame.getContinued() ? hostLoad : frame.getLoad();
-        for (EntryBatch batch : frame.getBatchesList()) {
-            batches.add(batch);
-            unconfirmedBytes += batch.getEntries().size();
+        if (next) {
+            PartialFrame frame = message.getFrame();
+            hostLoad = frame.getContinued() ? hostLoad : frame.getLoad();
+            for (EntryBatch batch : frame.getBatchesList()) {
+                batches.add(batch);
+                unconfirmedBytes += batch.getEntries().size();
+            }
         }
-        return true;
+        return next;
     }
 
     /** The entries of the frame that has just ended. */
@@ -236,28 +267,44 @@ public final class HostLink {
         return whole;
     }
 
+    /** Changes that are passed on unread keep their order only because of this. */
+    void onReported(long snapshot) {
+        if (snapshot < sessionSnapshot) {
+            Invariant.check(false, "The %s went back from the snapshot %d to %d", this, sessionSnapshot, snapshot);
+        }
+        sessionSnapshot = snapshot;
+        reported.add(snapshot);
+    }
+
     /** Every part of the present session has ended. The host drops them all when it hears of the next. */
     void startSession() {
         session = new Session(env, address, env.incarnation(), session.id() + 1);
+        installs = new Spool();
         orders = Orders.newBuilder();
-        ordersBytes = 0;
         unconfirmedBytes = 0;
+        sessionSnapshot = 0;
         batches.clear();
     }
 
-    private void onOrder(int bytes) {
-        ordersBytes += bytes;
-        if (ordersBytes >= MESSAGE_BYTES) {
+    long graceNanos() {
+        return timeline.graceNanos();
+    }
+
+    private long silentNanos(long nowNanos) {
+        return expected ? Math.min(nowNanos - heardNanos, nowNanos - expectedNanos) : 0;
+    }
+
+    private void sendIfFull() {
+        if (installs.size() + Long.BYTES * orders.getDropsCount() >= MESSAGE_BYTES) {
             send();
         }
     }
 
     /** No result of a query has a later snapshot than the newest, so its new parts cannot take it back in time. */
     private void send() {
-        orders.setHostIncarnation(incarnation).setNotBefore(timeline.newest());
+        orders.setInstalls(installs.take()).setHostIncarnation(incarnation).setNotBefore(timeline.newest());
         session.send(RegionMessage.newBuilder().setOrders(orders));
         orders = Orders.newBuilder();
-        ordersBytes = 0;
         unconfirmedBytes = 0;
         sentNanos = env.nanos();
     }

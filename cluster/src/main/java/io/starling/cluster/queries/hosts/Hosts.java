@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class Hosts {
     private static final Logger LOG = LoggerFactory.getLogger(Hosts.class);
 
-    private static final long UNREACHABLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int GRACES_TO_BE_UNREACHABLE = 8;
     private static final int MOST_NAMED_HOSTS = 8;
 
     /** Whoever has parts at the hosts. */
@@ -39,9 +38,6 @@ public final class Hosts {
         /** The parts in these regions have ended. They were exact at the snapshots that their hosts have reported. */
         void onPartsLost(Predicate<Route> lost);
 
-        /** Parts in the regions that {@link #avoids} now names should leave at once. */
-        void onHealthChanged();
-
         /** Some parts may now belong elsewhere, and a hole in the map may have closed. */
         void onMapChanged();
     }
@@ -52,8 +48,9 @@ public final class Hosts {
     private final DoubleConsumer sessionResets;
     private Long2ObjectLinkedOpenHashMap<Route> routes = new Long2ObjectLinkedOpenHashMap<>();
     private Map<Address, HostLink> links = new LinkedHashMap<>();
+    private List<HostLink> avoided = List.of();
     private @Nullable RegionMap map;
-    private long linksMade;
+    private int linksMade;
 
     public Hosts(Env env, Timeline timeline) {
         this.env = env;
@@ -103,9 +100,6 @@ public final class Hosts {
         if (!gone.isEmpty()) {
             listener.onPartsLost(Route::isClosed);
         }
-        if (reshaped && any(link -> link.health.isFailing() && link.hasParts())) {
-            listener.onHealthChanged(); // They may have somewhere to go now.
-        }
         if (map == null || reshared) {
             listener.onMapChanged();
         }
@@ -144,10 +138,10 @@ public final class Hosts {
         return frame.getSnapshot();
     }
 
-    /** Judges the hosts, which is done once for each cut. */
+    /** Judges the hosts, which is done at each cut, and as often while the cuts pause. */
     public void review(Listener listener) {
         if (failover.review(links.values(), map(), env.nanos())) {
-            listener.onHealthChanged();
+            avoided = links.values().stream().filter(HostLink::isAvoided).toList();
             listener.onMapChanged();
         }
     }
@@ -162,13 +156,16 @@ public final class Hosts {
         }
     }
 
-    /** Whether the parts in a region should leave it at once. */
-    public boolean avoids(Route route) {
-        if (!route.link.health.isFailing()) {
-            return false;
+    /** Whether some parts should leave a host that is avoided, and may go now. */
+    public boolean havePartsToRescue(long nowNanos) {
+        for (HostLink link : avoided) {
+            for (Route route : link.routes) {
+                if (route.parts > 0 && (!route.isServing() || hasRefuge(route, nowNanos))) {
+                    return true;
+                }
+            }
         }
-        Twins twins = map().twinsOf(route.box);
-        return !route.isServing() || (twins != null && twins.hasBetterThan(route));
+        return false;
     }
 
     /** Whether every host with parts has reported the newest snapshot that any has. */
@@ -180,6 +177,10 @@ public final class Hosts {
         return any(HostLink::hasParts);
     }
 
+    public boolean haveSessions() {
+        return any(HostLink::hasSession);
+    }
+
     public boolean haveInstallsToSend() {
         return any(HostLink::hasInstallsToSend);
     }
@@ -187,16 +188,21 @@ public final class Hosts {
     public void describe(GatewayStatus.Builder status) {
         long now = env.nanos();
         for (HostLink link : links.values()) {
-            if (link.health == HostLink.Health.UNREACHABLE
-                    || link.silentNanos(now) > UNREACHABLE_NANOS
-                    || link.unansweredNanos(now) > UNREACHABLE_NANOS) {
+            if (link.isMute(link.isAvoided() ? 2 : GRACES_TO_BE_UNREACHABLE, now)) {
                 if (status.getUnreachableHostsCount() < MOST_NAMED_HOSTS) {
                     status.addUnreachableHosts(link.toString());
                 }
-            } else if (link.health.isFailing() && status.getSlowHostsCount() < MOST_NAMED_HOSTS) {
+            } else if (link.isAvoided() && status.getSlowHostsCount() < MOST_NAMED_HOSTS) {
                 status.addSlowHosts(link.toString());
             }
         }
+    }
+
+    private boolean hasRefuge(Route route, long nowNanos) {
+        Twins twins = map().twinsOf(route.box);
+        return twins != null
+                && twins.routes().stream()
+                        .anyMatch(twin -> twin.link.hasRoom() && twin.link.outruns(route.link, nowNanos));
     }
 
     private boolean any(Predicate<HostLink> test) {
@@ -209,7 +215,7 @@ public final class Hosts {
     }
 
     private void report(HostLink link, long snapshot, Listener listener) {
-        link.reported.add(snapshot);
+        link.onReported(snapshot);
         timeline.onReported(snapshot);
         listener.onReported(link);
     }
@@ -246,7 +252,7 @@ public final class Hosts {
         long incarnation = region.getOwner().getIncarnation();
         HostLink link = links.getOrDefault(address, linksBefore.get(address));
         if (link == null || link.incarnation != incarnation) {
-            link = new HostLink(env, timeline, address, incarnation, ++linksMade << 32);
+            link = new HostLink(env, timeline, address, incarnation, ++linksMade);
         }
         return new Route(region.getId(), Boxes.of(region.getBounds()), link, timeline.newest());
     }

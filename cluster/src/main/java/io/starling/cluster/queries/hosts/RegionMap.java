@@ -2,18 +2,19 @@ package io.starling.cluster.queries.hosts;
 
 import io.starling.cluster.env.BoxTree;
 import io.starling.model.geo.Box;
-import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The serving regions of one view, in a tree that cuts the globe along their edges. A place with none is a hole. */
 public final class RegionMap {
     private final Map<Box, Twins> byBox = new LinkedHashMap<>();
     private final BoxTree<Twins> tree;
+    private final boolean whole;
 
     RegionMap(Collection<Route> serving) {
         for (Route route : serving) {
@@ -22,12 +23,13 @@ public final class RegionMap {
                     .add(route);
         }
         tree = new BoxTree<>(List.copyOf(byBox.values()), Twins::box);
+        whole = tree.allMatch(cell -> true, leaf -> leaf.items().size() == 1);
     }
 
     /** Returns boxes that hold every place of the footprint exactly once, or none if it touches a hole. */
-    public List<Twins> tile(Footprint footprint, double reachMeters) {
+    public List<Twins> tile(Predicate<Box> footprint) {
         List<Twins> boxes = new ArrayList<>(2);
-        if (!tree.allMatch(cell -> footprint.touches(cell, reachMeters), leaf -> collect(leaf, boxes))) {
+        if (!tree.allMatch(footprint, leaf -> collect(leaf, boxes))) {
             return List.of();
         }
         if (boxes.isEmpty()) {
@@ -35,6 +37,17 @@ public final class RegionMap {
             byBox.values().stream().findFirst().ifPresent(boxes::add);
         }
         return boxes;
+    }
+
+    /** The box that holds a place, unless it lies in a hole. */
+    public @Nullable Twins at(int lonE7, int latE7) {
+        List<Twins> boxes = tree.at(lonE7, latE7).items();
+        return boxes.size() == 1 ? boxes.get(0) : null;
+    }
+
+    /** Whether so many of its boxes cover the globe. */
+    public boolean isCoveredBy(int boxes) {
+        return whole && boxes == byBox.size();
     }
 
     /** The serving regions with just these bounds, if there are any. */

@@ -10,6 +10,9 @@ import java.util.Arrays;
 public final class Reported {
     private static final int KEPT = 512;
 
+    /** Nearly every question is about one of the last few. */
+    private static final int RECENT = 3;
+
     private final LongArrayList snapshots = new LongArrayList();
     private long newest;
 
@@ -19,14 +22,16 @@ public final class Reported {
     }
 
     public boolean has(long snapshot) {
-        return snapshot == newest ? newest != 0 : snapshot < newest && indexOf(snapshot) >= 0;
+        return snapshot != 0 && before(snapshot + 1) == snapshot;
     }
 
     /** The newest one below the snapshot, or 0. */
     public long before(long snapshot) {
-        int index = indexOf(snapshot);
-        int before = index >= 0 ? index - 1 : -index - 2;
-        return before < 0 ? 0 : snapshots.getLong(before);
+        if (snapshot > newest) {
+            return newest;
+        }
+        int count = countThrough(snapshots, snapshot - 1);
+        return count == 0 ? 0 : snapshots.getLong(count - 1);
     }
 
     /** The oldest one from the snapshot on, or 0. */
@@ -34,8 +39,7 @@ public final class Reported {
         if (snapshot >= newest) {
             return snapshot == newest ? newest : 0;
         }
-        int index = indexOf(snapshot);
-        return snapshots.getLong(index >= 0 ? index : -index - 1);
+        return snapshots.getLong(countThrough(snapshots, snapshot - 1));
     }
 
     public void add(long snapshot) {
@@ -48,7 +52,11 @@ public final class Reported {
         }
     }
 
-    private int indexOf(long snapshot) {
-        return Arrays.binarySearch(snapshots.elements(), 0, snapshots.size(), snapshot);
+    /** How many of the rising snapshots are no later than this one. */
+    static int countThrough(LongArrayList rising, long snapshot) {
+        int recent = rising.size() - RECENT;
+        int from = recent > 0 && rising.getLong(recent) <= snapshot ? recent : 0;
+        int index = Arrays.binarySearch(rising.elements(), from, rising.size(), snapshot);
+        return index >= 0 ? index + 1 : -index - 1;
     }
 }

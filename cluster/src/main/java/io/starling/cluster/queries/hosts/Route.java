@@ -19,6 +19,9 @@ public final class Route {
     /** The region has been exact since this snapshot at the latest. */
     public final long readyBy;
 
+    /** How many parts the gateway has in it. */
+    public int parts;
+
     State state = State.RETIRING;
     int share;
 

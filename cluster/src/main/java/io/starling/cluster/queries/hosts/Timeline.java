@@ -1,10 +1,11 @@
 package io.starling.cluster.queries.hosts;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Lease;
 import io.starling.cluster.wire.Cut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** What the cuts say of a snapshot: how far it is behind the newest, and how old the writes are that it may lack. */
@@ -13,6 +14,7 @@ public final class Timeline {
     private static final long STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(430);
 
     private static final long UNKNOWN_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
+    private static final long LEAST_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
     private static final int KEPT_CUTS = 512;
 
     public final Lease lease = new Lease();
@@ -26,6 +28,7 @@ public final class Timeline {
 
     private long newestReported;
     private boolean shedding;
+    private long roundNanos;
 
     public Timeline(Env env) {
         this.env = env;
@@ -39,6 +42,10 @@ public final class Timeline {
             arrivedNanos.removeElements(0, KEPT_CUTS / 2);
             coveredNanos.removeElements(0, KEPT_CUTS / 2);
         }
+        if (!snapshots.isEmpty()) {
+            long gapNanos = MICROSECONDS.toNanos(cut.getSnapshot() - snapshots.getLong(snapshots.size() - 1));
+            roundNanos += (Math.min(gapNanos, LEAST_GRACE_NANOS) - roundNanos) / 16;
+        }
         snapshots.add(cut.getSnapshot());
         arrivedNanos.add(env.nanos());
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
@@ -49,13 +56,18 @@ public final class Timeline {
     }
 
     /** The newest snapshot that any host has reported. */
-    long newestReported() {
+    public long newestReported() {
         return newestReported;
     }
 
     /** The newest snapshot that the gateway has heard of, in a cut or from a host. */
     public long newest() {
         return Math.max(newestReported, snapshots.isEmpty() ? 0 : snapshots.getLong(snapshots.size() - 1));
+    }
+
+    /** A host that is no later than this is on time. Where cuts are far apart, it is two rounds and a half. */
+    long graceNanos() {
+        return Math.min(2 * LEAST_GRACE_NANOS, Math.max(LEAST_GRACE_NANOS, 5 * roundNanos / 2));
     }
 
     /** How long ago the first later cut arrived, or 0 if none has. */
@@ -91,7 +103,6 @@ public final class Timeline {
     }
 
     private int cutsThrough(long snapshot) {
-        int index = Arrays.binarySearch(snapshots.elements(), 0, snapshots.size(), snapshot);
-        return index >= 0 ? index + 1 : -index - 1;
+        return Reported.countThrough(snapshots, snapshot);
     }
 }

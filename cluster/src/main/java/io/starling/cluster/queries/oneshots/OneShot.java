@@ -2,16 +2,16 @@ package io.starling.cluster.queries.oneshots;
 
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
-import io.starling.cluster.queries.plans.Reader;
-import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.plans.Plan;
+import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.region.PartialEntries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** One query that is answered once, and the pieces of its answer so far. */
-final class OneShot extends Reader {
-    final Search search;
+final class OneShot extends Plan {
+    final Request request;
     final Reply<Answers> reply;
     final long arrivedNanos;
     final List<byte[]> changes = new ArrayList<>(1);
@@ -33,10 +33,10 @@ final class OneShot extends Reader {
 
     private final OneShots all;
 
-    OneShot(OneShots all, Search search, Reply<Answers> reply, long nowNanos) {
-        super(all, 0);
+    OneShot(OneShots all, Request request, Reply<Answers> reply, long nowNanos) {
+        super(all, 0, request, true);
         this.all = all;
-        this.search = search;
+        this.request = request;
         this.reply = reply;
         arrivedNanos = nowNanos;
         advancedNanos = nowNanos;
@@ -51,11 +51,6 @@ final class OneShot extends Reader {
     @Override
     protected String name() {
         return "";
-    }
-
-    @Override
-    protected boolean wantsOnce() {
-        return true;
     }
 
     @Override
@@ -80,10 +75,4 @@ final class OneShot extends Reader {
         failure = reason + " Try again, or ask for less.";
         all.onOutcome(this);
     }
-
-    @Override
-    protected void onInterrupted(long exactAt) {}
-
-    @Override
-    protected void onLeftBehind(long since) {}
 }

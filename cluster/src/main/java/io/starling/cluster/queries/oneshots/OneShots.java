@@ -8,7 +8,7 @@ import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.Pace;
 import io.starling.cluster.queries.plans.Plans;
-import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.region.QueryRoom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +27,10 @@ import java.util.function.DoubleConsumer;
  */
 public final class OneShots implements Audience {
     private static final int MOST_PENDING = 20_000;
+
+    /** Only the oldest are looked at in each cut, so that lateness makes no more work. */
+    private static final int MOST_HURRIED = 200;
+
     private static final int HEAP_PARTS = 6;
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long BYTES_PER_SECOND = 128 << 20;
@@ -59,10 +63,10 @@ public final class OneShots implements Audience {
         return pending.isEmpty();
     }
 
-    public void add(Search search, Reply<Answers> reply, long arrivedNanos) {
-        OneShot shot = new OneShot(this, search, reply, arrivedNanos);
+    public void add(Request request, Reply<Answers> reply, long arrivedNanos) {
+        OneShot shot = new OneShot(this, request, reply, arrivedNanos);
         Optional<String> refusal = timeline.lease.refusal(env.nanos());
-        long bytes = plans.bytesFor(search);
+        long bytes = plans.moreBytesFor(request, null);
         pending.add(shot);
         if (refusal.isPresent()) {
             fail(shot, refusal.get());
@@ -78,7 +82,7 @@ public final class OneShots implements Audience {
     }
 
     public void onCut() {
-        pending.forEach(plans::hurry);
+        pending.stream().limit(MOST_HURRIED).forEach(plans::hurry);
         while (!awaitingBarrier.isEmpty() && barrier.hasPassed(awaitingBarrier.getFirst().arrivedNanos)) {
             OneShot shot = awaitingBarrier.removeFirst();
             shot.floor = barrier.floor();
@@ -88,7 +92,7 @@ public final class OneShots implements Audience {
         for (OneShot shot : unstarted) {
             if (pending.contains(shot)) {
                 shot.clear();
-                plans.open(shot, shot.search, 0, room);
+                plans.open(shot, shot.request, 0);
             }
         }
         unstarted.clear();
@@ -107,7 +111,7 @@ public final class OneShots implements Audience {
                 long now = env.nanos();
                 seconds.accept((now - shot.arrivedNanos) / 1e9);
                 boolean stale = timeline.isStale(shot.snapshot, now);
-                shot.reply.done(new AnswerParts(shot.changes, shot.search, shot.snapshot, stale));
+                shot.reply.done(new AnswerParts(shot.changes, shot.request.search(), shot.snapshot, stale));
             }
         }
         while (room.isOverdrawn() && !pending.isEmpty()) {
@@ -130,6 +134,11 @@ public final class OneShots implements Audience {
         }
         unstarted.removeIf(shot -> !pending.contains(shot));
         awaitingBarrier.removeIf(shot -> !pending.contains(shot));
+    }
+
+    @Override
+    public QueryRoom room() {
+        return room;
     }
 
     @Override

@@ -12,24 +12,26 @@ import java.util.function.BiConsumer;
 
 /** Cuts each region's piece out of a large area, off the gateway's thread. Smaller areas go first. */
 final class AreaCutter {
-    private record Job(Part part, Polygons area, long number) {}
+    private record Job(long part, Polygons area, long number) {}
 
     private final Env.Lane lane;
-    private final BiConsumer<Part, ByteString> onCut;
+    private final PartTable table;
+    private final BiConsumer<Integer, ByteString> onCut;
     private final PriorityQueue<Job> jobs = new PriorityQueue<>(
             Comparator.comparingInt((Job job) -> job.area.bytes()).thenComparingLong(Job::number));
     private long jobsMade;
     private boolean working;
 
     /** @param onCut gets each part that is still wanted, with its piece */
-    AreaCutter(Env env, BiConsumer<Part, ByteString> onCut) {
+    AreaCutter(Env env, PartTable table, BiConsumer<Integer, ByteString> onCut) {
         lane = env.newLane("areas");
+        this.table = table;
         this.onCut = onCut;
     }
 
-    void cut(Part part, Polygons area) {
-        part.state = Part.State.CUTTING;
-        jobs.add(new Job(part, area, jobsMade++));
+    void cut(int part, Polygons area) {
+        table.enter(part, PartTable.State.CUTTING);
+        jobs.add(new Job(table.id(part), area, jobsMade++));
         startNext();
     }
 
@@ -37,21 +39,26 @@ final class AreaCutter {
     private void startNext() {
         while (!working && !jobs.isEmpty()) {
             Job job = jobs.remove();
-            if (job.part.state == Part.State.CUTTING) {
+            if (isWanted(job)) {
                 start(job);
             }
         }
     }
 
+    private boolean isWanted(Job job) {
+        return table.find(job.part) != PartTable.NONE;
+    }
+
     private void start(Job job) {
         working = true;
-        Box box = job.part.route.box;
-        double aheadSeconds = job.part.plan.search.aheadSeconds;
+        int part = table.find(job.part);
+        Box box = table.route(part).box;
+        double aheadSeconds = table.plan(part).search.aheadSeconds;
         AtomicReference<ByteString> piece = new AtomicReference<>(ByteString.EMPTY);
         lane.submit(() -> piece.set(job.area.piece(box, aheadSeconds).toBytes()), () -> {
             working = false;
-            if (job.part.state == Part.State.CUTTING) {
-                onCut.accept(job.part, Objects.requireNonNull(piece.get()));
+            if (isWanted(job)) {
+                onCut.accept(part, Objects.requireNonNull(piece.get()));
             }
             startNext();
         });

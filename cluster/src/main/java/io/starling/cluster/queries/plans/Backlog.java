@@ -13,7 +13,7 @@ import java.util.Arrays;
 final class Backlog {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final byte[] EMPTY = new byte[0];
-    private static final int KEPT_BYTES = 512;
+    private static final int KEPT_BYTES = 1024;
     private static final int SMALL_BYTES = 4096;
     private static final long LONGEST_MICROS = 1_500_000;
     private static final long LONGEST_IF_SMALL_MICROS = 10_000_000;
@@ -85,9 +85,12 @@ final class Backlog {
         }
     }
 
-    void clear() {
+    /** @param keep whether it is likely to be used again soon */
+    void clear(boolean keep) {
         size = 0;
         oldest = Long.MAX_VALUE;
-        bytes = bytes.length > KEPT_BYTES ? EMPTY : bytes;
+        if (bytes.length > (keep ? KEPT_BYTES : 0)) {
+            bytes = EMPTY;
+        }
     }
 }

@@ -21,8 +21,8 @@ final class DearPlans {
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int MOST_NAMED = 5;
 
-    /** A part, and the share of the gateway's thread that its changes take. */
-    record Cost(Part part, double load) {}
+    /** A part's id, and the share of the gateway's thread that its changes take. */
+    record Cost(long part, double load) {}
 
     private record Note(double load, long nanos) {}
 
@@ -46,24 +46,26 @@ final class DearPlans {
 
     void tick(long nowNanos) {
         notes.entrySet()
-                .removeIf(note -> note.getKey().state == Plan.State.ENDED
-                        || (note.getKey().state != Plan.State.RESTING
+                .removeIf(note -> note.getKey().state() == Plan.State.IDLE
+                        || (note.getKey().state() != Plan.State.RESTING
                                 && nowNanos - note.getValue().nanos > MEMORY_NANOS));
         if (nowNanos - halvedNanos >= HALVING_NANOS) {
             halvedNanos = nowNanos;
-            atGateway(LEAST_NAMED_LOAD).forEach(cost -> note(cost.part.plan, cost.load, nowNanos));
-            table.halveTraffic();
+            for (int slot = 0; slot < table.slots(); slot++) {
+                if (loadAt(slot) > LEAST_NAMED_LOAD) {
+                    note(table.plan(slot), loadAt(slot), nowNanos);
+                }
+                table.halveTraffic(slot);
+            }
         }
     }
 
-    /** The parts that take more than this of the gateway's thread, dearest first. */
-    List<Cost> atGateway(double leastLoad) {
+    /** The parts that take any of the gateway's thread, dearest first. */
+    List<Cost> atGateway() {
         List<Cost> costs = new ArrayList<>();
         for (int slot = 0; slot < table.slots(); slot++) {
-            double load = table.traffic(slot) * LOAD_PER_BYTE;
-            Part part = load > leastLoad ? table.at(slot, route -> true) : null;
-            if (part != null) {
-                costs.add(new Cost(part, load));
+            if (table.traffic(slot) > 0) {
+                costs.add(new Cost(table.id(slot), loadAt(slot)));
             }
         }
         costs.sort(Comparator.comparingDouble(Cost::load).reversed());
@@ -72,15 +74,19 @@ final class DearPlans {
 
     void describe(GatewayStatus.Builder status) {
         notes.keySet().stream()
-                .filter(plan -> !plan.readers.isEmpty())
+                .filter(plan -> plan.state() != Plan.State.IDLE)
                 .sorted(byLoad().reversed())
                 .forEach(plan -> status.addDearest(DearQuery.newBuilder()
-                        .setName(plan.readers.get(0).name())
+                        .setName(plan.name())
                         .setBusy(loadOf(plan))
                         .setResting(
-                                plan.state == Plan.State.RESTING && plan.trouble != null
+                                plan.state() == Plan.State.RESTING && plan.trouble != null
                                         ? plan.trouble.describe()
                                         : "")));
+    }
+
+    private double loadAt(int slot) {
+        return table.traffic(slot) * LOAD_PER_BYTE;
     }
 
     private Comparator<Plan> byLoad() {

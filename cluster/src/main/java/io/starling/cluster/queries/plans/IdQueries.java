@@ -6,8 +6,6 @@ import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.cluster.queries.follows.Followed;
 import io.starling.cluster.queries.follows.Follows;
-import io.starling.cluster.queries.hosts.Reported;
-import io.starling.cluster.region.QueryRoom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the queries by id from the objects that the gateway follows. They need no region, and so have no plan. */
+/** Answers the queries by id from the objects that the gateway follows. They need no region, and so have no parts. */
 final class IdQueries {
     private final Follows follows;
 
@@ -24,29 +22,21 @@ final class IdQueries {
 
     /** One reader's query. */
     final class IdQuery implements Followed.Listener {
-        long chargedBytes;
-
-        private final Reader reader;
+        private final Plan plan;
         private final Set<String> excluded;
         private final Filter filter;
-        private final QueryRoom room;
         private final long floor;
         private final List<Followed> objects = new ArrayList<>();
         private final Change.Builder change = Change.newBuilder();
 
-        private IdQuery(Reader reader, Search search, Query query, QueryRoom room, long floor) {
-            this.reader = reader;
-            this.room = room;
+        private IdQuery(Plan plan, Query query, long floor) {
+            this.plan = plan;
             this.floor = floor;
             filter = query.getFilter();
             excluded = Set.copyOf(query.getExcludeList());
             query.getIds().getValuesList().stream().distinct().forEach(id -> objects.add(follows.follow(id, this)));
-            charge(search.heapBytes());
+            charge(plan.search.heapBytes());
             objects.forEach(object -> charge(bytesOf(object.member())));
-        }
-
-        Reported published() {
-            return follows.published;
         }
 
         @Override
@@ -54,7 +44,7 @@ final class IdQueries {
             due.add(this);
             Member after = object.member();
             charge(bytesOf(after) - bytesOf(before));
-            if (!reader.live) {
+            if (!plan.isLive()) {
                 return;
             }
             if (after != null && accepts(after)) {
@@ -75,19 +65,19 @@ final class IdQueries {
 
         /** Returns false if it must be asked again at the next snapshot, whatever happens. */
         private boolean publish(long snapshot) {
-            if (reader.live ? !hasChanged() : !objects.stream().allMatch(Followed::isKnown)) {
+            if (plan.isLive() ? !hasChanged() : !objects.stream().allMatch(Followed::isKnown)) {
                 return true;
             }
             if (snapshot < floor) {
                 return false;
             }
-            if (!reader.audience.isReading()) {
+            if (!plan.audience.isReading()) {
                 interrupt(follows.published.before(snapshot));
-                close(reader);
-                reader.onLeftBehind(0);
-            } else if (reader.live) {
+                close(plan);
+                plan.onLeftBehind();
+            } else if (plan.isLive()) {
                 byte[] bytes = takeChange();
-                reader.audience.onChange(reader.number, snapshot, bytes, 0, bytes.length);
+                plan.audience.onChange(plan.number, snapshot, bytes, 0, bytes.length);
             } else {
                 sendWhole(snapshot);
             }
@@ -103,11 +93,12 @@ final class IdQueries {
                 }
             }
             byte[] bytes = takeChange();
-            reader.onCatchingUp(snapshot, bytes, 0, bytes.length, false);
-            reader.live = true;
-            reader.onLive(snapshot);
-            if (reader.wantsOnce()) {
-                close(reader);
+            plan.onCatchingUp(snapshot, bytes, 0, bytes.length, false);
+            plan.enter(Plan.State.LIVE);
+            plan.onTied(follows.published, snapshot);
+            plan.onLive(snapshot);
+            if (plan.once) {
+                close(plan);
             }
         }
 
@@ -122,9 +113,10 @@ final class IdQueries {
         }
 
         private void interrupt(long exactAt) {
-            if (reader.live) {
-                reader.live = false;
-                reader.onInterrupted(exactAt);
+            if (plan.isLive()) {
+                plan.enter(Plan.State.STARTING);
+                plan.onUntied(follows.published);
+                plan.onInterrupted(exactAt);
             }
         }
 
@@ -139,8 +131,7 @@ final class IdQueries {
         }
 
         private void charge(long bytes) {
-            chargedBytes += bytes;
-            room.charge(bytes);
+            plan.charge(plan.chargedBytes + bytes);
         }
     }
 
@@ -149,20 +140,23 @@ final class IdQueries {
     }
 
     /** The reader gets the result at the floor or a later snapshot. */
-    void open(Reader reader, Search search, Query query, QueryRoom room, long floor) {
-        IdQuery opened = new IdQuery(reader, search, query, room, floor);
-        reader.byIds = opened;
+    void open(Plan plan, Query query, long floor) {
+        IdQuery opened = new IdQuery(plan, query, floor);
+        plan.byIds = opened;
+        plan.enter(Plan.State.WAITING);
+        plan.enter(Plan.State.STARTING);
         due.add(opened);
     }
 
-    void close(Reader reader) {
-        IdQuery query = reader.byIds;
+    void close(Plan plan) {
+        IdQuery query = plan.byIds;
         if (query != null) {
             query.onLost();
             query.objects.forEach(object -> follows.drop(object, query));
-            query.charge(-query.chargedBytes);
+            query.charge(-plan.chargedBytes);
             due.remove(query);
-            reader.byIds = null;
+            plan.byIds = null;
+            plan.enter(Plan.State.IDLE);
         }
     }
 

@@ -2,41 +2,50 @@ package io.starling.cluster.queries.plans;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.env.Env;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes parts where they belong, a few at a time: off retiring regions, to new shares, and back to a host that is well
- * again. A part goes only to a host that is known to keep up, so its query misses one snapshot at most.
+ * Takes parts where they belong. Each goes only to a host that has room for it just then, so that the hosts set the
+ * pace, and a late one is given nothing.
+ *
+ * <p>Parts on a host that is avoided are <em>rescued</em> as fast as its twins start them, and only for as long as those
+ * outrun it. All other moves can wait, and share one budget: off retiring regions, to new shares, back to a host that is
+ * well again, and to a narrower reach.
  */
 final class Migration {
     /** Several cuts, so that a stream which waits for all its queries finds some at which none is moving. */
     private static final long TURN_NANOS = MILLISECONDS.toNanos(90);
 
-    private static final long RETRY_NANOS = MILLISECONDS.toNanos(180);
     private static final int LEAST_PARTS_PER_TURN = 12;
     private static final int TURNS_TO_MOVE_ALL = 100;
-    private static final long KEEPING_UP_NANOS = MILLISECONDS.toNanos(60);
 
+    /** A few milliseconds' work. */
+    private static final int MOST_RESCUES_PER_CUT = 4000;
+
+    private final Env env;
     private final Hosts hosts;
+    private final Placer placer;
     private final PartTable table;
-    private final Publisher publisher;
+    private int rescueSlot;
     private int slot;
     private boolean wantsPass;
+    private int budget;
     private long dueNanos;
 
-    Migration(Hosts hosts, PartTable table, Publisher publisher, long nowNanos) {
+    Migration(Env env, Hosts hosts, Placer placer) {
+        this.env = env;
         this.hosts = hosts;
-        this.table = table;
-        this.publisher = publisher;
-        dueNanos = nowNanos;
+        this.placer = placer;
+        table = placer.table;
+        dueNanos = env.nanos();
     }
 
     /** A change during a pass over the parts needs a whole one after it. */
@@ -44,74 +53,109 @@ final class Migration {
         wantsPass = true;
     }
 
-    void onCut(long nowNanos) {
-        if ((slot == 0 && !wantsPass) || nowNanos - dueNanos < 0) {
-            return;
+    void onCut(Publisher publisher) {
+        long now = env.nanos();
+        if (hosts.havePartsToRescue(now)) {
+            rescue(publisher, now);
         }
+        if (now - dueNanos >= 0) {
+            dueNanos = now + TURN_NANOS;
+            budget = Math.min(0, budget) + Math.max(LEAST_PARTS_PER_TURN, table.slots() / TURNS_TO_MOVE_ALL);
+            if (slot != 0 || wantsPass) {
+                bringHome(publisher, now);
+            }
+        }
+    }
+
+    /** Whether there is time to give the plan a narrower reach. If so, it is counted as taken. */
+    boolean mayNarrow(Plan plan) {
+        boolean may =
+                budget > 0 && table.route(placer.frontier.lastPart(plan)).link.isAtEase(env.nanos());
+        budget -= may ? plan.parts : 0;
+        return may;
+    }
+
+    private void rescue(Publisher publisher, long nowNanos) {
+        for (int looks = table.slots(), left = MOST_RESCUES_PER_CUT; looks > 0 && left > 0; looks--) {
+            rescueSlot = rescueSlot + 1 < table.slots() ? rescueSlot + 1 : 0;
+            Route route = table.routeAt(rescueSlot);
+            if (route == null || !route.link.isAvoided()) {
+                continue;
+            }
+            Plan plan = table.plan(rescueSlot);
+            Route refuge = homeOf(plan, route, nowNanos);
+            boolean goes = !route.isServing()
+                    || (refuge != null && refuge.link.hasRoom() && refuge.link.outruns(route.link, nowNanos));
+            if (goes && plan.isPlaced()) {
+                left -= move(plan, refuge, publisher);
+            }
+        }
+    }
+
+    private void bringHome(Publisher publisher, long nowNanos) {
         wantsPass &= slot != 0;
         Set<Route> settled = new HashSet<>();
         for (Twins twins : hosts.map().all()) {
             twins.routes().stream().filter(twins::alwaysChooses).forEach(settled::add);
         }
-        int left = Math.max(LEAST_PARTS_PER_TURN, table.slots() / TURNS_TO_MOVE_ALL);
-        boolean moved = false;
-        for (; slot < table.slots() && left > 0; slot++) {
-            Part part = table.at(slot, route -> !settled.contains(route));
-            if (part != null && !part.plan.once && !isAtHome(part)) {
-                int parts = move(part.plan, nowNanos);
-                wantsPass |= parts == 0;
-                moved |= parts > 0;
-                left -= Math.max(1, parts);
+        for (int waits = budget; slot < table.slots() && budget > 0 && waits > 0; slot++) {
+            Route route = table.routeAt(slot);
+            if (route == null || settled.contains(route) || table.plan(slot).once) {
+                continue;
+            }
+            Plan plan = table.plan(slot);
+            Route home = homeOf(plan, route, nowNanos);
+            if (route.equals(home) || (route.isServing() && route.link.isAvoided())) {
+                continue;
+            }
+            if (plan.isLive() && canLeave(plan, route, home, nowNanos)) {
+                budget -= move(plan, home, publisher);
+            } else {
+                wantsPass = true;
+                waits--;
             }
         }
         slot = slot < table.slots() ? slot : 0;
-        dueNanos = nowNanos + (moved || slot != 0 ? TURN_NANOS : RETRY_NANOS);
     }
 
-    private boolean isAtHome(Part part) {
-        Twins twins = hosts.map().twinsOf(part.route.box);
-        return twins != null && twins.choose(part.plan.salt).equals(part.route);
+    /** Null if the map no longer has the box. */
+    private @Nullable Route homeOf(Plan plan, Route route, long nowNanos) {
+        Twins twins = hosts.map().twinsOf(route.box);
+        return twins == null ? null : twins.choose(plan.salt, nowNanos);
     }
 
-    /** Returns how many parts it takes elsewhere, or 0 if it must wait. */
-    private int move(Plan plan, long nowNanos) {
-        if (plan.state != Plan.State.LIVE) {
-            return 0;
+    private boolean canLeave(Plan plan, Route route, @Nullable Route home, long nowNanos) {
+        if (home != null && route.isServing()) {
+            double load = plan.trouble == null ? 0 : plan.trouble.load();
+            return home.link.isTrusted(nowNanos)
+                    && canTakeOver(plan, route, home, nowNanos)
+                    && home.link.takeTime(load, nowNanos);
         }
-        HostLink from = plan.lastPart().route.link;
-        List<Route> present = Arrays.stream(plan.parts).map(part -> part.route).toList();
-        List<Route> homes = new ArrayList<>();
-        long exactAt = plan.exactBefore(Long.MAX_VALUE);
-        List<Twins> boxes = hosts.map().tile(plan.search.footprint, plan.nextReachMeters());
+        List<Twins> boxes = hosts.map().tile(plan.boxesNeeded());
         boolean ready = !boxes.isEmpty();
         for (Twins twins : boxes) {
-            Route home = twins.choose(plan.salt);
-            if (!present.contains(home)) {
-                homes.add(home);
-                ready &= canTakeOver(home, from, exactAt, nowNanos);
+            if (twins.box().overlaps(route.box)) {
+                ready &= canTakeOver(plan, route, twins.choose(plan.salt, nowNanos), nowNanos);
             }
         }
-        Resting.Trouble trouble = plan.trouble;
-        if (ready && trouble != null && present.stream().allMatch(Route::isServing)) {
-            ready = homes.stream().allMatch(home -> home.link.takeTime(trouble.load(), nowNanos));
-        }
-        if (!ready) {
-            return 0;
-        }
-        plan.wanted = homes;
-        publisher.interrupt(plan);
-        return Math.max(1, homes.size());
+        return ready;
     }
 
     /** An area goes on from the snapshot that its reader holds, so the region must have settled that very one. */
-    private static boolean canTakeOver(Route home, HostLink from, long exactAt, long nowNanos) {
+    private boolean canTakeOver(Plan plan, Route from, Route home, long nowNanos) {
         HostLink link = home.link;
         link.ask();
-        long aheadNanos = from.lagNanos(nowNanos) - link.lagNanos(nowNanos);
+        long exactAt = placer.frontier.exactBefore(plan, Long.MAX_VALUE);
         boolean hasSnapshot =
                 exactAt >= home.readyBy && (link.reported.has(exactAt) || link.reported.newest() < exactAt);
-        return link.isAnswering(nowNanos)
-                && aheadNanos > -KEEPING_UP_NANOS
-                && (hasSnapshot || !from.isAnswering(nowNanos));
+        return link.hasRoom()
+                && link.lateNanos(nowNanos) <= from.link.lateNanos(nowNanos)
+                && (hasSnapshot || link.outruns(from.link, nowNanos));
+    }
+
+    /** Returns about how much work it was. */
+    private static int move(Plan plan, @Nullable Route to, Publisher publisher) {
+        publisher.relocate(plan, to);
+        return 1 + plan.parts / 4;
     }
 }

@@ -6,7 +6,7 @@ import io.starling.model.Invariant;
 import java.util.Arrays;
 
 /**
- * The nearest members of all the parts of one query, in rank order, and which of them its readers hold. It keeps only
+ * The nearest members of all the parts of one query, in rank order, and which of them its reader holds. It keeps only
  * a few times k, however many parts there are.
  *
  * <p>Members stay encoded, in slots of one array: the id field, then the other fields. All else that a change needs is
@@ -14,6 +14,7 @@ import java.util.Arrays;
  */
 final class NearestMerge {
     private static final int USUAL_SLOTS = 12;
+    private static final int FETCHED_WORDS = 48;
 
     /** A row's columns: the distance's bits, which order as it does; the part and the key; and how it is stored. */
     private static final int METERS = 0;
@@ -36,7 +37,7 @@ final class NearestMerge {
     private long[] rows = new long[0];
 
     private byte[] encoded = new byte[0];
-    /** Keys that the readers hold and that have left their part, perhaps for another. */
+    /** Keys that the reader holds and that have left their part, perhaps for another. */
     private int[] departed = new int[USUAL_SLOTS];
 
     private int departures;
@@ -63,10 +64,26 @@ final class NearestMerge {
         return Double.longBitsToDouble(rows[rank * COLUMNS + METERS]);
     }
 
-    void clear() {
-        size = 0;
-        departures = 0;
+    /** Every part with members is about to start again. */
+    void forgetHorizon() {
         horizonMeters = Double.POSITIVE_INFINITY;
+    }
+
+    /** The reader is about to get a reset. */
+    void forgetSent() {
+        departures = 0;
+        for (int rank = 0; rank < size; rank++) {
+            rows[rank * COLUMNS + STORED] &= ~SENT;
+        }
+    }
+
+    /** Reads a word of each line that a change will need, and returns their sum. */
+    long fetch() {
+        long sum = 0;
+        for (int word = 0; word < Math.min(FETCHED_WORDS, size * COLUMNS); word += Long.BYTES) {
+            sum += rows[word];
+        }
+        return sum;
     }
 
     void removePart(int part) {
@@ -97,15 +114,7 @@ final class NearestMerge {
         }
     }
 
-    /** Writes the first k for a reader who holds none. */
-    void writeWhole(int k, ProtoBuffer change) {
-        change.varintField(Change.RESET_FIELD_NUMBER, 1);
-        for (int rank = 0; rank < Math.min(k, size); rank++) {
-            write(Change.ENTERED_FIELD_NUMBER, rank * COLUMNS, 0, change);
-        }
-    }
-
-    /** Writes what turns the readers' members into the first k. The parts stand at one snapshot. */
+    /** Writes what turns the reader's members into the first k. The parts stand at one snapshot. */
     void diff(int k, ProtoBuffer change) {
         for (int rank = 0; rank < size; rank++) {
             int row = rank * COLUMNS;

@@ -1,5 +1,7 @@
 package io.starling.cluster.queries.plans;
 
+import static io.starling.cluster.queries.plans.PartTable.NONE;
+
 import io.starling.cluster.region.PartialEntries;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,80 +46,78 @@ public final class Pace {
     }
 
     /** Takes each entry of a part that is not yet whole. */
-    void onEntry(Part part, PartialEntries.Reader entry) {
+    void onEntry(PartTable table, int part, PartialEntries.Reader entry) {
         int bytes = entry.size();
-        if (part.begunAt == 0 && part.expectedBytes > 0) {
+        if (table.begunAt(part) == 0 && table.expectedBytes(part) > 0) {
             usualBytes += (bytes - usualBytes) / 8;
         }
-        part.plan.pieceBytes =
-                Math.max(part.plan.pieceBytes, entry.kind() == PartialEntries.Kind.WHOLE ? bytes : FULL_PIECE_BYTES);
-        creditBytes += part.expectedBytes - bytes;
-        part.expectedBytes = 0;
+        Plan plan = table.plan(part);
+        plan.pieceBytes =
+                Math.max(plan.pieceBytes, entry.kind() == PartialEntries.Kind.WHOLE ? bytes : FULL_PIECE_BYTES);
+        creditBytes += table.expectedBytes(part) - bytes;
+        table.setExpectedBytes(part, 0);
     }
 
     /** Makes the requests of one cut. Returns whether more will be needed. */
-    boolean serve(long bytesPerSecond, long nowNanos, Placer placer) {
+    boolean serve(long bytesPerSecond, long nowNanos, PartTable table, Parts parts) {
         double earnedBytes = bytesPerSecond * ((nowNanos - creditNanos) / 1e9);
         creditNanos = nowNanos;
         creditBytes = (long) Math.min(Math.min(0, creditBytes) + earnedBytes, bytesPerSecond * LONGEST_SAVING_SECONDS);
         // With any credit, each queue gets one request, however large.
         boolean owed = creditBytes > 0 && !continuing.isEmpty();
         for (boolean first = creditBytes > 0; !starting.isEmpty() && (first || creditBytes >= usualBytes); ) {
-            first &= !startFirstParts(starting.remove(), placer);
+            first &= !startFirstParts(starting.remove(), table, parts);
         }
         continuing.removeIf(plan -> {
-            plan.queuedForPace = plan.state == Plan.State.STARTING || plan.state == Plan.State.GATHERING;
+            plan.queuedForPace = plan.isPlaced() && !plan.isLive();
             return !plan.queuedForPace;
         });
         for (Plan plan : continuing) {
-            owed &= !requestMore(plan, owed, placer);
+            owed &= !requestMore(plan, owed, table, parts);
         }
         return !starting.isEmpty() || !continuing.isEmpty();
     }
 
     /** Pieces that are still on their way may come with these, so there must be credit for them too. */
-    private boolean requestMore(Plan plan, boolean owed, Placer placer) {
+    private boolean requestMore(Plan plan, boolean owed, PartTable table, Parts parts) {
+        int guessBytes = plan.pieceBytes > 0 ? plan.pieceBytes : FULL_PIECE_BYTES;
         long awaitedBytes = 0;
-        for (Part part : plan.parts) {
-            awaitedBytes += part.expectedBytes == 0 ? 0 : guessFor(part);
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            awaitedBytes += table.expectedBytes(part) == 0 ? 0 : guessBytes;
         }
         boolean requested = false;
-        for (Part part : plan.parts) {
-            boolean affordable =
-                    (owed && !requested && awaitedBytes == 0) || creditBytes >= awaitedBytes + guessFor(part);
-            if (affordable && (part.state == Part.State.UNSENT || part.state == Part.State.AWAITING_PULL)) {
-                request(part, guessFor(part), placer);
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            boolean affordable = (owed && !requested && awaitedBytes == 0) || creditBytes >= awaitedBytes + guessBytes;
+            PartTable.State state = table.state(part);
+            if (affordable && (state == PartTable.State.UNSENT || state == PartTable.State.AWAITING_PULL)) {
+                request(part, guessBytes, table, parts);
                 requested = true;
             }
         }
         return requested;
     }
 
-    private static int guessFor(Part part) {
-        return part.plan.pieceBytes > 0 ? part.plan.pieceBytes : FULL_PIECE_BYTES;
-    }
-
-    private boolean startFirstParts(Plan plan, Placer placer) {
+    private boolean startFirstParts(Plan plan, PartTable table, Parts parts) {
         int started = 0;
-        for (Part part : plan.isPlaced() ? plan.parts : Plan.NO_PARTS) {
-            if (part.state == Part.State.UNSENT && started > 0 && plan.parts.length > BORDER_PARTS) {
+        for (int part = plan.isPlaced() ? plan.firstPart : NONE; part != NONE; part = table.next(part)) {
+            boolean unsent = table.state(part) == PartTable.State.UNSENT;
+            if (unsent && started > 0 && plan.parts > BORDER_PARTS) {
                 keepOn(plan);
-            } else if (part.state == Part.State.UNSENT) {
-                request(part, Math.max(1, usualBytes), placer);
+            } else if (unsent) {
+                request(part, Math.max(1, usualBytes), table, parts);
                 started++;
             }
         }
         return started > 0;
     }
 
-    private void request(Part part, int bytes, Placer placer) {
-        part.expectedBytes = bytes;
+    private void request(int part, int bytes, PartTable table, Parts parts) {
+        table.setExpectedBytes(part, bytes);
         creditBytes -= bytes;
-        if (part.state == Part.State.UNSENT) {
-            placer.send(part);
+        if (table.state(part) == PartTable.State.UNSENT) {
+            parts.send(part);
         } else {
-            part.state = Part.State.BEGUN;
-            part.route.link.pull(part.id);
+            parts.pull(part);
         }
     }
 }

@@ -3,158 +3,342 @@ package io.starling.cluster.queries.plans;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.region.PartIds;
 import io.starling.cluster.region.PartialEntries;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.Predicate;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts by id. The usual entry is of a live plan with one part and one reader, and stays certified. All that it needs
- * lies in a short row here, its <em>shortcut</em>, so that it is passed on without a look at the query's objects.
+ * The parts, each a row of one cache line, and named by its slot. A plan's parts form a list.
+ *
+ * <p>The usual entry is of a live plan with one part, and stays certified. All that it needs lies at the start of the
+ * row, the part's <em>shortcut</em>, so that it is passed on without a look at the plan.
  */
+@SuppressWarnings({"EnumOrdinal", "ReferenceEquality"}) // Storing the same object again is work for the collector.
 final class PartTable {
-    // A row's columns. The use is that in the part's id while its shortcut is open.
-    private static final int USE = 0;
+    static final int NONE = -1;
+
+    enum State {
+        /** It waits to be installed, perhaps for its audience's pace. */
+        UNSENT,
+        /** Its piece of a large area is being cut. */
+        CUTTING,
+        SENT,
+        /** The host has sent some of the result. */
+        BEGUN,
+        /** The host waits to be asked for more of it. */
+        AWAITING_PULL
+    }
+
+    // The shortcut's columns. The first is the use in the part's id while it is open.
+    private static final int SHORTCUT = 0;
     private static final int NUMBER = 1;
     private static final int LEAST_COUNT = 2;
     private static final int MOST_METERS = 3;
     private static final int TRAFFIC = 4;
-    private static final int COLUMNS = 5;
+
+    // The others. The last two take two columns each.
+    private static final int USE = 5;
+    private static final int NEXT = 6;
+    private static final int FLAGS = 7;
+    private static final int COUNT = 8;
+    private static final int REACH = 9;
+    private static final int EXPECTED_BYTES = 10;
+    private static final int AREA_BYTES = 11;
+    private static final int LAST_METERS = 12;
+    private static final int BEGUN_AT = 14;
+    private static final int COLUMNS = 16;
+
+    /** A large array starts on a line, so this puts each row on one, after the array's header. */
+    private static final int PADDING = 12;
+
+    private static final int STATE_MASK = 7;
+    private static final int INSTALLED = 8;
+    private static final int WHOLE = 16;
+    private static final int DISPLACED = 32;
     private static final int CLOSED = -1;
+    private static final State[] STATES = State.values();
 
     /** An entry costs as much as this many bytes of its change. */
     private static final int BYTES_PER_ENTRY = 100;
 
-    /** The next id of each free slot. */
-    private final LongArrayList free = new LongArrayList();
+    /** Keeps the compiler from dropping the reads that only fill the cache. */
+    long fetched;
 
-    private @Nullable Part[] parts = {};
+    private final IntArrayList free = new IntArrayList();
+    private final int[] thoughtful = new int[1024];
+    private @Nullable Plan[] plans = {};
     private @Nullable Route[] routes = {};
     private @Nullable Audience[] audiences = {};
     private int[] rows = {};
     private int slots;
 
-    /** Keeps the compiler from dropping the reads of {@link #fetch}. */
-    long fetched;
-
     int slots() {
         return slots;
     }
 
-    boolean hasRoomFor(int more) {
-        return slots - free.size() + more <= PartIds.SLOTS;
+    int size() {
+        return slots - free.size();
     }
 
-    void add(Part part) {
-        part.id = free.isEmpty() ? slots++ : free.popLong();
-        int slot = PartIds.slot(part.id);
-        if (slot == parts.length) {
-            int capacity = 2 * slot + 16;
-            parts = Arrays.copyOf(parts, capacity);
+    /** Returns an unsent part, which is in no list yet. */
+    int add(Plan plan, Route route) {
+        int part = free.isEmpty() ? slots++ : free.popInt();
+        if (part == plans.length) {
+            int capacity = part + part / 2 + 16;
+            plans = Arrays.copyOf(plans, capacity);
             routes = Arrays.copyOf(routes, capacity);
             audiences = Arrays.copyOf(audiences, capacity);
-            rows = Arrays.copyOf(rows, capacity * COLUMNS);
+            rows = Arrays.copyOf(rows, at(capacity, 0));
         }
-        parts[slot] = part;
-        routes[slot] = part.route;
-        rows[slot * COLUMNS + TRAFFIC] = 0;
-        closeShortcut(part);
+        plans[part] = plan;
+        routes[part] = route;
+        route.parts++;
+        rows[at(part, SHORTCUT)] = CLOSED;
+        return part;
     }
 
-    /** Gives the part an id that no host knows yet, in the same slot. */
-    void renew(Part part) {
-        part.id = PartIds.next(part.id);
+    /** Makes it unsent, with an id that no host knows yet. Whatever its host has in the slot stays there. */
+    void renew(int part) {
+        enter(part, State.UNSENT);
+        rows[at(part, SHORTCUT)] = CLOSED;
+        rows[at(part, USE)] = PartIds.use(PartIds.next(id(part)));
+        rows[at(part, FLAGS)] &= INSTALLED;
+        rows[at(part, COUNT)] = 0;
+        rows[at(part, EXPECTED_BYTES)] = 0;
+        putLong(at(part, BEGUN_AT), 0);
+        setAreaBytes(part, 0);
     }
 
-    void remove(Part part) {
-        int slot = PartIds.slot(part.id);
-        closeShortcut(part);
-        parts[slot] = null;
-        routes[slot] = null;
-        audiences[slot] = null;
-        rows[slot * COLUMNS + TRAFFIC] = 0;
-        renew(part);
-        free.add(part.id);
+    /** It is unsent, and not installed. */
+    void reroute(int part, Route route) {
+        route(part).parts--;
+        routes[part] = route;
+        route.parts++;
     }
 
+    /** It is unsent, not installed, and in no list. */
+    void remove(int part) {
+        route(part).parts--;
+        plans[part] = null;
+        routes[part] = null;
+        audiences[part] = null;
+        rows[at(part, TRAFFIC)] = 0;
+        free.add(part);
+    }
+
+    long id(int part) {
+        return PartIds.of(part, rows[at(part, USE)]);
+    }
+
+    /** The part with this id, or {@link #NONE} if it has ended or been renewed. */
+    int find(long id) {
+        int part = PartIds.slot(id);
+        return rows[at(part, USE)] == PartIds.use(id) ? part : NONE;
+    }
+
+    /** Null if the slot is free. */
     @Nullable
-    Part find(long id) {
-        Part part = parts[PartIds.slot(id)];
-        return part != null && part.id == id ? part : null;
+    Route routeAt(int slot) {
+        return routes[slot];
     }
 
-    /** The part in the slot, if there is one and its route passes the test. */
-    @Nullable
-    Part at(int slot, Predicate<Route> test) {
-        Route route = routes[slot];
-        return route != null && test.test(route) ? parts[slot] : null;
+    Route route(int part) {
+        return Objects.requireNonNull(routes[part]);
     }
 
-    /** Entries pass while they have this many members, none of them farther than this. */
-    @SuppressWarnings("ReferenceEquality") // Storing the same one again would still make work for the collector.
-    void openShortcut(Part part, Reader reader, int leastCount, double mostMeters) {
-        int slot = PartIds.slot(part.id);
-        if (audiences[slot] != reader.audience) {
-            audiences[slot] = reader.audience;
+    Plan plan(int part) {
+        return Objects.requireNonNull(plans[part]);
+    }
+
+    int next(int part) {
+        return rows[at(part, NEXT)];
+    }
+
+    void setNext(int part, int next) {
+        rows[at(part, NEXT)] = next;
+    }
+
+    State state(int part) {
+        return STATES[rows[at(part, FLAGS)] & STATE_MASK];
+    }
+
+    void enter(int part, State next) {
+        int starts = (next == State.SENT ? 1 : 0) - (state(part) == State.SENT ? 1 : 0);
+        if (starts != 0) {
+            route(part).link.starting += starts;
         }
-        rows[slot * COLUMNS + USE] = PartIds.use(part.id);
-        rows[slot * COLUMNS + NUMBER] = reader.number;
-        rows[slot * COLUMNS + LEAST_COUNT] = leastCount;
-        rows[slot * COLUMNS + MOST_METERS] = Float.floatToRawIntBits(Math.nextDown((float) mostMeters));
+        rows[at(part, FLAGS)] = (rows[at(part, FLAGS)] & ~STATE_MASK) | next.ordinal();
     }
 
-    void closeShortcut(Part part) {
-        rows[PartIds.slot(part.id) * COLUMNS + USE] = CLOSED;
+    /** Whether its host has something in its slot. */
+    boolean isInstalled(int part) {
+        return has(part, INSTALLED);
     }
 
-    /** Reads the rows of all the entries ahead, in a loop so short that the cache misses overlap. */
+    void setInstalled(int part, boolean installed) {
+        set(part, INSTALLED, installed);
+    }
+
+    /** The snapshot of its first entry, or 0. */
+    long begunAt(int part) {
+        return getLong(at(part, BEGUN_AT));
+    }
+
+    void begin(int part, long snapshot) {
+        putLong(at(part, BEGUN_AT), snapshot);
+        enter(part, State.BEGUN);
+    }
+
+    /** Notes what an entry says of the whole part. A shortcut leaves these as they were. */
+    void apply(int part, PartialEntries.Reader entry) {
+        set(part, WHOLE, entry.kind() == PartialEntries.Kind.WHOLE);
+        rows[at(part, COUNT)] = entry.count();
+        putLong(at(part, LAST_METERS), Double.doubleToRawLongBits(entry.measure()));
+    }
+
+    boolean isWhole(int part) {
+        return has(part, WHOLE);
+    }
+
+    int count(int part) {
+        return rows[at(part, COUNT)];
+    }
+
+    double lastMeters(int part) {
+        return Double.longBitsToDouble(getLong(at(part, LAST_METERS)));
+    }
+
+    /** While a nearest query's part has fewer than k members, its region has no others within this distance. */
+    double reachMeters(int part) {
+        return Float.intBitsToFloat(rows[at(part, REACH)]);
+    }
+
+    /** It is rounded down. */
+    void setReachMeters(int part, double meters) {
+        rows[at(part, REACH)] = floatAtMost(meters);
+    }
+
+    /** Whether its host measures from where the query used to be. Then it is of use only while it has no members. */
+    boolean isDisplaced(int part) {
+        return has(part, DISPLACED);
+    }
+
+    void displace(int part) {
+        set(part, DISPLACED, true);
+    }
+
+    /** What the pace was charged for the piece that it owes. */
+    int expectedBytes(int part) {
+        return rows[at(part, EXPECTED_BYTES)];
+    }
+
+    void setExpectedBytes(int part, int bytes) {
+        rows[at(part, EXPECTED_BYTES)] = bytes;
+    }
+
+    /** Keeps the sum in its plan too. */
+    void setAreaBytes(int part, int bytes) {
+        if (bytes != rows[at(part, AREA_BYTES)]) {
+            plan(part).areaBytes += bytes - rows[at(part, AREA_BYTES)];
+            rows[at(part, AREA_BYTES)] = bytes;
+        }
+    }
+
+    /** Entries of the plan's only part pass while they have this many members, none of them farther than this. */
+    void openShortcut(Plan plan, int leastCount, double mostMeters) {
+        int part = plan.firstPart;
+        if (audiences[part] != plan.audience) {
+            audiences[part] = plan.audience;
+        }
+        rows[at(part, SHORTCUT)] = rows[at(part, USE)];
+        rows[at(part, NUMBER)] = plan.number;
+        rows[at(part, LEAST_COUNT)] = leastCount;
+        rows[at(part, MOST_METERS)] = floatAtMost(mostMeters);
+    }
+
+    void closeShortcut(int part) {
+        rows[at(part, SHORTCUT)] = CLOSED;
+    }
+
+    /** Reads what the entries ahead will need, in loops so short that the cache misses overlap. */
     void fetch(PartialEntries.Reader entry) {
+        int count = 0;
         long read = 0;
         while (entry.next()) {
-            int slot = PartIds.slot(entry.part());
-            read += rows[slot * COLUMNS + USE]
-                    + (long) rows[slot * COLUMNS + TRAFFIC]
-                    + (audiences[slot] == null ? 1 : 0);
+            int part = PartIds.slot(entry.part());
+            read += audiences[part] == null ? 1 : 0;
+            thoughtful[count] = part;
+            count = (count + (rows[at(part, SHORTCUT)] >>> 31)) & (thoughtful.length - 1);
+        }
+        for (int i = 0; i < count; i++) {
+            Plan plan = plans[thoughtful[i]];
+            read += plan == null ? 0 : plan.number + plan.floor + plan.chargedBytes + (plan.merge == null ? 0 : 1);
+            read += routes[thoughtful[i]] == null ? 1 : 0;
         }
         fetched += read;
     }
 
     /** Returns false if the entry needs thought. So do the part's later ones then, until its shortcut is opened again. */
     boolean pass(long snapshot, PartialEntries.Reader entry) {
-        int slot = PartIds.slot(entry.part());
-        int row = slot * COLUMNS;
-        Audience audience = audiences[slot];
-        if (rows[row + USE] != PartIds.use(entry.part()) || audience == null) {
+        int part = PartIds.slot(entry.part());
+        int row = at(part, 0);
+        Audience audience = audiences[part];
+        if (rows[row + SHORTCUT] != PartIds.use(entry.part()) || audience == null) {
             return false;
         }
         if (entry.kind() != PartialEntries.Kind.WHOLE
                 || entry.count() < rows[row + LEAST_COUNT]
                 || entry.measure() > Float.intBitsToFloat(rows[row + MOST_METERS])
                 || !audience.isReading()) {
-            rows[row + USE] = CLOSED;
+            rows[row + SHORTCUT] = CLOSED;
             return false;
         }
         if (entry.changeLength() > 0) {
-            addTraffic(slot, entry.changeLength(), 1);
+            addTraffic(part, entry.changeLength(), 1);
             audience.onChange(rows[row + NUMBER], snapshot, entry.bytes(), entry.changeOffset(), entry.changeLength());
         }
         return true;
     }
 
     /** Counts the work of handling a change this many times. */
-    void addTraffic(int slot, int bytes, int times) {
-        long sum = rows[slot * COLUMNS + TRAFFIC] + (long) times * (bytes + BYTES_PER_ENTRY);
-        rows[slot * COLUMNS + TRAFFIC] = (int) Math.min(Integer.MAX_VALUE, sum);
+    void addTraffic(int part, int bytes, int times) {
+        long sum = rows[at(part, TRAFFIC)] + (long) times * (bytes + BYTES_PER_ENTRY);
+        rows[at(part, TRAFFIC)] = (int) Math.min(Integer.MAX_VALUE, sum);
     }
 
     /** In bytes, with older ones counting for less. */
     int traffic(int slot) {
-        return rows[slot * COLUMNS + TRAFFIC];
+        return rows[at(slot, TRAFFIC)];
     }
 
-    void halveTraffic() {
-        for (int slot = 0; slot < slots; slot++) {
-            rows[slot * COLUMNS + TRAFFIC] /= 2;
-        }
+    void halveTraffic(int slot) {
+        rows[at(slot, TRAFFIC)] /= 2;
+    }
+
+    private static int at(int part, int column) {
+        return PADDING + part * COLUMNS + column;
+    }
+
+    private static int floatAtMost(double value) {
+        float near = (float) value;
+        return Float.floatToRawIntBits(near > value ? Math.nextDown(near) : near);
+    }
+
+    private boolean has(int part, int flag) {
+        return (rows[at(part, FLAGS)] & flag) != 0;
+    }
+
+    private void set(int part, int flag, boolean value) {
+        rows[at(part, FLAGS)] = (rows[at(part, FLAGS)] & ~flag) | (value ? flag : 0);
+    }
+
+    private long getLong(int index) {
+        return (long) rows[index] << Integer.SIZE | Integer.toUnsignedLong(rows[index + 1]);
+    }
+
+    private void putLong(int index, long value) {
+        rows[index] = (int) (value >>> Integer.SIZE);
+        rows[index + 1] = (int) value;
     }
 }

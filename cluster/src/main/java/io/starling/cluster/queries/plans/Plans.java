@@ -1,5 +1,7 @@
 package io.starling.cluster.queries.plans;
 
+import static io.starling.cluster.queries.plans.PartTable.NONE;
+
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.env.Env;
@@ -10,11 +12,11 @@ import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.hosts.Twins;
 import io.starling.cluster.region.PartialEntries;
-import io.starling.cluster.region.QueryRoom;
 import io.starling.cluster.region.Strain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's plans, as their readers and their hosts see them. */
 public final class Plans implements Hosts.Listener {
@@ -30,6 +32,9 @@ public final class Plans implements Hosts.Listener {
     /** An entry that may end its part, or one more in a backlog that is too long. It waits for its snapshot's report. */
     private record Notice(long part, PartialEntries.Kind kind, double load) {}
 
+    /** Any thread may use it. */
+    public final Searches searches = new Searches();
+
     private final Env env;
     private final Hosts hosts;
     private final Timeline timeline;
@@ -43,100 +48,96 @@ public final class Plans implements Hosts.Listener {
     private final IdQueries idQueries;
     private final PartialEntries.Reader entry = new PartialEntries.Reader();
     private final List<Notice> notices = new ArrayList<>();
-    private long serial;
+    private int serial;
 
     public Plans(Env env, Hosts hosts, Follows follows, Timeline timeline) {
-        idQueries = new IdQueries(follows);
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;
         placer = new Placer(env, hosts, timeline);
         table = placer.table;
-        publisher = new Publisher(placer, reach);
-        migration = new Migration(hosts, table, publisher, env.nanos());
+        migration = new Migration(env, hosts, placer);
+        publisher = new Publisher(placer, reach, migration::mayNarrow);
         resting = new Resting(hosts, placer, publisher);
         dear = new DearPlans(table, env.nanos());
+        idQueries = new IdQueries(follows);
     }
 
-    /** About what a plan for the search will take, at the gateway and at its hosts. */
-    public long bytesFor(Search search) {
-        int parts = search.heapBytes() < LONG_SEARCH_BYTES
+    /** About how much more a plan would take with this query than it does, at the gateway and at its hosts. */
+    public long moreBytesFor(Request request, @Nullable Plan present) {
+        Search search = request.search();
+        if (present != null && isMove(present, request)) {
+            return 0;
+        }
+        int parts = search.heapBytes() < LONG_SEARCH_BYTES || search.byIds != null
                 ? 1
-                : hosts.map().tile(search.footprint, Double.POSITIVE_INFINITY).size();
+                : hosts.map()
+                        .tile(search.boxesNeeded(request.lonE7(), request.latE7(), Double.POSITIVE_INFINITY))
+                        .size();
         return search.heapBytes()
                 + search.memberBytes()
-                + (long) parts * search.partBytes()
-                + (search.largeArea == null ? 0 : 2L * search.largeArea.bytes());
+                + (long) parts * search.partBytes
+                + (search.largeArea == null ? 0 : 2L * search.largeArea.bytes())
+                - (present == null ? 0 : present.bytes());
     }
 
     /**
-     * Gives the reader this search's result, from the newest snapshot that the gateway knows or a later one, in place
-     * of any that it read before.
+     * Gives the plan's reader this query's result, from the newest snapshot that the gateway knows or a later one, in
+     * place of any that it read before.
      *
      * @param since for an area, a snapshot at which the reader holds its result, or 0
      */
-    public void open(Reader reader, Search search, long since, QueryRoom room) {
-        boolean sharable = search.isNearest() && !reader.wantsOnce();
-        Plan own = reader.plan;
-        Plan equal = sharable ? placer.shared.get(search) : null;
-        if (own != null && own.readers.size() == 1 && equal == null && own.search.isOfSameKind(search)) {
-            move(own, reader, search);
+    public void open(Plan plan, Request request, long since) {
+        if (isMove(plan, request)) {
+            move(plan, request);
             return;
         }
-        close(reader);
-        if (search.byIds != null) {
-            idQueries.open(reader, search, search.byIds, room, timeline.newest());
+        plan.urgent = plan.once || plan.state() != Plan.State.IDLE || since != 0;
+        close(plan);
+        plan.search = request.search();
+        plan.salt = ++serial;
+        plan.trouble = null;
+        plan.lonE7 = request.lonE7();
+        plan.latE7 = request.latE7();
+        plan.exactAt = since > timeline.newest() ? 0 : Math.max(0, since);
+        resume(plan);
+    }
+
+    /** Lets a plan that was left behind go on from what its reader holds. */
+    public void resume(Plan plan) {
+        if (plan.search.byIds != null) {
+            idQueries.open(plan, plan.search.byIds, timeline.newest());
             return;
         }
-        if (equal != null && equal.merge == null && equal.isPlaced()) {
-            // Its members were passed on, and now they must be kept. This publishes, so it comes before the join.
-            publisher.restart(equal);
+        if (plan.search.isNearest()) {
+            plan.exactAt = 0;
+            reach.start(plan, plan.lonE7, plan.latE7);
         }
-        if (equal != null && equal.state != Plan.State.ENDED) {
-            join(equal, reader);
-            return;
-        }
-        Plan plan = new Plan(search, reader.wantsOnce(), room, (int) ++serial);
-        plan.add(reader);
-        plan.lineage = serial;
-        plan.exactAt = search.isNearest() || since > timeline.newest() ? 0 : Math.max(0, since);
-        plan.urgent = plan.once || own != null || since != 0;
-        plan.idealMeters = search.isNearest() ? reach.guess(search) : 0;
-        if (sharable) {
-            placer.shared.put(search, plan);
-        }
+        plan.floor = timeline.newest();
+        plan.toldCount = -1;
         placer.enqueue(plan);
         plan.charge();
     }
 
-    public void close(Reader reader) {
-        idQueries.close(reader);
-        Plan plan = reader.plan;
-        if (plan != null) {
-            plan.interrupt(reader);
-            plan.remove(reader);
-            if (plan.readers.isEmpty()) {
-                placer.end(plan);
-            }
-        }
+    public void close(Plan plan) {
+        idQueries.close(plan);
+        placer.untie(plan);
+        placer.clear(plan, Plan.State.IDLE);
     }
 
-    /** Moves a one-shot query that still waits for a late host to a twin that is ahead. */
-    public void hurry(Reader reader) {
-        Plan plan = reader.plan;
-        if (plan == null || plan.state != Plan.State.STARTING) {
+    /** Moves a part of a one-shot query that still waits for a late host to a twin that is ahead. */
+    public void hurry(Plan plan) {
+        if (plan.state() != Plan.State.STARTING) {
             return;
         }
-        for (Part part : plan.parts) {
-            Twins twins = part.route.isServing() ? hosts.map().twinsOf(part.route.box) : null;
-            Route quicker = twins == null ? part.route : twins.quickerThan(part.route, env.nanos());
-            if (!quicker.equals(part.route)) {
-                plan.wanted = new ArrayList<>(plan.wanted);
-                plan.wanted.add(quicker);
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            Route route = table.route(part);
+            Twins twins = route.isServing() ? hosts.map().twinsOf(route.box) : null;
+            Route quicker = twins == null ? route : twins.quickerThan(route, env.nanos());
+            if (!quicker.equals(route)) {
+                publisher.relocate(plan, quicker);
+                return;
             }
-        }
-        if (!plan.wanted.isEmpty()) {
-            publisher.interrupt(plan);
         }
     }
 
@@ -160,20 +161,9 @@ public final class Plans implements Hosts.Listener {
     @Override
     public void onPartsLost(Predicate<Route> lost) {
         for (int slot = 0; slot < table.slots(); slot++) {
-            Part part = table.at(slot, lost);
-            if (part != null && publisher.interrupt(part.plan)) {
-                placer.end(part);
-            }
-        }
-    }
-
-    @Override
-    public void onHealthChanged() {
-        Predicate<Route> avoided = hosts::avoids;
-        for (int slot = 0; slot < table.slots(); slot++) {
-            Part part = table.at(slot, avoided);
-            if (part != null) {
-                publisher.interrupt(part.plan);
+            Route route = table.routeAt(slot);
+            if (route != null && lost.test(route) && publisher.interrupt(table.plan(slot))) {
+                placer.parts.end(slot);
             }
         }
     }
@@ -184,14 +174,15 @@ public final class Plans implements Hosts.Listener {
         migration.onMapChanged();
     }
 
-    public void onCut() {
-        migration.onCut(env.nanos());
+    /** Called after the hosts have been judged. */
+    public void migrate() {
+        migration.onCut(publisher);
     }
 
-    /** Places some of the plans that wait, and returns whether more do. */
+    /** Places some of the plans that wait, and returns whether there is more to do at once. */
     public boolean placeSome() {
-        placer.placeSome(PARTS_PER_TURN, publisher::touch);
-        return placer.hasWaiting();
+        placer.placeSome(PARTS_PER_TURN, publisher::onPlaced);
+        return placer.hasWaiting() || publisher.hasTouched();
     }
 
     /** Adds to the orders that are about to leave. Returns whether first results will need more cuts. */
@@ -208,11 +199,14 @@ public final class Plans implements Hosts.Listener {
 
     /** The gateway is short of time. */
     public void shed(Strain strain) {
-        List<DearPlans.Cost> costs = dear.atGateway(0);
-        double load = costs.stream().mapToDouble(DearPlans.Cost::load).sum();
+        List<DearPlans.Cost> costs = dear.atGateway();
+        if (costs.stream().mapToDouble(DearPlans.Cost::load).sum() <= LEAST_LOAD_TO_SHED) {
+            return;
+        }
         for (DearPlans.Cost cost : strain.toShed(costs, DearPlans.Cost::load)) {
-            if (load > LEAST_LOAD_TO_SHED && cost.part().state != Part.State.ENDED) {
-                giveWay(cost.part(), Resting.Cause.GATEWAY_TIME, cost.load());
+            int part = table.find(cost.part());
+            if (part != NONE) {
+                giveWay(part, Resting.Cause.GATEWAY_TIME, cost.load());
             }
         }
     }
@@ -226,61 +220,56 @@ public final class Plans implements Hosts.Listener {
     }
 
     public void describe(GatewayStatus.Builder status) {
-        dear.describe(status.setBorderQueries(placer.borderPlans()).setRestingQueries(resting.size()));
+        dear.describe(status.setBorderQueries(placer.parts.borderPlans()).setRestingQueries(resting.size()));
     }
 
-    /** The plan keeps its parts, so that the hosts can move them in place. */
-    private void move(Plan plan, Reader reader, Search search) {
-        placer.pause(plan, 0);
-        placer.enqueue(plan);
+    private static boolean isMove(Plan plan, Request request) {
+        return plan.state() != Plan.State.IDLE && plan.search.isSameNearestAs(request.search());
+    }
+
+    /** The plan keeps its parts, so that the hosts can move them in place. One that rests goes on resting. */
+    private void move(Plan plan, Request request) {
+        placer.untie(plan);
+        reach.move(plan, table, request.lonE7(), request.latE7());
         plan.exactAt = 0;
-        plan.remove(reader);
-        plan.add(reader);
-        placer.shared.remove(plan.search, plan);
-        placer.shared.put(search, plan);
-        plan.idealMeters = reach.guessAfterMove(plan, search);
-        plan.blindTries = 0;
-        plan.search = search;
-    }
-
-    private void join(Plan plan, Reader reader) {
-        reader.joinsAt = timeline.newest();
-        plan.add(reader);
-        publisher.touch(plan);
+        plan.floor = timeline.newest();
+        if (plan.state() != Plan.State.RESTING) {
+            placer.enqueue(plan);
+        }
     }
 
     private void onEntry(long snapshot) {
-        Part part = table.find(entry.part());
-        if (part == null) {
+        int part = table.find(entry.part());
+        if (part == NONE) {
             return;
         }
         switch (entry.kind()) {
             case WHOLE, UNFINISHED -> {
-                publisher.onChange(part, snapshot, entry);
-                if (part.plan.backlog.isTooLong(snapshot)) {
-                    notices.add(new Notice(part.id, entry.kind(), 0));
+                if (!publisher.onChange(part, snapshot, entry)) {
+                    notices.add(new Notice(entry.part(), entry.kind(), 0));
                 }
             }
             case AWAITING_PULL -> placer.wantPull(part);
-            case DEAR, EVICTED, REFUSED -> notices.add(new Notice(part.id, entry.kind(), entry.measure()));
+            case DEAR, EVICTED, REFUSED -> notices.add(new Notice(entry.part(), entry.kind(), entry.measure()));
         }
     }
 
     private void onNotice(Notice notice) {
-        Part part = table.find(notice.part);
-        if (part == null) {
+        int part = table.find(notice.part);
+        if (part == NONE) {
             return;
         }
         switch (notice.kind) {
-            case DEAR -> dear.note(part.plan, notice.load, env.nanos());
+            case DEAR -> dear.note(table.plan(part), notice.load, env.nanos());
             case EVICTED -> giveWay(part, Resting.Cause.HOST_TIME, notice.load);
             case REFUSED -> giveWay(part, Resting.Cause.HOST_MEMORY, 0);
-            case WHOLE, UNFINISHED, AWAITING_PULL -> giveWay(part.plan.lastPart(), Resting.Cause.HOST_LATE, 0);
+            case WHOLE, UNFINISHED, AWAITING_PULL ->
+                giveWay(placer.frontier.lastPart(table.plan(part)), Resting.Cause.HOST_LATE, 0);
         }
     }
 
-    private void giveWay(Part part, Resting.Cause cause, double load) {
-        dear.note(part.plan, load, env.nanos());
+    private void giveWay(int part, Resting.Cause cause, double load) {
+        dear.note(table.plan(part), load, env.nanos());
         resting.giveWay(part, cause, load, env.nanos());
     }
 }

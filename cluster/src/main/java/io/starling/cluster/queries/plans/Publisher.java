@@ -1,15 +1,19 @@
 package io.starling.cluster.queries.plans;
 
+import static io.starling.cluster.queries.plans.PartTable.NONE;
+
 import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
 import io.starling.cluster.queries.hosts.HostLink;
-import io.starling.cluster.region.PartIds;
+import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.region.PartialEntries;
 import io.starling.model.Invariant;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns parts' entries into their readers' changes. A plan publishes at each snapshot that all its own hosts have
@@ -19,55 +23,70 @@ final class Publisher {
     private static final int KEPT_CHANGE_BYTES = 1 << 20;
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** This many plans are fetched into the cache together, ahead of their turns. */
+    private static final int BATCH = 64;
+
     private final Placer placer;
     private final PartTable table;
+    private final Frontier frontier;
+    private final Backlogs backlogs;
     private final Reach reach;
+    private final Predicate<Plan> mayNarrow;
     private final NetChange netChange = new NetChange();
     private final PartialEntries.Reader held = new PartialEntries.Reader();
     private final ChangeReader changeReader = new ChangeReader();
     private final ProtoBuffer change = new ProtoBuffer();
-    private final Map<HostLink, List<Plan>> awaiting = new HashMap<>();
+
+    /** By the number of the host. */
+    private final Int2ObjectMap<List<Plan>> awaiting = new Int2ObjectLinkedOpenHashMap<>();
 
     /** The plans that may have something to publish. It is often made anew, as G1 makes a store into an old one dear. */
     private List<Plan> touched = new ArrayList<>();
 
-    Publisher(Placer placer, Reach reach) {
+    /** @param mayNarrow whether there is time to place a plan again that is exact, but reaches too far */
+    Publisher(Placer placer, Reach reach, Predicate<Plan> mayNarrow) {
         this.placer = placer;
         this.reach = reach;
+        this.mayNarrow = mayNarrow;
         table = placer.table;
+        frontier = placer.frontier;
+        backlogs = placer.backlogs;
     }
 
-    /** Takes a change that could not take a shortcut. */
-    void onChange(Part part, long snapshot, PartialEntries.Reader entry) {
-        Plan plan = part.plan;
+    /** Takes a change that could not take a shortcut. Returns false if its plan's backlog is now too long. */
+    boolean onChange(int part, long snapshot, PartialEntries.Reader entry) {
+        Plan plan = table.plan(part);
         boolean passes = plan.isPlaced() && plan.passesThrough();
+        boolean begun = table.begunAt(part) != 0;
         if (!plan.search.isNearest()) {
-            if (!passes && entry.isReset() && (part.begunAt != 0 || plan.exactAt != 0)) {
+            if (!passes && entry.isReset() && (begun || plan.exactAt != 0)) {
                 // The region cannot go on from what the reader holds, and nobody knows which members were its own.
-                restart(plan);
-                return;
+                interrupt(plan);
+                plan.exactAt = 0;
+                return true;
             }
-            if (!part.whole) {
-                plan.audience().pace().onEntry(part, entry);
+            if (!table.isWhole(part)) {
+                plan.audience.pace().onEntry(table, part, entry);
             }
         }
-        if (part.begunAt == 0) {
-            part.begunAt = snapshot;
-            part.state = Part.State.BEGUN;
+        if (!begun) {
+            table.begin(part, snapshot);
         }
-        if (plan.once && plan.parts.length == 1 && entry.kind() == PartialEntries.Kind.WHOLE) {
-            placer.onEndedByHost(part);
+        if (plan.once && plan.parts == 1 && entry.kind() == PartialEntries.Kind.WHOLE) {
+            placer.parts.onEndedByHost(part);
         }
-        if (plan.state == Plan.State.LIVE) {
-            table.addTraffic(PartIds.slot(part.id), entry.changeLength(), 1 + plan.readers.size());
+        if (plan.isLive()) {
+            table.addTraffic(part, entry.changeLength(), 2);
         }
         if (passes) {
-            apply(part, entry);
+            table.apply(part, entry);
             conclude(plan, snapshot, entry.bytes(), entry.changeOffset(), entry.changeLength());
-        } else {
-            plan.backlog.add(snapshot, entry);
-            touch(plan);
+            return true;
         }
+        Backlog backlog = backlogs.of(plan);
+        backlog.add(snapshot, entry);
+        touch(plan);
+        return !backlog.isTooLong(snapshot);
     }
 
     void touch(Plan plan) {
@@ -77,12 +96,23 @@ final class Publisher {
         }
     }
 
+    boolean hasTouched() {
+        return !touched.isEmpty();
+    }
+
+    /** A plan that has kept all its parts may be able to publish at once. */
+    void onPlaced(Plan plan) {
+        if (dueFrom(plan) != NEVER) {
+            touch(plan);
+        }
+    }
+
     void onReported(HostLink link) {
-        List<Plan> plans = awaiting.remove(link);
+        List<Plan> plans = awaiting.remove(link.number);
         for (int i = 0; plans != null && i < plans.size(); i++) {
             Plan plan = plans.get(i);
-            if (link.equals(plan.awaited)) {
-                plan.awaited = null;
+            if (plan.awaited == link.number) {
+                plan.awaited = 0;
                 touch(plan);
             }
         }
@@ -90,46 +120,76 @@ final class Publisher {
 
     /** Forgets the plans that no longer wait for a host which may never speak again. */
     void tidy() {
-        awaiting.forEach((link, plans) -> plans.removeIf(plan -> {
-            plan.awaited = plan.isPlaced() ? plan.awaited : null;
-            return !link.equals(plan.awaited);
+        awaiting.forEach((host, plans) -> plans.removeIf(plan -> {
+            plan.awaited = plan.isPlaced() ? plan.awaited : 0;
+            return plan.awaited != host;
         }));
         awaiting.values().removeIf(List::isEmpty);
     }
 
     /** After this, every live reader has all changes up to the newest snapshot that its hosts have in common. */
     void publishTouched() {
-        if (!touched.isEmpty()) {
-            List<Plan> plans = touched;
-            touched = new ArrayList<>(plans.size());
-            for (Plan plan : plans) {
-                plan.queuedToPublish = false;
-                advance(plan);
+        if (touched.isEmpty()) {
+            return;
+        }
+        List<Plan> plans = touched;
+        touched = new ArrayList<>(plans.size());
+        for (int from = 0; from < plans.size(); from += BATCH) {
+            List<Plan> batch = plans.subList(from, Math.min(plans.size(), from + BATCH));
+            fetch(batch);
+            for (int i = 0; i < batch.size(); i++) {
+                batch.get(i).queuedToPublish = false;
+                advance(batch.get(i));
             }
         }
     }
 
-    /** Publishes what it can, and has the plan placed again. Returns false if that has ended it. */
+    /** Publishes what it can, and has the plan placed again. Returns false if that has left it idle. */
     boolean interrupt(Plan plan) {
         advance(plan);
-        if (plan.state != Plan.State.ENDED) {
+        if (plan.state() != Plan.State.IDLE) {
             placer.interrupt(plan, NEVER);
         }
-        return plan.state != Plan.State.ENDED;
+        return plan.state() != Plan.State.IDLE;
     }
 
-    void restart(Plan plan) {
-        interrupt(plan);
-        plan.exactAt = 0;
+    /** The same, and at once in the region if there is one. */
+    void relocate(Plan plan, @Nullable Route wanted) {
+        if (interrupt(plan) && wanted != null) {
+            placer.placeIn(plan, wanted);
+            onPlaced(plan);
+        }
+    }
+
+    /** Each pass follows one reference, so that the misses overlap. */
+    private void fetch(List<Plan> plans) {
+        long read = 0;
+        for (int i = 0; i < plans.size(); i++) {
+            Plan plan = plans.get(i);
+            read += plan.merge == null ? 0 : plan.merge.size();
+            read += plan.firstPart == NONE
+                    ? 0
+                    : table.count(plan.firstPart)
+                            + frontier.reported(plan.firstPart).newest();
+        }
+        for (int i = 0; i < plans.size(); i++) {
+            Plan plan = plans.get(i);
+            read += plan.merge == null ? 0 : plan.merge.fetch();
+            int second = plan.parts > 1 ? table.next(plan.firstPart) : NONE;
+            read += second == NONE
+                    ? 0
+                    : table.count(second) + frontier.reported(second).newest();
+        }
+        table.fetched += read;
     }
 
     private void advance(Plan plan) {
         long published = 0;
         for (long from = dueFrom(plan); from != NEVER; from = dueFrom(plan)) {
             if (from <= published) {
-                Invariant.check(false, "A plan that is %s is still due at %d after publishing", plan.state, from);
+                Invariant.check(false, "A plan that is %s is still due at %d after publishing", plan.state(), from);
             }
-            long snapshot = plan.commonFrom(from);
+            long snapshot = frontier.commonFrom(plan, from);
             if (snapshot == 0) {
                 await(plan);
                 return;
@@ -141,68 +201,64 @@ final class Publisher {
 
     /** Hosts can come to have a new snapshot in common only when the last of them goes on. */
     private void await(Plan plan) {
-        HostLink last = plan.lastPart().route.link;
-        if (!last.equals(plan.awaited)) {
+        int last = table.route(frontier.lastPart(plan)).link.number;
+        if (plan.awaited != last) {
             plan.awaited = last;
-            awaiting.computeIfAbsent(last, link -> new ArrayList<>()).add(plan);
+            awaiting.computeIfAbsent(last, host -> new ArrayList<>()).add(plan);
         }
     }
 
     /** The oldest snapshot at which the plan may have something to publish. */
-    private static long dueFrom(Plan plan) {
-        if (!plan.isPlaced()) {
+    private long dueFrom(Plan plan) {
+        if (!plan.isPlaced() || plan.parts == 0) {
             return NEVER;
         }
-        long from = plan.backlog.oldest();
-        if (plan.state == Plan.State.STARTING && (plan.search.isNearest() || plan.exactAt != 0)) {
+        long from = backlogs.oldest(plan);
+        if (plan.state() == Plan.State.STARTING && (plan.search.isNearest() || plan.exactAt != 0)) {
             // One part's word is worth nothing without the others'.
-            from = plan.isWhole() ? plan.exactAt : from;
-            for (Part part : plan.parts) {
-                from = Math.max(from, part.begunAt == 0 ? NEVER : part.begunAt);
-            }
-        } else if (plan.joining > 0) {
-            for (Reader reader : plan.readers) {
-                from = reader.joinsAt == 0 ? from : Math.min(from, reader.joinsAt);
-            }
+            long begunAt = frontier.begunAt(plan);
+            from = begunAt == NEVER || frontier.isWhole(plan) ? begunAt : Math.max(from, begunAt);
         }
-        return Math.max(from, Math.max(plan.appliedThrough, plan.exactAt));
+        return Math.max(from, Math.max(plan.floor, plan.exactAt));
     }
 
     private void publishAt(Plan plan, long snapshot) {
-        Backlog backlog = plan.backlog;
+        Backlog backlog = backlogs.of(plan);
         NearestMerge merge = plan.merge;
         for (int at = 0; at < backlog.size(); at = Backlog.after(held)) {
-            Part part = backlog.read(at, held) <= snapshot ? table.find(held.part()) : null;
-            if (part != null && merge != null) {
-                apply(part, held);
-                changeReader.open(held.bytes(), held.changeOffset(), held.changeOffset() + held.changeLength());
-                merge.apply(PartIds.slot(part.id), changeReader, Reach.mostMembers(plan.search.k));
-            } else if (part != null) {
-                apply(part, held);
+            int part = backlog.read(at, held) <= snapshot ? table.find(held.part()) : NONE;
+            if (part == NONE) {
+                continue;
+            }
+            table.apply(part, held);
+            if (merge == null) {
                 netChange.add(held);
+            } else if (!table.isDisplaced(part)) {
+                changeReader.open(held.bytes(), held.changeOffset(), held.changeOffset() + held.changeLength());
+                merge.apply(part, changeReader, Reach.mostMembers(plan.search.k));
             }
         }
         change.clear(KEPT_CHANGE_BYTES);
-        if (plan.state == Plan.State.STARTING && plan.exactAt == 0) {
+        if (plan.state() == Plan.State.STARTING && plan.exactAt == 0) {
             change.varintField(Change.RESET_FIELD_NUMBER, 1);
         }
         if (merge == null) {
             netChange.fold(backlog.bytes(), plan.search.moves, change);
         }
         backlog.removeThrough(snapshot, held);
+        if (backlog.isEmpty()) {
+            backlogs.clear(plan);
+        }
         conclude(plan, snapshot, change.array(), 0, change.size());
-    }
-
-    private static void apply(Part part, PartialEntries.Reader entry) {
-        part.whole = entry.kind() == PartialEntries.Kind.WHOLE;
-        part.count = entry.count();
-        part.lastMeters = entry.measure();
     }
 
     /** The parts stand at the snapshot. A merge has yet to add its change to {@link #change}. */
     private void conclude(Plan plan, long snapshot, byte[] bytes, int offset, int length) {
-        plan.appliedThrough = snapshot;
-        boolean whole = plan.isWhole();
+        if (snapshot < plan.floor) {
+            Invariant.check(false, "A query's result would go back from the snapshot %d to %d", plan.floor, snapshot);
+        }
+        plan.floor = snapshot;
+        boolean whole = frontier.isWhole(plan);
         if (!whole) {
             placer.pause(plan, snapshot);
         }
@@ -212,16 +268,14 @@ final class Publisher {
             deliver(plan, snapshot, bytes, offset, length, !whole);
         } else if (whole) {
             concludeNearest(plan, snapshot, bytes, offset, length);
-        } else if (plan.state == Plan.State.LIVE) {
-            plan.enter(Plan.State.STARTING); // A region has had to put off a search.
         }
     }
 
     /** Each object is in one part at most, so the parts' counts add up. */
     private void concludeCount(Plan plan, long snapshot, boolean whole) {
         int count = 0;
-        for (Part part : plan.parts) {
-            count += part.count;
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            count += table.count(part);
         }
         change.clear(KEPT_CHANGE_BYTES);
         if (whole && count != plan.toldCount) {
@@ -233,83 +287,61 @@ final class Publisher {
     }
 
     private void concludeNearest(Plan plan, long snapshot, byte[] bytes, int offset, int length) {
-        Reach.Verdict verdict = reach.judge(plan);
+        Reach.Verdict verdict = reach.judge(plan, table);
         NearestMerge merge = plan.merge;
         if (verdict == Reach.Verdict.UNCERTAIN) {
-            placer.restart(plan, snapshot);
-            return;
-        }
-        if (merge == null) {
+            placer.interrupt(plan, snapshot);
+        } else if (merge == null) {
             deliver(plan, snapshot, bytes, offset, length, false);
         } else {
+            if (plan.exactAt == 0) {
+                merge.forgetSent();
+            }
             merge.diff(plan.search.k, change);
             deliver(plan, snapshot, change.array(), 0, change.size(), false);
-            admitJoiners(plan, merge, snapshot);
             plan.charge();
-        }
-        if (verdict == Reach.Verdict.EXACT_BUT_MISFIT && plan.state == Plan.State.LIVE) {
-            placer.restart(plan, snapshot + 1);
+            if (verdict == Reach.Verdict.EXACT_BUT_WASTEFUL && plan.isLive() && mayNarrow.test(plan)) {
+                placer.interrupt(plan, snapshot + 1);
+            }
         }
     }
 
     private void deliver(Plan plan, long snapshot, byte[] bytes, int offset, int length, boolean more) {
-        for (int i = plan.readers.size() - 1; i >= 0; i--) {
-            Reader reader = plan.readers.get(i);
-            if (reader.joinsAt != 0 || (reader.live && length == 0)) {
-                continue;
-            }
-            if (!reader.audience.isReading()) {
-                leaveBehind(plan, reader, snapshot);
-            } else if (reader.live) {
-                reader.audience.onChange(reader.number, snapshot, bytes, offset, length);
-            } else {
-                catchUp(reader, snapshot, bytes, offset, length, more);
-            }
+        boolean live = plan.isLive();
+        if (!(live && length == 0) && !plan.audience.isReading()) {
+            placer.pause(plan, snapshot);
+            placer.clear(plan, Plan.State.IDLE);
+            plan.onLeftBehind();
+            return;
         }
-        plan.enter(more ? Plan.State.GATHERING : Plan.State.LIVE);
+        if (!live) {
+            catchUp(plan, snapshot, bytes, offset, length, more);
+        } else if (length > 0) {
+            plan.audience.onChange(plan.number, snapshot, bytes, offset, length);
+        }
         plan.exactAt = more ? 0 : snapshot;
-        plan.urgent |= !more;
-        if (plan.once && !more) {
-            plan.remove(plan.readers.get(0));
-        }
-        if (plan.readers.isEmpty()) {
-            placer.end(plan);
-        } else if (!more && plan.passesThrough() && !plan.search.counts) {
-            double mostMeters = plan.search.isNearest() ? Reach.tightAbove(plan) : Double.POSITIVE_INFINITY;
-            int leastCount = mostMeters == Double.POSITIVE_INFINITY ? 0 : plan.search.k;
-            table.openShortcut(plan.parts[0], plan.readers.get(0), leastCount, mostMeters);
+        if (plan.isLive() && plan.passesThrough() && !plan.search.counts) {
+            boolean bounded = plan.search.isNearest() && plan.clearMeters < plan.search.limitMeters;
+            table.openShortcut(
+                    plan, bounded ? plan.search.k : 0, bounded ? plan.clearMeters : Double.POSITIVE_INFINITY);
         }
     }
 
-    private void admitJoiners(Plan plan, NearestMerge merge, long snapshot) {
-        change.clear(KEPT_CHANGE_BYTES);
-        for (int i = 0; plan.joining > 0 && i < plan.readers.size(); i++) {
-            Reader reader = plan.readers.get(i);
-            if (reader.joinsAt != 0 && reader.joinsAt <= snapshot) {
-                if (change.size() == 0) {
-                    merge.writeWhole(plan.search.k, change);
-                }
-                reader.joinsAt = 0;
-                plan.joining--;
-                catchUp(reader, snapshot, change.array(), 0, change.size(), false);
+    private void catchUp(Plan plan, long snapshot, byte[] bytes, int offset, int length, boolean more) {
+        plan.onCatchingUp(snapshot, bytes, offset, length, more);
+        if (more) {
+            plan.enter(Plan.State.GATHERING);
+            return;
+        }
+        if (plan.once) {
+            placer.clear(plan, Plan.State.IDLE);
+        } else {
+            plan.enter(Plan.State.LIVE);
+            plan.urgent = true;
+            for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+                plan.onTied(frontier.reported(part), snapshot);
             }
         }
-    }
-
-    private static void catchUp(Reader reader, long snapshot, byte[] bytes, int offset, int length, boolean more) {
-        reader.onCatchingUp(snapshot, bytes, offset, length, more);
-        if (!more) {
-            reader.live = true;
-            reader.onLive(snapshot);
-        }
-    }
-
-    private static void leaveBehind(Plan plan, Reader reader, long snapshot) {
-        if (reader.live) {
-            plan.exactAt = plan.exactBefore(snapshot);
-            plan.interrupt(reader);
-        }
-        plan.remove(reader);
-        reader.onLeftBehind(plan.exactAt);
+        plan.onLive(snapshot);
     }
 }

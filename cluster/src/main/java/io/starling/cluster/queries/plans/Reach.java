@@ -1,18 +1,20 @@
 package io.starling.cluster.queries.plans;
 
+import static io.starling.cluster.queries.plans.PartTable.NONE;
+
 import io.starling.model.geo.Box;
-import io.starling.model.geo.Footprint;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * Certifies a nearest query's result, and chooses how far its plan reaches. A wrong choice costs a second round or an
- * idle part, never a wrong answer. The ideal reach holds a few more objects than k, so most far regions have no member
- * and only guard against one that comes.
+ * Certifies a nearest query's result, and chooses how far its plan and each part reach. A wrong choice costs a second
+ * round or an idle part, never a wrong answer. The ideal reach holds a few more objects than k, so most far regions have
+ * no member and only <em>guard</em> against one that comes.
  */
 final class Reach {
     private static final double UNKNOWN_METERS = 200;
     private static final double SLACK_METERS = 20;
+    private static final double ROUNDING_METERS = 0.01;
     private static final double LEAST_WIDENED_METERS = 1_000;
     private static final int BLIND_WIDENINGS = 3;
 
@@ -26,13 +28,13 @@ final class Reach {
 
     enum Verdict {
         EXACT,
-        /** Exact, and the plan should be placed again at its ideal reach. */
-        EXACT_BUT_MISFIT,
-        /** An object beyond the reach may belong to the result. */
+        /** Exact, and it would cost less at its ideal reach. */
+        EXACT_BUT_WASTEFUL,
+        /** An object that no part has reported may belong to the result. */
         UNCERTAIN
     }
 
-    /** Recent ideal reaches by cell and kind of query: half of the key's hash, then the metres as a float. */
+    /** Recent ideal reaches by cell and search: half of the key's hash, then the metres as a float. */
     private long[] guesses = new long[0];
 
     /** How many members a merge needs to keep. */
@@ -40,84 +42,100 @@ final class Reach {
         return 2 * idealMembers(k);
     }
 
-    /** The reach for a query that has had no result here. */
-    double guess(Search search) {
-        double meters = recall(search, CELL_SHIFTS.length - 1);
-        return Math.min(search.disc().meters(), meters > 0 ? meters : UNKNOWN_METERS);
+    /**
+     * The reach for a new part in this box. The query's own region is searched whole, which costs no more than k members
+     * and never needs widening. So are all after too few members were found, so that the try tells how far to look next.
+     */
+    static double ofPart(Plan plan, Box box) {
+        boolean whole = plan.parts == 1
+                || plan.blindTries > 0
+                || plan.idealMeters >= plan.search.limitMeters
+                || box.contains(plan.lonE7, plan.latE7);
+        return whole ? Double.POSITIVE_INFINITY : plan.idealMeters;
     }
 
-    /** The reach for a plan whose query moves. Its own holds unless it goes far. */
-    double guessAfterMove(Plan plan, Search next) {
-        Footprint.Disc from = plan.search.disc();
-        double meters = Sphere.meters(
-                from.lonE7(), from.latE7(), next.disc().lonE7(), next.disc().latE7());
-        return meters > Math.max(UNKNOWN_METERS, plan.idealMeters)
-                ? guess(next)
-                : Math.min(from.meters(), plan.idealMeters + Math.min(meters, plan.idealMeters / 20));
+    /** Whether a part of a plan with several is still of use as it is, now that the plan is placed again. */
+    static boolean canStay(Plan plan, PartTable table, int part) {
+        Search search = plan.search;
+        double meters = Math.min(search.limitMeters, table.reachMeters(part));
+        double root = Math.sqrt(search.k);
+        // Half of the margin beyond the k-th distance may have been used up.
+        double share = plan.idealMeters >= search.limitMeters ? 1 : (root + 1) / (root + 2);
+        boolean reaches = meters >= share * plan.idealMeters;
+        if (table.isDisplaced(part)) {
+            return reaches && table.isWhole(part) && table.count(part) == 0;
+        }
+        boolean wasteful = table.count(part) > 0 && meters > WASTEFUL * ofPart(plan, table.route(part).box);
+        return !wasteful && (reaches || table.count(part) >= search.k);
+    }
+
+    /** Gives a query that has had no result here its place and a reach. */
+    void start(Plan plan, int lonE7, int latE7) {
+        plan.lonE7 = lonE7;
+        plan.latE7 = latE7;
+        plan.blindTries = 0;
+        plan.exploring = true;
+        double meters = recall(plan, CELL_SHIFTS.length - 1);
+        plan.idealMeters = Math.min(plan.search.limitMeters, meters > 0 ? meters : UNKNOWN_METERS);
+    }
+
+    /** Its own reach holds unless it goes far. A guard stays where it was, and guards as much less as the query has gone. */
+    void move(Plan plan, PartTable table, int lonE7, int latE7) {
+        double meters = Sphere.meters(plan.lonE7, plan.latE7, lonE7, latE7);
+        double limitMeters = plan.search.limitMeters;
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            table.displace(part);
+            table.setReachMeters(part, Math.min(limitMeters, table.reachMeters(part)) - meters - ROUNDING_METERS);
+        }
+        if (meters > Math.max(UNKNOWN_METERS, plan.idealMeters)) {
+            start(plan, lonE7, latE7);
+        } else {
+            plan.lonE7 = lonE7;
+            plan.latE7 = latE7;
+            plan.idealMeters = Math.min(limitMeters, plan.idealMeters + Math.min(meters, plan.idealMeters / 20));
+        }
     }
 
     /** Judges a plan whose parts are whole at one snapshot, and sets its ideal reach. */
-    Verdict judge(Plan plan) {
+    Verdict judge(Plan plan, PartTable table) {
         Search search = plan.search;
+        // What a part with k members has left out comes after those k.
+        double clearMeters = plan.clearMeters;
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            if (table.count(part) > 0 && table.isDisplaced(part)) {
+                return Verdict.UNCERTAIN;
+            }
+            clearMeters = table.count(part) < search.k ? Math.min(clearMeters, table.reachMeters(part)) : clearMeters;
+        }
         NearestMerge merge = plan.merge;
-        int count = merge == null ? plan.parts[0].count : merge.size();
+        int count = merge == null ? table.count(plan.firstPart) : merge.size();
         double horizonMeters = merge == null ? Double.POSITIVE_INFINITY : merge.horizonMeters();
-        double limitMeters = search.disc().meters();
         if (count < search.k && horizonMeters == Double.POSITIVE_INFINITY) {
-            boolean exact = plan.clearMeters >= limitMeters;
-            plan.idealMeters = exact ? limitMeters : widened(plan, count);
+            boolean exact = clearMeters >= search.limitMeters;
+            plan.idealMeters = exact ? search.limitMeters : widened(plan, clearMeters, count);
             return exact ? Verdict.EXACT : Verdict.UNCERTAIN;
         }
         double lastMeters = merge == null
-                ? plan.parts[0].lastMeters
+                ? table.lastMeters(plan.firstPart)
                 : count < search.k ? horizonMeters : merge.meters(search.k - 1);
-        plan.idealMeters = Math.min(limitMeters, lastMeters * (1 + 2 / Math.sqrt(search.k)) + SLACK_METERS);
+        plan.idealMeters = Math.min(search.limitMeters, lastMeters * (1 + 2 / Math.sqrt(search.k)) + SLACK_METERS);
         plan.blindTries = 0;
-        if (lastMeters > plan.clearMeters || lastMeters >= horizonMeters) {
+        if (lastMeters > clearMeters || lastMeters >= horizonMeters) {
+            plan.exploring = true;
             return Verdict.UNCERTAIN;
         }
-        int ideal = idealMembers(search.k);
-        boolean tight = lastMeters > tightAbove(plan) && count < search.k + (ideal - search.k) / 3;
-        if (merge != null && count >= ideal) {
-            plan.idealMeters = Math.min(plan.idealMeters, merge.meters(ideal - 1));
+        if (merge != null && count >= idealMembers(search.k)) {
+            plan.idealMeters =
+                    Math.min(plan.idealMeters, Math.nextUp((float) merge.meters(idealMembers(search.k) - 1)));
         }
-        if (plan.state != Plan.State.LIVE) {
-            remember(search, plan.idealMeters);
+        if (plan.exploring) {
+            plan.exploring = false;
+            remember(plan);
         }
         boolean overfull = horizonMeters < Double.POSITIVE_INFINITY;
-        boolean wasteful = plan.parts.length > 1 && (overfull || plan.reachMeters > WASTEFUL * plan.idealMeters);
-        return tight || wasteful ? Verdict.EXACT_BUT_MISFIT : Verdict.EXACT;
-    }
-
-    /** The k-th distance above which a wider plan should be made while this one still holds. */
-    static double tightAbove(Plan plan) {
-        return plan.clearMeters >= plan.search.disc().meters()
-                ? Double.POSITIVE_INFINITY
-                : plan.clearMeters / (1 + 0.5 / Math.sqrt(plan.search.k));
-    }
-
-    /** A plan's only part searches its whole region, so no object nearer than this can be missing. */
-    static double clearOfOthers(Search search, Box box) {
-        Footprint.Disc disc = search.disc();
-        Box all = Box.GLOBE;
-        double least = Double.POSITIVE_INFINITY;
-        if (box.west() > all.west()) {
-            least = Math.min(least, metersTo(disc, all.west(), all.south(), box.west() - 1, all.north()));
-        }
-        if (box.east() < all.east()) {
-            least = Math.min(least, metersTo(disc, box.east() + 1, all.south(), all.east(), all.north()));
-        }
-        if (box.south() > all.south()) {
-            least = Math.min(least, metersTo(disc, box.west(), all.south(), box.east(), box.south() - 1));
-        }
-        if (box.north() < all.north()) {
-            least = Math.min(least, metersTo(disc, box.west(), box.north() + 1, box.east(), all.north()));
-        }
-        return least == Double.POSITIVE_INFINITY ? least : Math.nextDown(least - disc.travelMeters());
-    }
-
-    private static double metersTo(Footprint.Disc disc, int west, int south, int east, int north) {
-        return Sphere.leastMeters(disc.lonE7(), disc.latE7(), west, south, east, north);
+        return merge != null && (overfull || plan.reachMeters > WASTEFUL * plan.idealMeters)
+                ? Verdict.EXACT_BUT_WASTEFUL
+                : Verdict.EXACT;
     }
 
     /** The count within a reach drifts by about its square root. */
@@ -126,20 +144,22 @@ final class Reach {
     }
 
     /** The next reach after a result that was too short. The members that it had tell how sparse the matches are. */
-    private double widened(Plan plan, int count) {
+    private double widened(Plan plan, double clearMeters, int count) {
         Search search = plan.search;
         double factor = Math.max(1.5, Math.min(4, Math.sqrt(idealMembers(search.k) / (count + 0.25))));
-        double wider = plan.clearMeters * factor * (1 << plan.blindTries);
+        double wider = clearMeters * factor * (1 << plan.blindTries);
         wider = Math.max(wider, count == 0 ? LEAST_WIDENED_METERS : SLACK_METERS);
-        wider = Math.max(wider, recall(search, CELL_SHIFTS.length));
-        boolean hopeless = ++plan.blindTries > BLIND_WIDENINGS;
-        return hopeless ? search.disc().meters() : Math.min(search.disc().meters(), wider);
+        wider = Math.max(wider, recall(plan, CELL_SHIFTS.length));
+        plan.exploring = true;
+        boolean hopeless = plan.blindTries == BLIND_WIDENINGS;
+        plan.blindTries = (byte) Math.min(BLIND_WIDENINGS, plan.blindTries + 1);
+        return hopeless ? search.limitMeters : Math.min(search.limitMeters, wider);
     }
 
     /** From the finest of the first few sizes of cell that has a guess, or 0. */
-    private double recall(Search search, int sizes) {
+    private double recall(Plan plan, int sizes) {
         for (int i = 0; i < sizes && guesses.length > 0; i++) {
-            long hash = hash(search, CELL_SHIFTS[i]);
+            long hash = hash(plan, CELL_SHIFTS[i]);
             long guess = guesses[(int) hash & (GUESSES - 1)];
             if (guess >>> 32 == hash >>> 32) {
                 return Float.intBitsToFloat((int) guess);
@@ -148,19 +168,18 @@ final class Reach {
         return 0;
     }
 
-    private void remember(Search search, double meters) {
+    private void remember(Plan plan) {
         if (guesses.length == 0) {
             guesses = new long[GUESSES];
         }
         for (int shift : CELL_SHIFTS) {
-            long hash = hash(search, shift);
-            guesses[(int) hash & (GUESSES - 1)] = hash >>> 32 << 32 | Float.floatToIntBits((float) meters);
+            long hash = hash(plan, shift);
+            guesses[(int) hash & (GUESSES - 1)] = hash >>> 32 << 32 | Float.floatToIntBits((float) plan.idealMeters);
         }
     }
 
-    private static long hash(Search search, int shift) {
-        long cell =
-                (long) (search.disc().lonE7() >> shift) << 32 ^ (search.disc().latE7() >> shift) << 8 ^ shift;
-        return HashCommon.murmurHash3(HashCommon.murmurHash3(cell) + search.encoded.hashCode());
+    private static long hash(Plan plan, int shift) {
+        long cell = (long) (plan.lonE7 >> shift) << 32 ^ (plan.latE7 >> shift) << 8 ^ shift;
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(cell) + plan.search.encoded.hashCode());
     }
 }

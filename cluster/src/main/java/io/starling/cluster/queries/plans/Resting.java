@@ -5,11 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets aside the plans that cannot be afforded, so that they cost nothing and go stale alone, and brings each back when
@@ -26,7 +25,6 @@ final class Resting {
     private static final double MOST_AWAITED_LOAD = 0.3;
 
     private static final int REVIEWS_PER_TURN = 3000;
-    private static final long KEEPING_UP_NANOS = MILLISECONDS.toNanos(300);
 
     enum Cause {
         HOST_TIME("%s is short of time, and this is among its dearest queries."),
@@ -85,24 +83,24 @@ final class Resting {
     }
 
     /** Takes a part out of its region. The first time, a twin with time to spare may have it at once. */
-    void giveWay(Part part, Cause cause, double load, long nowNanos) {
-        Plan plan = part.plan;
+    void giveWay(int part, Cause cause, double load, long nowNanos) {
+        Plan plan = placer.table.plan(part);
+        Route route = placer.table.route(part);
         if (!publisher.interrupt(plan)) {
             return;
         }
-        placer.end(part);
+        placer.parts.end(part);
         Trouble last = plan.trouble;
         long restNanos = last != null && nowNanos - last.endNanos < RELAPSE_NANOS
                 ? Math.min(MOST_REST_NANOS, Math.max(LEAST_RELAPSE_NANOS, 2 * last.restNanos))
                 : 0;
-        Trouble trouble = new Trouble(cause, part.route, load, restNanos, nowNanos);
+        Trouble trouble = new Trouble(cause, route, load, restNanos, nowNanos);
         plan.trouble = trouble;
-        Twins twins = hosts.map().twinsOf(part.route.box);
+        Twins twins = hosts.map().twinsOf(route.box);
         if (twins != null && restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
-            Route twin = twins.find(other -> !other.equals(part.route) && other.link.takeTime(trouble.load, nowNanos));
+            Route twin = twins.find(other -> !other.equals(route) && other.link.takeTime(trouble.load, nowNanos));
             if (twin != null) {
-                plan.wanted = new ArrayList<>(plan.wanted);
-                plan.wanted.add(0, twin);
+                publisher.relocate(plan, twin);
                 return;
             }
         }
@@ -117,15 +115,16 @@ final class Resting {
             Plan plan = first.next();
             first.remove();
             Trouble trouble = plan.trouble;
-            if (plan.state != Plan.State.RESTING || trouble == null) {
+            if (plan.state() != Plan.State.RESTING || trouble == null) {
                 continue;
             }
             boolean own = trouble.cause == Cause.GATEWAY_TIME;
             boolean due = nowNanos - trouble.endNanos >= 0 && (!own || (trouble.load < spare && left > 0.75 * spare));
-            if (due && findRoutes(plan, trouble, nowNanos)) {
+            Route route = due ? wayBack(plan, trouble, nowNanos) : null;
+            if (route != null) {
                 left -= own ? trouble.load : 0;
                 trouble.endNanos = nowNanos;
-                placer.enqueue(plan);
+                publisher.relocate(plan, route);
             } else {
                 plans.add(plan);
             }
@@ -133,34 +132,29 @@ final class Resting {
     }
 
     private void rest(Plan plan, Trouble trouble) {
-        placer.clear(plan, Plan.State.RESTING);
-        String reason = trouble.describe();
-        plan.readers.forEach(reader -> reader.onResting(reason));
-        if (plan.once) {
-            plan.remove(plan.readers.get(0));
-            placer.end(plan);
-        } else {
+        placer.clear(plan, plan.once ? Plan.State.IDLE : Plan.State.RESTING);
+        plan.onResting(trouble.describe());
+        if (!plan.once) {
             plans.add(plan);
         }
     }
 
-    /** Returns whether each of its boxes has a host that keeps up, and one with time where it was too dear. */
-    private boolean findRoutes(Plan plan, Trouble trouble, long nowNanos) {
-        List<Twins> boxes = hosts.map().tile(plan.search.footprint, plan.nextReachMeters());
-        List<Route> routes = new ArrayList<>();
-        for (Twins twins : boxes) {
-            Route route = twins.choose(plan.salt);
-            route.link.ask();
-            if (trouble.cause == Cause.HOST_TIME
-                    && twins.box().overlaps(trouble.route.box)
-                    && !route.link.takeTime(trouble.load, nowNanos)) {
+    /**
+     * Returns null unless each of its boxes has a host that keeps up, and one with time where it was too dear. Else it
+     * returns that one's region, or any of them.
+     */
+    private @Nullable Route wayBack(Plan plan, Trouble trouble, long nowNanos) {
+        Route way = null;
+        boolean open = true;
+        for (Twins twins : hosts.map().tile(plan.boxesNeeded())) {
+            Route route = twins.choose(plan.salt, nowNanos);
+            boolean troubled = trouble.cause == Cause.HOST_TIME && twins.box().overlaps(trouble.route.box);
+            if (troubled && !route.link.takeTime(trouble.load, nowNanos)) {
                 route = twins.find(twin -> twin.link.takeTime(trouble.load, nowNanos));
             }
-            if (route != null && route.link.isAnswering(nowNanos) && route.link.lagNanos(nowNanos) < KEEPING_UP_NANOS) {
-                routes.add(route);
-            }
+            open &= route != null && route.link.isAtEase(nowNanos);
+            way = way == null || troubled ? route : way;
         }
-        plan.wanted = routes;
-        return routes.size() == boxes.size();
+        return open ? way : null;
     }
 }

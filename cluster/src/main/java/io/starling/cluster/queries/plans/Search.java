@@ -2,11 +2,14 @@ package io.starling.cluster.queries.plans;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
+import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import io.starling.model.geo.Polygons;
+import io.starling.model.geo.Sphere;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What a gateway keeps of a valid query. It never changes. Equal nearest searches have the same result. */
+/** What a gateway keeps of a valid query, apart from a nearest one's place. It never changes. */
 public final class Search {
     /** A longer area is prepared only here, and each region gets its piece. */
     private static final int MOST_WHOLE_AREA_BYTES = 4096;
@@ -23,44 +26,51 @@ public final class Search {
     /** For each followed id, at the gateway and at the ledger. */
     private static final int FOLLOWED_BYTES = 900;
 
-    private static final Footprint NOWHERE = new Footprint.Disc(0, 0, 0, 0, false);
-
-    /** The query as hosts get it: without its place if it is a nearest one, and without {@link #largeArea}. */
+    /** The query as hosts get it, which is without {@link #largeArea}. */
     final ByteString encoded;
 
-    final Footprint footprint;
+    /** That of a circle or an area. */
+    final @Nullable Footprint footprint;
+
     final @Nullable Polygons largeArea;
+
+    /** The whole query, if it is one by id. That has no parts. */
+    final @Nullable Query byIds;
+
     final double aheadSeconds;
     final boolean moves;
     final boolean counts;
 
-    /** The whole query, if it is one by id. That has no plan, and its footprint means nothing. */
-    final @Nullable Query byIds;
-
-    /** How many members a nearest query wants, or 0 for a circle or an area. */
+    /** How many members a nearest query wants, or else 0. */
     final int k;
 
-    private Search(Query query, boolean moves) {
-        this.moves = moves || query.hasNearest();
+    /** A nearest query's {@code maxMeters}, which may be infinite. */
+    final double limitMeters;
+
+    /** What one part takes, apart from its piece of a large area. */
+    final int partBytes;
+
+    private final long heapBytes;
+
+    Search(Query query, boolean moves) {
+        this.moves = moves;
         counts = query.getCount();
         byIds = query.hasIds() ? query : null;
-        footprint = query.hasIds() ? NOWHERE : Footprint.of(query);
+        footprint = query.hasIds() || query.hasNearest() ? null : Footprint.of(query);
         aheadSeconds = query.getAheadSeconds();
         k = query.getNearest().getK();
-        boolean large = query.getWithin().getSerializedSize() > MOST_WHOLE_AREA_BYTES;
-        largeArea = large ? ((Footprint.Area) footprint).polygons() : null;
-        Query.Builder sent = query.toBuilder();
-        if (query.hasNearest()) {
-            sent.getNearestBuilder().clearLon().clearLat();
-        } else if (large) {
-            sent.clearWithin();
-        }
-        encoded = sent.build().toByteString();
-    }
-
-    /** It prepares polygons, which takes milliseconds if they are large, so it is called on the caller's thread. */
-    public static Search of(Query query, boolean moves) {
-        return new Search(query, moves);
+        limitMeters = query.getNearest().hasMaxMeters() ? query.getNearest().getMaxMeters() : Double.POSITIVE_INFINITY;
+        Polygons polygons = footprint instanceof Footprint.Area area ? area.polygons() : null;
+        largeArea = query.getWithin().getSerializedSize() > MOST_WHOLE_AREA_BYTES ? polygons : null;
+        encoded = (largeArea == null ? query : query.toBuilder().clearWithin().build()).toByteString();
+        // Looking ahead needs twice the candidates.
+        partBytes = PART_BYTES
+                + PART_BYTES_PER_ENCODED_BYTE * encoded.size()
+                + CANDIDATE_BYTES * k * (aheadSeconds > 0 ? 2 : 1);
+        heapBytes = SEARCH_BYTES
+                + encoded.size()
+                + (long) FOLLOWED_BYTES * query.getIds().getValuesCount()
+                + (polygons == null ? 0 : polygons.bytes());
     }
 
     public boolean isNearest() {
@@ -73,15 +83,12 @@ public final class Search {
 
     /** The work that starting it brings, in watches of an ordinary size. */
     public int weight() {
-        return 1 + k / 16 + (int) (heapBytes() / 4096);
+        return 1 + k / 16 + (int) (heapBytes / 4096);
     }
 
     /** What it takes at the gateway before it has parts. */
     public long heapBytes() {
-        return SEARCH_BYTES
-                + encoded.size()
-                + (byIds == null ? 0 : (long) FOLLOWED_BYTES * byIds.getIds().getValuesCount())
-                + (footprint instanceof Footprint.Area area ? area.polygons().bytes() : 0);
+        return heapBytes;
     }
 
     /** What a nearest query's members take at the gateway, if it comes to have several parts. */
@@ -89,31 +96,20 @@ public final class Search {
         return MEMBER_BYTES * k;
     }
 
-    /** What one part takes, apart from its piece of a large area. Looking ahead needs twice the candidates. */
-    int partBytes() {
-        return PART_BYTES
-                + PART_BYTES_PER_ENCODED_BYTE * encoded.size()
-                + CANDIDATE_BYTES * k * (aheadSeconds > 0 ? 2 : 1);
+    /** How far from where it was reported an object may count as being. */
+    double travelMeters() {
+        return Sphere.TOP_SPEED * aheadSeconds;
     }
 
-    /** A nearest query's place and its {@code maxMeters}, which may be infinite. */
-    Footprint.Disc disc() {
-        return (Footprint.Disc) footprint;
+    /** The test of which boxes a query with this search needs. Only a nearest one has a place and a reach. */
+    Predicate<Box> boxesNeeded(int lonE7, int latE7, double reachMeters) {
+        Footprint shape = footprint;
+        return shape == null
+                ? new Surroundings(lonE7, latE7, Math.min(limitMeters, reachMeters) + travelMeters())
+                : box -> shape.touches(box, 0);
     }
 
-    /** Whether both are nearest queries that differ in their place at most. */
-    boolean isOfSameKind(Search other) {
+    boolean isSameNearestAs(Search other) {
         return isNearest() && encoded.equals(other.encoded);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object object) {
-        return this == object
-                || (object instanceof Search other && isOfSameKind(other) && footprint.equals(other.footprint));
-    }
-
-    @Override
-    public int hashCode() {
-        return encoded.hashCode() + (isNearest() ? disc().lonE7() * 1_000_003 + disc().latE7() : 0);
     }
 }

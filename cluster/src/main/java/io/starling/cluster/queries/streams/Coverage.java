@@ -1,7 +1,6 @@
 package io.starling.cluster.queries.streams;
 
 import io.starling.cluster.queries.hosts.Reported;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -13,8 +12,6 @@ import java.util.Map;
  * had no result has neither, since progress says nothing of it.
  */
 final class Coverage {
-    private static final long OPEN = Long.MAX_VALUE;
-
     /** The stream's live queries at one host. */
     static final class Tie {
         final Reported reported;
@@ -41,40 +38,15 @@ final class Coverage {
         }
     }
 
-    /** A query is exact at {@code after}, and again from {@code until} on. */
-    static final class Gap {
-        final int number;
-        long after;
-        long until = OPEN;
+    final Gaps gaps = new Gaps();
 
-        /** Nobody should wait for its end. */
-        boolean prolonged;
-
-        /** The result that was exact at {@code after} is being replaced piece by piece. */
-        private boolean inPieces;
-
-        private Gap(int number) {
-            this.number = number;
-        }
-
-        boolean isOpen() {
-            return until == OPEN;
-        }
-
-        boolean covers(long snapshot) {
-            return (snapshot == after && !inPieces) || snapshot >= until;
-        }
-    }
-
+    /** A tie stays until the next progress after its last query has gone, since a query that moves comes straight back. */
     private final Map<Reported, Tie> ties = new LinkedHashMap<>(2);
-    private final Int2ObjectLinkedOpenHashMap<Gap> gaps = new Int2ObjectLinkedOpenHashMap<>(0);
 
+    /** Those with a query. */
     Collection<Tie> ties() {
+        ties.values().removeIf(tie -> tie.count == 0);
         return ties.values();
-    }
-
-    Collection<Gap> gaps() {
-        return gaps.values();
     }
 
     void tie(int number, Reported reported, long snapshot) {
@@ -90,48 +62,26 @@ final class Coverage {
         Tie tie = ties.get(reported);
         if (tie != null && tie.numbers.get(number)) {
             tie.numbers.clear(number);
-            if (--tie.count == 0) {
-                ties.remove(reported);
+            tie.count--;
+        }
+    }
+
+    /** Whether all the stream's hosts have come equally far. */
+    boolean isLevel() {
+        long newest = 0;
+        for (Tie tie : ties.values()) {
+            if (tie.count > 0 && newest != 0 && tie.newest() != newest) {
+                return false;
             }
+            newest = tie.count > 0 ? tie.newest() : newest;
         }
-    }
-
-    void openGap(int number, long exactAt) {
-        Gap gap = gaps.computeIfAbsent(number, Gap::new);
-        gap.after = exactAt;
-        gap.until = OPEN;
-    }
-
-    void onPiece(int number) {
-        Gap gap = gaps.get(number);
-        if (gap != null) {
-            gap.inPieces = true;
-        }
-    }
-
-    void prolongGap(int number) {
-        Gap gap = gaps.get(number);
-        if (gap != null) {
-            gap.prolonged = true;
-        }
-    }
-
-    void closeGap(int number, long snapshot) {
-        Gap gap = gaps.get(number);
-        if (gap != null) {
-            gap.until = snapshot;
-            gap.prolonged = false;
-        }
-    }
-
-    void removeGap(int number) {
-        gaps.remove(number);
+        return true;
     }
 
     /** The newest snapshot that any of the stream's hosts has reported, or the given one if it has none. */
     long lead(long otherwise) {
         long lead = 0;
-        for (Tie tie : ties.values()) {
+        for (Tie tie : ties()) {
             lead = Math.max(lead, tie.newest());
         }
         return ties.isEmpty() ? otherwise : lead;
@@ -145,21 +95,7 @@ final class Coverage {
                 numbers.or(tie.numbers);
             }
         }
-        for (Gap gap : gaps.values()) {
-            if (!gap.covers(snapshot)) {
-                numbers.set(gap.number);
-            }
-        }
+        gaps.addNotAt(snapshot, numbers);
         return numbers;
-    }
-
-    /** The subscriber has been told that all but these are exact at the snapshot, so the gaps before it are past. */
-    void onTold(long snapshot, BitSet left) {
-        if (!gaps.isEmpty()) {
-            gaps.values().removeIf(gap -> gap.until <= snapshot && !left.get(gap.number));
-            if (gaps.isEmpty()) {
-                gaps.trim(64);
-            }
-        }
     }
 }

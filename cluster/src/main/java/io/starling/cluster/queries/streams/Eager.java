@@ -80,7 +80,7 @@ final class Eager implements Progression {
                 Progress.newBuilder().setBehind(UnsafeByteOperations.unsafeWrap(behind.toByteArray()));
         newlyStale.stream().forEach(progress::addExcept);
         outlet.sendThrough(at, progress, nowNanos);
-        coverage.onTold(at, behind);
+        coverage.gaps.onTold(at, behind);
         snapshot = Math.max(snapshot, at);
     }
 
@@ -108,11 +108,7 @@ final class Eager implements Progression {
                 stale.or(tie.numbers);
             }
         }
-        for (Coverage.Gap gap : coverage.gaps()) {
-            if (gap.isOpen() && gap.after < freshFrom) {
-                stale.set(gap.number);
-            }
-        }
+        coverage.gaps.addOpenBefore(freshFrom, stale);
         return stale;
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.Progress;
 import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.model.Invariant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -97,11 +98,14 @@ final class InOrder implements Progression {
         if (!news && !overdue && !first) {
             return false;
         }
+        if (Math.min(next, outlet.results.oldest()) < snapshot) {
+            Invariant.check(false, "A stream in order would go back from the snapshot %d", snapshot);
+        }
         finishPieces(next, left);
         Progress.Builder progress = Progress.newBuilder();
         left.stream().filter(number -> !unseen.get(number)).forEach(progress::addExcept);
         outlet.sendThrough(next, progress, nowNanos);
-        coverage.onTold(next, left);
+        coverage.gaps.onTold(next, left);
         snapshot = next;
         excepted = left;
         toldStale = stale;
@@ -142,7 +146,7 @@ final class InOrder implements Progression {
             }
         }
         long top = last == null ? lead : last.newest();
-        List<Coverage.Gap> gaps = top > snapshot ? awaitedGaps(patient, top, queries, nowNanos) : List.of();
+        BitSet gaps = top > snapshot ? awaitedGaps(patient, top, queries, nowNanos) : new BitSet(0);
         for (long next = top; next > snapshot; next = last == null ? 0 : last.reported.before(next)) {
             if (allCover(next, ties, gaps)) {
                 return next;
@@ -151,18 +155,14 @@ final class InOrder implements Progression {
         return snapshot;
     }
 
-    private List<Coverage.Gap> awaitedGaps(boolean patient, long top, int queries, long nowNanos) {
-        List<Coverage.Gap> gaps = new ArrayList<>();
-        for (Coverage.Gap gap : coverage.gaps()) {
-            if (!gap.prolonged && !excepted.get(gap.number)) {
-                gaps.add(gap);
-            }
-        }
+    private BitSet awaitedGaps(boolean patient, long top, int queries, long nowNanos) {
+        BitSet gaps = coverage.gaps.brief();
+        gaps.andNot(excepted);
         long lagNanos = timeline.lagNanos(snapshot, nowNanos) - timeline.lagNanos(top, nowNanos);
-        boolean waits = (long) gaps.size() * QUERIES_PER_NEGLIGIBLE_GAP < queries
+        boolean waits = (long) gaps.cardinality() * QUERIES_PER_NEGLIGIBLE_GAP < queries
                 ? lagNanos < NEGLIGIBLE_GAP_NANOS
                 : patient || !isFarBehind(snapshot, top, nowNanos);
-        return waits ? gaps : List.of();
+        return waits ? gaps : new BitSet(0);
     }
 
     /**
@@ -176,7 +176,7 @@ final class InOrder implements Progression {
         return gainNanos >= (timeline.isShedding() ? LEAST_GAIN_IN_OVERLOAD_NANOS : LEAST_GAIN_NANOS);
     }
 
-    private static boolean allCover(long next, List<Coverage.Tie> ties, List<Coverage.Gap> gaps) {
-        return ties.stream().allMatch(tie -> tie.covers(next)) && gaps.stream().allMatch(gap -> gap.covers(next));
+    private boolean allCover(long next, List<Coverage.Tie> ties, BitSet gaps) {
+        return ties.stream().allMatch(tie -> tie.covers(next)) && coverage.gaps.allCover(next, gaps);
     }
 }

@@ -40,7 +40,7 @@ final class Inbox implements QueryPort.Stream {
             streams.mailbox.post(() -> stream().becomeEager());
         }
         List<Operation> checked = request.getOpsList().stream()
-                .map(op -> Operation.of(op, nowNanos))
+                .map(op -> Operation.of(op, streams.searches, nowNanos))
                 .toList();
         long bytes = checked.stream().mapToLong(Operation::heapBytes).sum();
         if (!hold(bytes)) {

@@ -2,13 +2,14 @@ package io.starling.cluster.queries.streams;
 
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
-import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.queries.plans.Searches;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A subscriber's operation that has been checked. A watch has a search or an error, and no other operation has either.
+ * A subscriber's operation that has been checked. A watch has a request or an error, and no other operation has either.
  *
  * @param number a watch's version, or a ping's token
  */
@@ -17,30 +18,30 @@ record Operation(
         String name,
         long number,
         long since,
-        @Nullable Search search,
+        @Nullable Request request,
         String error,
         long arrivedNanos) {
 
     /** Runs on the subscriber's thread. */
-    static Operation of(WatchOp op, long nowNanos) {
+    static Operation of(WatchOp op, Searches searches, long nowNanos) {
         if (!op.hasWatch()) {
             return new Operation(op.getOpCase(), op.getUnwatch(), op.getPing(), 0, null, "", nowNanos);
         }
         Watch watch = op.getWatch();
-        Search search = null;
+        Request request = null;
         String error = "";
         try {
             QueryRules.checkName(watch.getName());
             QueryRules.check(watch.getQuery());
-            search = Search.of(watch.getQuery(), watch.getMoves());
+            request = searches.of(watch.getQuery(), watch.getMoves());
         } catch (BadInput e) {
             error = e.getMessage();
         }
         return new Operation(
-                op.getOpCase(), watch.getName(), watch.getVersion(), watch.getSince(), search, error, nowNanos);
+                op.getOpCase(), watch.getName(), watch.getVersion(), watch.getSince(), request, error, nowNanos);
     }
 
     long heapBytes() {
-        return 100L + name.length() + (search == null ? 0 : search.heapBytes());
+        return 100L + name.length() + (request == null ? 0 : request.search().heapBytes());
     }
 }

@@ -1,17 +1,13 @@
 package io.starling.cluster.queries.streams;
 
-import io.starling.cluster.queries.plans.Reader;
-import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.hosts.Reported;
+import io.starling.cluster.queries.plans.Plan;
+import io.starling.cluster.queries.plans.Request;
 
 /** One name in a stream. A watch that replaces the query changes this object and keeps its number. */
-final class StandingQuery extends Reader {
+final class StandingQuery extends Plan {
     final String name;
-
-    Search search;
     long version;
-
-    /** While it has no plan, the snapshot at which the subscriber holds its result, or 0. */
-    long since;
 
     private final WatchStream stream;
 
@@ -21,15 +17,15 @@ final class StandingQuery extends Reader {
     /** The last change that the subscriber had was a piece. */
     private boolean inPieces;
 
-    StandingQuery(WatchStream stream, int number, String name, Search search) {
-        super(stream, number);
+    StandingQuery(WatchStream stream, int number, String name, Request request) {
+        super(stream, number, request, false);
         this.stream = stream;
         this.name = name;
-        this.search = search;
     }
 
     /** Makes it a new query, of which nothing has been said. It is not live. */
     void forgetResult() {
+        stream.answered -= answered ? 1 : 0;
         answered = false;
         inPieces = false;
     }
@@ -37,11 +33,6 @@ final class StandingQuery extends Reader {
     @Override
     protected String name() {
         return name;
-    }
-
-    @Override
-    protected boolean wantsOnce() {
-        return false;
     }
 
     @Override
@@ -54,26 +45,34 @@ final class StandingQuery extends Reader {
     }
 
     @Override
+    protected void onTied(Reported host, long snapshot) {
+        stream.coverage.tie(number, host, snapshot);
+    }
+
+    @Override
     protected void onLive(long snapshot) {
+        stream.answered += answered ? 0 : 1;
         answered = true;
-        forEachHost(host -> stream.coverage.tie(number, host, snapshot));
-        stream.coverage.closeGap(number, snapshot);
+        stream.coverage.gaps.close(number, snapshot);
+    }
+
+    @Override
+    protected void onUntied(Reported host) {
+        stream.coverage.untie(number, host);
     }
 
     @Override
     protected void onInterrupted(long exactAt) {
-        forEachHost(host -> stream.coverage.untie(number, host));
-        stream.coverage.openGap(number, exactAt);
+        stream.coverage.gaps.open(number, exactAt);
     }
 
     @Override
     protected void onResting(String reason) {
-        stream.coverage.prolongGap(number);
+        stream.coverage.gaps.prolong(number);
     }
 
     @Override
-    protected void onLeftBehind(long exactAt) {
-        since = exactAt;
+    protected void onLeftBehind() {
         stream.leftBehind.add(number);
     }
 }

@@ -9,9 +9,12 @@ import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Plans;
-import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.queries.plans.Searches;
 import io.starling.cluster.region.QueryRoom;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -28,7 +31,7 @@ public final class Streams {
     private static final Logger LOG = LoggerFactory.getLogger(Streams.class);
 
     /** Above the pace of an idle cluster's cuts, so that the same snapshot is seldom sent twice. */
-    private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(60);
+    static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(60);
 
     /** Progress without results goes out at once to a few streams, and at most 20,000 times a second in all. */
     private static final long PROGRESS_NANOS_PER_STREAM = 50_000;
@@ -44,13 +47,19 @@ public final class Streams {
     private static final int HEAP_PARTS_FOR_OPERATIONS = 8;
 
     final Mailbox mailbox;
+    final Searches searches;
 
     private final Env env;
     private final Timeline timeline;
     private final ReadBarrier barrier;
     private final Watches watches;
     private final HeldResults.Spares spares = new HeldResults.Spares();
-    private final Set<WatchStream> open = new LinkedHashSet<>();
+
+    /** In the order of their last progress. */
+    private final ObjectLinkedOpenHashSet<WatchStream> open = new ObjectLinkedOpenHashSet<>();
+
+    /** The streams with results or receipts that have not left. */
+    private final List<WatchStream> withNews = new ArrayList<>();
 
     /** The streams with operations or queries that wait, and those of them that can go on before the next cut. */
     private final Set<WatchStream> waiting = new LinkedHashSet<>();
@@ -64,6 +73,7 @@ public final class Streams {
     public Streams(Env env, Mailbox mailbox, Timeline timeline, ReadBarrier barrier, Plans plans, long heapBytes) {
         this.env = env;
         this.mailbox = mailbox;
+        searches = plans.searches;
         this.timeline = timeline;
         this.barrier = barrier;
         watches = new Watches(plans, new QueryRoom(heapBytes / HEAP_PARTS_FOR_QUERIES));
@@ -124,22 +134,35 @@ public final class Streams {
         return !ready.isEmpty() || !closing.isEmpty();
     }
 
+    /** Sends frames to the streams that have results and wait for none of their own hosts. */
+    public void sendLevel() {
+        long now = env.nanos();
+        withNews.removeIf(stream -> {
+            if (!stream.outlet.results.isEmpty() && stream.isLevel()) {
+                offerFrames(stream, now);
+                stream.listed = stream.isHoldingNews();
+            }
+            return !stream.listed;
+        });
+    }
+
     /** Sends frames to each stream that has news or has waited long enough. */
-    public void send() {
+    public void sendAll() {
         long now = env.nanos();
         long paceNanos = Math.min(HEARTBEAT_NANOS, open.size() * PROGRESS_NANOS_PER_STREAM);
         for (WatchStream stream : open) {
-            long waitedNanos = now - stream.progressNanos;
-            if ((waitedNanos >= paceNanos || stream.outlet.hasNews()) && barrier.hasPassed(stream.openedNanos)) {
-                boolean wasSlow = stream.outlet.isSlow();
-                stream.outlet.checkBacklog(stream.queries(), now);
-                if (stream.outlet.isSlow() && !wasSlow) {
-                    LOG.info("A subscriber with {} queries reads too slowly, and must catch up", stream.queries());
-                } else if (!stream.outlet.isSlow()) {
-                    send(stream, waitedNanos >= HEARTBEAT_NANOS, now);
-                }
+            if (now - stream.progressNanos < paceNanos) {
+                break;
+            }
+            if (!stream.listed) {
+                onNews(stream);
             }
         }
+        withNews.removeIf(stream -> {
+            offerFrames(stream, now);
+            stream.listed = stream.isHoldingNews();
+            return !stream.listed;
+        });
     }
 
     /** Ends the streams that have no future here. */
@@ -177,13 +200,22 @@ public final class Streams {
         return largest == null ? timeline.newest() : largest.progression.snapshot();
     }
 
+    void onNews(WatchStream stream) {
+        stream.listed = true;
+        withNews.add(stream);
+    }
+
+    QueryRoom room() {
+        return watches.room;
+    }
+
     boolean holdOperations(long bytes) {
         return operationBytes.addAndGet(bytes) <= mostOperationBytes;
     }
 
     WatchStream open(QueryPort.Subscriber subscriber, Inbox inbox, long nowNanos) {
-        WatchStream stream = new WatchStream(new Outlet(subscriber, timeline, spares), inbox, timeline, nowNanos);
-        open.add(stream);
+        WatchStream stream = new WatchStream(this, new Outlet(subscriber, timeline, spares), inbox, timeline, nowNanos);
+        open.addAndMoveToFirst(stream);
         waiting.add(stream);
         return stream;
     }
@@ -223,12 +255,24 @@ public final class Streams {
         }
     }
 
-    private void send(WatchStream stream, boolean overdue, long nowNanos) {
+    private void offerFrames(WatchStream stream, long nowNanos) {
+        if (stream.closed || !barrier.hasPassed(stream.openedNanos)) {
+            return;
+        }
+        boolean wasSlow = stream.outlet.isSlow();
+        stream.outlet.checkBacklog(stream.queries(), nowNanos);
+        if (stream.outlet.isSlow()) {
+            if (!wasSlow) {
+                LOG.info("A subscriber with {} queries reads too slowly, and must catch up", stream.queries());
+            }
+            return;
+        }
         if (!stream.leftBehind.isEmpty()) {
             waiting.add(stream);
         }
-        if (stream.progression.send(overdue, stream.queries(), nowNanos)) {
+        if (stream.progression.send(nowNanos - stream.progressNanos >= HEARTBEAT_NANOS, stream.queries(), nowNanos)) {
             stream.progressNanos = nowNanos;
+            open.addAndMoveToLast(stream);
             freshnessSeconds.accept(timeline.ageNanos(stream.progression.snapshot(), nowNanos) / 1e9);
         }
     }
@@ -242,7 +286,7 @@ public final class Streams {
         while (done < share && !stream.leftBehind.isEmpty()) {
             StandingQuery query = stream.numbered(stream.leftBehind.removeFirstInt());
             watches.resume(query);
-            done += query.search.weight();
+            done += query.weight();
         }
         long bytes = 0;
         while (done < share
@@ -254,11 +298,14 @@ public final class Streams {
             } else if (op.kind() == WatchOp.OpCase.UNWATCH) {
                 watches.unwatch(stream, op.name());
             }
-            Search search = op.search();
-            done += search == null ? 1 : search.weight();
+            Request request = op.request();
+            done += request == null ? 1 : request.search().weight();
             bytes += op.heapBytes();
         }
         stream.inbox.hold(-bytes);
+        if (done > 0 && !stream.listed) {
+            onNews(stream);
+        }
         return done;
     }
 }

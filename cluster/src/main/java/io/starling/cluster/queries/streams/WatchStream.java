@@ -3,7 +3,8 @@ package io.starling.cluster.queries.streams;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.Pace;
-import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.region.QueryRoom;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayDeque;
@@ -36,21 +37,29 @@ final class WatchStream implements Audience {
     long progressNanos;
     boolean closed;
 
+    /** How many of its queries have had a whole result. */
+    int answered;
+
+    /** It is among the streams with news. */
+    boolean listed;
+
     /** How much more work its operations may bring before the next cut. */
     int allowance;
 
     private final Timeline timeline;
+    private final Streams all;
     private final Pace pace;
     private final Map<String, StandingQuery> byName = new HashMap<>();
     private final List<@Nullable StandingQuery> byNumber = new ArrayList<>();
     private final IntArrayList freeNumbers = new IntArrayList(0);
 
-    WatchStream(Outlet outlet, Inbox inbox, Timeline timeline, long nowNanos) {
+    WatchStream(Streams all, Outlet outlet, Inbox inbox, Timeline timeline, long nowNanos) {
+        this.all = all;
         this.outlet = outlet;
         this.inbox = inbox;
         this.timeline = timeline;
         openedNanos = nowNanos;
-        progressNanos = nowNanos;
+        progressNanos = nowNanos - Streams.HEARTBEAT_NANOS;
         pace = new Pace(nowNanos);
         progression = new InOrder(timeline, coverage, outlet);
     }
@@ -77,12 +86,12 @@ final class WatchStream implements Audience {
         return Objects.requireNonNull(byNumber.get(number));
     }
 
-    StandingQuery add(String name, Search search) {
+    StandingQuery add(String name, Request request) {
         if (freeNumbers.isEmpty()) {
             freeNumbers.add(byNumber.size());
             byNumber.add(null);
         }
-        StandingQuery query = new StandingQuery(this, freeNumbers.popInt(), name, search);
+        StandingQuery query = new StandingQuery(this, freeNumbers.popInt(), name, request);
         byNumber.set(query.number, query);
         byName.put(name, query);
         return query;
@@ -91,10 +100,12 @@ final class WatchStream implements Audience {
     /** Nothing more is said of what the query was. It is not live. */
     void forget(StandingQuery query) {
         query.forgetResult();
-        coverage.removeGap(query.number);
+        coverage.gaps.remove(query.number);
         progression.forget(query.number);
         outlet.results.discard(query.number);
-        leftBehind.remove(query.number);
+        if (!leftBehind.isEmpty()) {
+            leftBehind.remove(query.number);
+        }
     }
 
     void remove(StandingQuery query) {
@@ -119,9 +130,31 @@ final class WatchStream implements Audience {
     void onCatchingUp(int number, long snapshot, byte[] change, int offset, int length, boolean more, boolean first) {
         outlet.allow(length);
         if (more) {
-            coverage.onPiece(number);
+            coverage.gaps.onPiece(number);
         }
         progression.add(number, snapshot, change, offset, length, more, first);
+        onResult();
+    }
+
+    /** Whether it expects no more for its newest snapshot. In order, a first result must not be overtaken either. */
+    boolean isLevel() {
+        return (progression instanceof Eager || answered == queries()) && coverage.isLevel();
+    }
+
+    /** A stream in order may hold results back, which the next host to report can release. */
+    boolean isHoldingNews() {
+        return isReading() && outlet.hasNews();
+    }
+
+    private void onResult() {
+        if (!listed) {
+            all.onNews(this);
+        }
+    }
+
+    @Override
+    public QueryRoom room() {
+        return all.room();
     }
 
     @Override
@@ -132,6 +165,7 @@ final class WatchStream implements Audience {
     @Override
     public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
         progression.add(number, snapshot, change, offset, length, false, false);
+        onResult();
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.starling.cluster.queries.streams;
 
 import io.starling.api.v1.Receipt;
 import io.starling.cluster.queries.plans.Plans;
-import io.starling.cluster.queries.plans.Search;
+import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.region.QueryRoom;
 import io.starling.model.Limits;
 import org.jspecify.annotations.Nullable;
@@ -36,19 +36,18 @@ final class Watches {
     /** Its read barrier has passed. The query that it replaces has been served until now. */
     void watch(WatchStream stream, Operation op) {
         StandingQuery query = stream.find(op.name());
-        Search search = op.search();
-        String error = search == null ? op.error() : refusal(stream, query, op.number(), search);
+        Request request = op.request();
+        String error = request == null ? op.error() : refusal(stream, query, op.number(), request);
         Receipt.Builder receipt =
                 Receipt.newBuilder().setName(op.name()).setVersion(op.number()).setError(error);
-        if (search != null && error.isEmpty()) {
+        if (request != null && error.isEmpty()) {
             if (query == null) {
-                query = stream.add(op.name(), search);
+                query = stream.add(op.name(), request);
                 room.charge(bytesOf(query));
                 queries++;
             }
-            query.search = search;
             query.version = op.number();
-            plans.open(query, search, op.since(), room);
+            plans.open(query, request, op.since());
             stream.forget(query);
             receipt.setNumber(query.number);
         }
@@ -65,7 +64,7 @@ final class Watches {
 
     /** Gives a query that was left behind a plan again. */
     void resume(StandingQuery query) {
-        plans.open(query, query.search, query.since, room);
+        plans.resume(query);
     }
 
     void release(StandingQuery query) {
@@ -74,7 +73,7 @@ final class Watches {
         queries--;
     }
 
-    private String refusal(WatchStream stream, @Nullable StandingQuery present, long version, Search search) {
+    private String refusal(WatchStream stream, @Nullable StandingQuery present, long version, Request request) {
         if (present != null && Long.compareUnsigned(version, present.version) < 0) {
             return "version " + Long.toUnsignedString(version) + " is lower than the present version "
                     + Long.toUnsignedString(present.version) + ". Send that or a higher one.";
@@ -85,9 +84,7 @@ final class Watches {
         if (present == null && queries >= MOST_QUERIES) {
             return "The node has reached its limit of " + MOST_QUERIES + " watches. Use another node.";
         }
-        return room.fits(plans.bytesFor(search) - (present == null ? 0 : plans.bytesFor(present.search)))
-                ? ""
-                : lackOfMemory();
+        return room.fits(plans.moreBytesFor(request, present)) ? "" : lackOfMemory();
     }
 
     private static long bytesOf(StandingQuery query) {

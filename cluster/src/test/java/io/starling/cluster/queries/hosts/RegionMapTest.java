@@ -46,15 +46,19 @@ final class RegionMapTest {
             List<Box> expected = holes.stream().anyMatch(hole -> footprint.touches(hole, 0))
                     ? List.of()
                     : serving.stream().filter(box -> footprint.touches(box, 0)).toList();
-            assertThat(map.tile(footprint, 0).stream().map(Twins::box)).containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(tile(map, footprint).stream().map(Twins::box)).containsExactlyInAnyOrderElementsOf(expected);
         }
     }
 
     @Test
     void regionsThatOverlapAreNotUsedWhereTheyDo() {
         RegionMap map = mapOf(List.of(Box.GLOBE, Boxes.from(Box.GLOBE, true, 0)));
-        assertThat(map.tile(circle(-10, 0, 100), 0)).hasSize(1);
-        assertThat(map.tile(circle(10, 0, 100), 0)).isEmpty();
+        assertThat(tile(map, circle(-10, 0, 100))).hasSize(1);
+        assertThat(tile(map, circle(10, 0, 100))).isEmpty();
+    }
+
+    private static List<Twins> tile(RegionMap map, Footprint footprint) {
+        return map.tile(box -> footprint.touches(box, 0));
     }
 
     private static Footprint circle(double lon, double lat, double meters) {

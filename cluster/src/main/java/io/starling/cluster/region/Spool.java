@@ -1,0 +1,56 @@
+package io.starling.cluster.region;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+
+/**
+ * Bytes that are written once, and that a session then sends and keeps where they lie. While the other end confirms
+ * its messages in time, the same array serves for ever.
+ */
+public final class Spool {
+    private static final int GROWN_BYTES = 1 << 20;
+    private static final int KEPT_BYTES = 4 * GROWN_BYTES;
+
+    private byte[] bytes = {};
+    private int taken;
+    private int end;
+
+    /** How many bytes have been written and not taken. */
+    public int size() {
+        return end - taken;
+    }
+
+    /** They stay as they are until {@link #reuse}. */
+    public ByteString take() {
+        ByteString view = UnsafeByteOperations.unsafeWrap(bytes, taken, size());
+        taken = end;
+        return view;
+    }
+
+    /** Says that nobody needs what has been taken. */
+    public void reuse() {
+        if (taken > 0) {
+            moveTo(bytes.length > KEPT_BYTES ? new byte[size()] : bytes);
+        }
+    }
+
+    /** Returns where in {@link #array} the caller must write this many bytes. */
+    int extend(int length) {
+        if (length > bytes.length - end) {
+            moveTo(new byte[Math.max(2 * (size() + length), Math.min(GROWN_BYTES, 2 * bytes.length))]);
+        }
+        end += length;
+        return end - length;
+    }
+
+    byte[] array() {
+        return bytes;
+    }
+
+    private void moveTo(byte[] next) {
+        System.arraycopy(bytes, taken, next, 0, size());
+        bytes = next;
+        end = size();
+        taken = 0;
+    }
+}
