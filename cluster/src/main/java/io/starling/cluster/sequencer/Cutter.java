@@ -66,7 +66,7 @@ final class Cutter {
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random());
         manager = new ManagerLink(env, state, consensus, clock, logs);
-        timetable = new Timetable(env.nanos(), UNWATCHED_NANOS);
+        timetable = new Timetable(env.nanos());
         timer = new Timer(env, this::advance);
         publishedNanos = env.nanos();
     }
@@ -85,7 +85,8 @@ final class Cutter {
         if (message.hasBeat()) {
             logs.onBeat(from.node(), message.getBeat(), env.nanos());
             if (message.getBeat().getBarrier()) {
-                timetable.want(env.nanos());
+                // It is ready along with its beat's batch, but does not wait long for a ledger that is stuck.
+                timetable.wantBy(env.nanos() + 2 * timetable.roundNanos());
             }
         } else if (configuration.keepers().contains(from.node())) {
             disks.onHoldings(from.node(), message.getIncarnation(), message.getHoldings());
@@ -99,7 +100,7 @@ final class Cutter {
         manager.onAdvice(message);
         timetable.setRoundNanos(Math.max(1, manager.advice().getRoundNanos()));
         if (manager.change().isPresent()) {
-            timetable.want(env.nanos());
+            timetable.wantBy(env.nanos() + timetable.roundNanos());
         }
     }
 
@@ -135,11 +136,10 @@ final class Cutter {
     }
 
     private long nextDueNanos(long nowNanos) {
-        if (!timetable.isWanted() && logs.haveNews()) {
-            timetable.want(nowNanos);
-        }
-        boolean allIn = timetable.isWanted() && logs.areAllIn(timetable.startNanos(), timetable.roundNanos());
-        return timetable.dueNanos(allIn, idleNanos());
+        logs.readyNanos(nowNanos).ifPresent(arrivedNanos -> timetable.onReady(arrivedNanos, nowNanos));
+        return timetable.hasOpenRound() && logs.areAllIn(timetable.openRoundNanos(), timetable.roundNanos())
+                ? nowNanos
+                : timetable.deadlineNanos(idleNanos());
     }
 
     private long idleNanos() {
@@ -147,10 +147,11 @@ final class Cutter {
     }
 
     private void propose(Advice advice, long nowNanos) {
-        if (timetable.isWanted()) {
-            meters.onProposed(nowNanos - timetable.startNanos());
+        if (timetable.hasOpenRound()) {
+            meters.onProposed(nowNanos - timetable.openRoundNanos());
         }
         timetable.onCut(nowNanos);
+        Map<String, Long> asked = logs.takeAsked();
         long stored = disks.stored();
         if (state.number() - stored > MOST_UNSTORED_STEPS
                 && committedAny
@@ -169,7 +170,7 @@ final class Cutter {
                 .setNonce(env.random().nextLong())
                 .setCommit(commit);
         manager.change().ifPresent(entry::setReconfiguration);
-        proposal = new Proposal(entry.getNonce(), state.snapshot(), nowNanos - advice.getMajorityNanos(), logs.asked());
+        proposal = new Proposal(entry.getNonce(), state.snapshot(), nowNanos - advice.getMajorityNanos(), asked);
         proposedNanos = nowNanos;
         timer.setAt(nowNanos + RETRY_NANOS);
         consensus.propose(entry.build().toByteString());

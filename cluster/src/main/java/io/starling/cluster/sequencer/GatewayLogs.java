@@ -8,10 +8,10 @@ import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.WriterRecord;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,58 +20,24 @@ import org.slf4j.LoggerFactory;
 /**
  * Opens, advances and seals the gateways' logs, and proves from their beats up to when all writes are settled.
  *
- * <p>The proof waits for every open log. A gateway that stops following the cuts has its log sealed, and the next one
- * that it opens takes no live write from before that moment. So nobody waits long for it, and a false alarm costs only
- * its own writes of that moment.
+ * <p>The proof waits for every open log. A gateway that stops following the cuts, or whose batches alone do not reach
+ * the disks, has its log sealed. The next one that it opens takes no live write from before that moment. So nobody waits
+ * long for it, and a false alarm costs only its own writes of that moment.
  */
 final class GatewayLogs {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLogs.class);
 
     /** With the usual time between cuts and the way to a subscriber, this must leave room within 500 ms. */
-    private static final long SILENCE_MICROS = 200_000;
+    private static final long PATIENCE_MICROS = 200_000;
     /** A gateway's silence counts only if it has had this many cuts to answer, for this long. */
     private static final int LEAST_CUTS = 2;
 
     private static final long LEAST_NANOS = MILLISECONDS.toNanos(50);
-    private static final long REFUSING_NANOS = MILLISECONDS.toNanos(300);
 
     private final ClusterState state;
     private final LedgerDisks disks;
     private final RandomGenerator random;
     private final Map<String, Gateway> gateways = new HashMap<>();
-
-    /** What has been heard from one process. */
-    private static final class Gateway {
-        final long incarnation;
-        /** The beats whose batches are not all committed yet. */
-        final ArrayDeque<Beat> uncommitted = new ArrayDeque<>();
-
-        @Nullable
-        Beat beat;
-
-        long beatNanos;
-        /** The last batch that the beat before named. */
-        long sentBefore;
-        /** Since when its beats have said that it refuses, if the newest does. */
-        long refusingNanos;
-        /** Every live write that reached it before it heard of this snapshot is settled. */
-        long settled;
-        /** The cuts that it has been sent since it last showed that it had heard a new one, and when the first was. */
-        int unanswered;
-
-        long unansweredNanos;
-
-        Gateway(long incarnation) {
-            this.incarnation = incarnation;
-        }
-
-        boolean keepsRefusing(long nowNanos) {
-            return beat != null
-                    && beat.getRefusing()
-                    && beatNanos - refusingNanos > REFUSING_NANOS / 3
-                    && nowNanos - beatNanos < REFUSING_NANOS;
-        }
-    }
 
     GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random) {
         this.state = state;
@@ -95,64 +61,38 @@ final class GatewayLogs {
     /** Takes the word of a member. */
     void onBeat(String node, Beat beat, long nowNanos) {
         Gateway gateway = gateways.get(node);
-        if (gateway == null) {
-            return;
+        if (gateway != null) {
+            gateway.onBeat(beat, nowNanos);
         }
-        if (gateway.beat == null || beat.getHeard() > gateway.beat.getHeard()) {
-            gateway.unanswered = 0;
-        }
-        if (gateway.beat == null || !gateway.beat.getRefusing() || nowNanos - gateway.beatNanos > REFUSING_NANOS) {
-            gateway.refusingNanos = nowNanos;
-        }
-        gateway.sentBefore =
-                gateway.beat == null || gateway.beat.getWriter() != beat.getWriter() ? 0 : gateway.beat.getSent();
-        gateway.beat = beat;
-        gateway.beatNanos = nowNanos;
-        Beat last = gateway.uncommitted.peekLast();
-        if (last != null && last.getWriter() == beat.getWriter() && last.getSent() == beat.getSent()) {
-            gateway.uncommitted.removeLast();
-        }
-        gateway.uncommitted.addLast(beat);
     }
 
     /** A cut has been sent to every gateway. */
     void onPublished(long nowNanos) {
-        for (Gateway gateway : gateways.values()) {
-            gateway.unansweredNanos = gateway.unanswered++ == 0 ? nowNanos : gateway.unansweredNanos;
-        }
+        gateways.values().forEach(gateway -> gateway.onPublished(nowNanos));
     }
 
-    /** Whether a cut now would commit a batch or open a log. */
-    boolean haveNews() {
+    /** If a cut now would commit a batch, open a log or pass a barrier: when the newest beat that it serves arrived. */
+    OptionalLong readyNanos(long nowNanos) {
+        OptionalLong newest = OptionalLong.empty();
         for (Map.Entry<String, Gateway> gateway : gateways.entrySet()) {
             WriterRecord log = logOf(gateway.getKey());
-            if (wantsNewLog(gateway.getValue(), log)
-                    || (log != null
-                            && !log.getSealed()
-                            && disks.durableLength(log.getId(), log.getLength()) > log.getLength())) {
-                return true;
+            long durable = log == null || log.getSealed() ? 0 : disks.durableLength(log.getId(), log.getLength());
+            OptionalLong own = gateway.getValue().readyNanos(log, durable, nowNanos);
+            if (own.isPresent() && (newest.isEmpty() || own.getAsLong() - newest.getAsLong() > 0)) {
+                newest = own;
             }
         }
-        return false;
+        return newest;
     }
 
-    /**
-     * Whether the round that began at this time is complete: each gateway that promised to beat in it has, and what it
-     * sent is durable. One that is a whole round behind, in either, is not waited for.
-     */
+    /** Whether the round that began at this time waits for no gateway. */
     boolean areAllIn(long startNanos, long roundNanos) {
         for (WriterRecord log : state.commit().getWritersList()) {
             Gateway gateway = gateways.get(log.getNode());
-            Beat beat = gateway == null ? null : gateway.beat;
-            if (gateway == null || beat == null || log.getSealed() || beat.getWriter() != log.getId()) {
-                continue;
-            }
-            long durable = disks.durableLength(log.getId(), log.getLength());
-            long earlierNanos = startNanos - gateway.beatNanos;
-            boolean awaited = earlierNanos > 0
-                    ? earlierNanos <= roundNanos && beat.getContinues()
-                    : beat.getSent() > durable && gateway.sentBefore <= durable;
-            if (awaited) {
+            if (gateway != null
+                    && !log.getSealed()
+                    && gateway.isAwaited(
+                            log, disks.durableLength(log.getId(), log.getLength()), startNanos, roundNanos)) {
                 return false;
             }
         }
@@ -161,7 +101,8 @@ final class GatewayLogs {
 
     boolean areWatched() {
         for (Gateway gateway : gateways.values()) {
-            if (gateway.beat != null && gateway.beat.getWatched()) {
+            Beat beat = gateway.beat();
+            if (beat != null && beat.getWatched()) {
                 return true;
             }
         }
@@ -188,15 +129,17 @@ final class GatewayLogs {
 
     boolean hasHeardFrom(String node) {
         Gateway gateway = gateways.get(node);
-        return gateway != null && gateway.beat != null;
+        return gateway != null && gateway.beat() != null;
     }
 
-    /** By gateway, when it sent the newest beat that has arrived. */
-    Map<String, Long> asked() {
+    /** By gateway, when it sent the newest beat that has arrived. The cut that is being proposed answers those. */
+    Map<String, Long> takeAsked() {
         Map<String, Long> asked = new HashMap<>();
         gateways.forEach((node, gateway) -> {
-            if (gateway.beat != null) {
-                asked.put(node, gateway.beat.getSentNanos());
+            Beat beat = gateway.beat();
+            if (beat != null) {
+                asked.put(node, beat.getSentNanos());
+                gateway.onProposed();
             }
         });
         return asked;
@@ -219,6 +162,10 @@ final class GatewayLogs {
     /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
     void plan(Commit.Builder commit, long snapshot, long roundMicros, long nowNanos) {
         long settled = state.snapshot();
+        boolean anyGrows = false;
+        for (WriterRecord log : state.commit().getWritersList()) {
+            anyGrows |= !log.getSealed() && disks.durableLength(log.getId(), log.getLength()) > log.getLength();
+        }
         for (NodeRecord member : state.configuration().gateways()) {
             String node = Configuration.name(member);
             Gateway gateway = gateways.get(node);
@@ -226,19 +173,25 @@ final class GatewayLogs {
             if (gateway == null) {
                 continue;
             }
-            if (wantsNewLog(gateway, log)) {
+            if (gateway.wantsNewLog(log)) {
                 commit.addWritersBuilder()
                         .setId(random.nextLong() | 1)
                         .setNode(node)
                         .setIncarnation(gateway.incarnation)
                         .setOpened(state.number() + 1);
-            } else if (log != null && !log.getSealed() && isSilent(gateway, snapshot - 2 * roundMicros, nowNanos)) {
-                LOG.info("Sealing the log of {}, which does not follow the cuts", node);
-                commit.addWriters(log.toBuilder().setSealed(true));
             } else if (log != null && !log.getSealed()) {
                 long length = disks.durableLength(log.getId(), log.getLength());
-                commit.addWriters(log.toBuilder().setLength(length));
-                settled = Math.min(settled, settledAt(gateway, log.getId(), length));
+                boolean silent = isSilent(gateway, snapshot - 2 * roundMicros, nowNanos);
+                if (silent || gateway.countPassedOver(log, length, anyGrows) * roundMicros > PATIENCE_MICROS) {
+                    LOG.info(
+                            "Sealing the log of {}, which does not {}",
+                            node,
+                            silent ? "follow the cuts" : "reach the ledger");
+                    commit.addWriters(log.toBuilder().setSealed(true));
+                } else {
+                    commit.addWriters(log.toBuilder().setLength(length));
+                    settled = Math.min(settled, gateway.settledAt(log.getId(), length));
+                }
             } else if (log != null) {
                 commit.addWriters(log);
             }
@@ -251,42 +204,15 @@ final class GatewayLogs {
         }
     }
 
-    /** Follows each entry. */
+    /** Follows each cut. */
     void onCommitted() {
-        gateways.forEach((node, gateway) -> {
-            WriterRecord log = logOf(node);
-            if (log == null || log.getSealed()) {
-                gateway.uncommitted.clear();
-                return;
-            }
-            gateway.settled = settledAt(gateway, log.getId(), log.getLength());
-            gateway.uncommitted.removeIf(beat -> beat.getWriter() != log.getId() || beat.getSent() <= log.getLength());
-        });
-    }
-
-    private static long settledAt(Gateway gateway, long writer, long length) {
-        long settled = gateway.settled;
-        for (Beat beat : gateway.uncommitted) {
-            if (beat.getWriter() == writer && beat.getSent() <= length) {
-                settled = Math.max(settled, beat.getPacked());
-            }
-        }
-        return settled;
-    }
-
-    /** Only a gateway that follows the cuts gets one, or it would be sealed again at once. */
-    private static boolean wantsNewLog(Gateway gateway, @Nullable WriterRecord log) {
-        Beat beat = gateway.beat;
-        return beat != null && gateway.unanswered <= 1 && (log == null || log.getId() == beat.getEnded());
+        gateways.forEach((node, gateway) -> gateway.onCommitted(logOf(node)));
     }
 
     /** A new leader has heard no beat, but the gateway was no further than the others were told. */
     private boolean isSilent(Gateway gateway, long snapshot, long nowNanos) {
-        long heard = Math.max(
-                gateway.beat == null ? 0 : gateway.beat.getHeard(),
-                state.commit().getSettled());
-        return snapshot - heard > SILENCE_MICROS
-                && gateway.unanswered >= LEAST_CUTS
-                && nowNanos - gateway.unansweredNanos >= LEAST_NANOS;
+        Beat beat = gateway.beat();
+        long heard = Math.max(beat == null ? 0 : beat.getHeard(), state.commit().getSettled());
+        return snapshot - heard > PATIENCE_MICROS && gateway.hasIgnored(LEAST_CUTS, LEAST_NANOS, nowNanos);
     }
 }

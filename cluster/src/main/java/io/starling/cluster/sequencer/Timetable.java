@@ -1,21 +1,28 @@
 package io.starling.cluster.sequencer;
 
 /**
- * When the next cut is due. Time is divided into rounds, and each has one cut at most: as soon as the round's batches are
- * all durable, and else at its end. What misses that cut goes into the next, so lateness never makes more cuts.
+ * When the next cut is due. Time is divided into rounds, and a round has its cut as soon as its batches are all durable,
+ * however long that takes. But what is ready waits a round's length at most, and what misses its cut goes into the next.
+ * So lateness makes no more cuts.
  */
 final class Timetable {
     private long roundNanos = 1;
     /** Every round that began before this time has had its cut. */
     private long servedNanos;
 
+    /** The start of the newest round of which something is ready. */
+    private long readyNanos;
+
     private long cutNanos;
     private boolean wanted;
-    private long wantedNanos;
+    private long deadlineNanos;
 
-    Timetable(long nowNanos, long idleNanos) {
+    /** The first cut is due at once. */
+    Timetable(long nowNanos) {
         servedNanos = nowNanos;
-        cutNanos = nowNanos - idleNanos;
+        readyNanos = nowNanos - 1;
+        wantBy(nowNanos);
+        cutNanos = nowNanos;
     }
 
     long roundNanos() {
@@ -26,37 +33,36 @@ final class Timetable {
         roundNanos = nanos;
     }
 
-    /** Something waits for a cut. */
-    void want(long nowNanos) {
-        wantedNanos = wanted ? wantedNanos : nowNanos;
+    /** Something needs a cut by this time, whatever else is ready. */
+    void wantBy(long nanos) {
+        deadlineNanos = wanted && deadlineNanos - nanos < 0 ? deadlineNanos : nanos;
         wanted = true;
     }
 
-    boolean isWanted() {
-        return wanted;
+    /** A cut now would serve a beat that arrived at that time. */
+    void onReady(long arrivedNanos, long nowNanos) {
+        wantBy(nowNanos + roundNanos);
+        long startNanos = arrivedNanos - Math.floorMod(arrivedNanos, roundNanos);
+        readyNanos = startNanos - readyNanos > 0 ? startNanos : readyNanos;
     }
 
-    /** The start of the round that the wanted cut is for. */
-    long startNanos() {
-        return startOfRound(wantedNanos - servedNanos > 0 ? wantedNanos : servedNanos);
+    /** Whether something is ready of a round that has had no cut. */
+    boolean hasOpenRound() {
+        return readyNanos - servedNanos >= 0;
+    }
+
+    long openRoundNanos() {
+        return readyNanos;
     }
 
     /** @param idleNanos the time between cuts that nothing waits for */
-    long dueNanos(boolean allIn, long idleNanos) {
-        return wanted ? startNanos() + (allIn ? 0 : roundNanos) : cutNanos + Math.max(idleNanos, 2 * roundNanos);
+    long deadlineNanos(long idleNanos) {
+        return wanted ? deadlineNanos : cutNanos + Math.max(idleNanos, 2 * roundNanos);
     }
 
-    /** A cut that nothing waited for leaves its round open for one that something does. */
     void onCut(long nowNanos) {
-        if (wanted) {
-            long endNanos = startNanos() + roundNanos;
-            servedNanos = nowNanos - endNanos > 0 ? startOfRound(nowNanos) : endNanos;
-        }
+        servedNanos = hasOpenRound() ? readyNanos + 1 : servedNanos;
         wanted = false;
         cutNanos = nowNanos;
-    }
-
-    private long startOfRound(long nanos) {
-        return nanos - Math.floorMod(nanos, roundNanos);
     }
 }

@@ -1,0 +1,151 @@
+package io.starling.cluster.sequencer;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.env.NodeSettings.Role;
+import io.starling.cluster.node.Node;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.Envelope;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three voters, two gateways and three ledger nodes, in simulated time. */
+class CutterTest {
+    private static final List<String> VOTERS = List.of("a", "b", "c");
+    private static final List<String> GATEWAYS = List.of("g", "h");
+    private static final List<String> LEDGERS = List.of("x", "y", "z");
+    private static final long ROUND_MS = 8;
+
+    private final World world = new World(1);
+    private final Map<String, Node> nodes = new HashMap<>();
+    private long newestCut;
+    private long seq;
+    private long longestAckNanos;
+
+    /** The most by which the proof of freshness has lagged at the gateway g. */
+    private long longestUnprovedNanos;
+
+    CutterTest() {
+        world.network().delay(millis(1) / 10, millis(1) / 5);
+        world.network().tap(this::observe);
+        VOTERS.forEach(name -> start(name, Role.VOTER));
+        GATEWAYS.forEach(name -> start(name, Role.REGIONS));
+        LEDGERS.forEach(name -> start(name, Role.LEDGER));
+        world.runFor(millis(20_000));
+        assertThat(write()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aQuietClusterCutsAtOnce() {
+        for (int i = 0; i < 20; i++) {
+            world.runFor(millis(37));
+            write();
+        }
+        assertThat(longestAckNanos).isLessThan(millis(ROUND_MS));
+    }
+
+    /** A sync that begins while another is under way waits for that one, so a slow disk counts twice. */
+    @ParameterizedTest(name = "syncs of {0} ms")
+    @ValueSource(ints = {1, 5, 9, 20})
+    void aBusyClusterCutsOnceARoundAndWaitsForNothingButItsDisks(int syncMs) {
+        LEDGERS.forEach(name -> world.node(name).laneDelay(millis(syncMs), millis(syncMs)));
+        GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
+        world.runFor(millis(1000));
+        long before = newestCut;
+        longestAckNanos = 0;
+        world.runFor(millis(250 * ROUND_MS));
+        assertThat(newestCut - before).isLessThanOrEqualTo(251);
+        assertThat(longestAckNanos).isLessThan(millis(ROUND_MS + (syncMs < ROUND_MS ? 1L : 2L) * syncMs + 4));
+    }
+
+    @Test
+    void aGatewayThatReachesNoLedgerNodeMakesNobodyStaleOnceItsClientsHaveLeft() {
+        keepWriting("g", Long.MAX_VALUE);
+        keepWriting("h", world.nanos() + millis(1150));
+        world.runFor(millis(1000));
+        LEDGERS.forEach(name -> world.network().cut("h", name));
+        longestUnprovedNanos = 0;
+        world.runFor(millis(5000));
+        assertThat(longestUnprovedNanos).isBetween(millis(200), millis(450));
+    }
+
+    /** The cutter must keep every step for them, so after a while it stops. */
+    @Test
+    void cutsResumeWhenTwoLedgerNodesReturnAfterLong() {
+        world.node("y").powerLoss();
+        world.node("z").powerLoss();
+        long before;
+        do {
+            before = newestCut;
+            world.runFor(millis(10_000));
+        } while (newestCut > before && world.nanos() < millis(1_000_000));
+        assertThat(newestCut).as("the cuts have stopped").isEqualTo(before);
+
+        // Each misses the cut that admits it, since it still reads its disk.
+        for (String name : List.of("y", "z")) {
+            world.node(name).laneDelay(millis(1000), millis(1000));
+            start(name, Role.LEDGER);
+            world.runFor(millis(1));
+            world.node(name).laneDelay(millis(1) / 10, millis(1));
+            world.runFor(millis(10_000));
+            assertThat(write()).isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    private void start(String name, Role role) {
+        String api = GATEWAYS.contains(name) ? name + ":7000" : "";
+        var settings = new NodeSettings(name, VOTERS, api, name, "", 1, EnumSet.of(role));
+        nodes.put(name, Node.start(settings, world.node(name).boot()));
+    }
+
+    private Envelope observe(Address from, Address to, Envelope message) {
+        newestCut = Math.max(newestCut, message.getCuts().getTurn().getNumber());
+        if (to.node().equals("g") && message.getCut().hasCoveredNanos()) {
+            long nowNanos = nodes.get("g").ports().orElseThrow().writes().nanos();
+            longestUnprovedNanos =
+                    Math.max(longestUnprovedNanos, nowNanos - message.getCut().getCoveredNanos());
+        }
+        return message;
+    }
+
+    private void keepWriting(String gateway, long untilNanos) {
+        send(gateway, outcome -> {});
+        if (world.nanos() < untilNanos) {
+            world.after(millis(1), () -> keepWriting(gateway, untilNanos));
+        }
+    }
+
+    private Outcome write() {
+        List<Outcome> outcomes = new ArrayList<>();
+        send("g", outcomes::add);
+        world.runUntil(() -> !outcomes.isEmpty(), millis(10_000));
+        return outcomes.get(0);
+    }
+
+    private void send(String gateway, Consumer<Outcome> then) {
+        var request = WriteRequest.newBuilder()
+                .addWrites(Write.newBuilder()
+                        .setId(gateway)
+                        .setSeq(++seq)
+                        .setLon(13)
+                        .setLat(52));
+        long sentNanos = world.nanos();
+        nodes.get(gateway).ports().orElseThrow().writes().write(request.build(), reply -> {
+            longestAckNanos = Math.max(longestAckNanos, world.nanos() - sentNanos);
+            then.accept(reply.getOutcomes(0));
+        });
+    }
+}
