@@ -24,12 +24,21 @@ public final class BoxTree<T> {
         forks = building.toIntArray();
     }
 
+    /** By their numbers. */
+    public List<Leaf<T>> leaves() {
+        return leaves;
+    }
+
     public Leaf<T> at(int lonE7, int latE7) {
+        return leaves.get(leafAt(lonE7, latE7));
+    }
+
+    public int leafAt(int lonE7, int latE7) {
         int node = root;
         while (node >= 0) {
             node = child(node, lonE7, latE7);
         }
-        return leaves.get(~node);
+        return ~node;
     }
 
     /** Finds the leaves of the batch's first places. They go down level by level, so that none waits for another. */
@@ -50,11 +59,6 @@ public final class BoxTree<T> {
                 kept += ~node >>> 31;
             }
         }
-    }
-
-    /** The leaf that {@link #locate} found for one of the places. */
-    public Leaf<T> at(Batch batch, int index) {
-        return leaves.get(~batch.nodes[index]);
     }
 
     /** Objects come in no order of place, so the way down is computed: a branch would be guessed wrong half the time. */
@@ -137,6 +141,11 @@ public final class BoxTree<T> {
         public void set(int index, int lonE7, int latE7) {
             lonsE7[index] = lonE7;
             latsE7[index] = latE7;
+        }
+
+        /** The number of the leaf that {@link BoxTree#locate} has found. */
+        public int leaf(int index) {
+            return ~nodes[index];
         }
 
         public int lonE7(int index) {

@@ -1,7 +1,6 @@
 package io.starling.cluster.feed;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -60,9 +59,8 @@ final class Buffer {
         source.copyTo(bytes, at);
     }
 
-    /** Valid until the buffer next changes. */
-    ByteString view() {
-        return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+    static void setInt(byte[] bytes, int at, int value) {
+        INT.set(bytes, at, value);
     }
 
     static int intAt(byte[] bytes, int at) {

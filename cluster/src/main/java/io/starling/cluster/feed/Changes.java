@@ -11,11 +11,12 @@ final class Changes {
 
     private Changes() {}
 
-    static void add(long region, Rows rows, Buffer changes) {
+    /** Leaves room for the piece's rows, and returns where that starts. */
+    static int addPiece(long region, long snapshot, int length, Buffer changes) {
         changes.addLong(region);
-        changes.addLong(rows.snapshot);
-        changes.addInt(rows.buffer.size);
-        changes.add(rows.buffer.bytes, 0, rows.buffer.size);
+        changes.addLong(snapshot);
+        changes.addInt(length);
+        return changes.reserve(length);
     }
 
     /** Copies each piece to its region, unless that has been closed. */

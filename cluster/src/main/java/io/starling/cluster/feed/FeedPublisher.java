@@ -3,14 +3,13 @@ package io.starling.cluster.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.BoxTree;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.FeedMessage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds the region hosts from this node's copies: changes as they are applied, and all else in steps between them. */
@@ -25,8 +24,14 @@ public final class FeedPublisher implements ShardWatcher {
     private final Subscriptions subscriptions;
     private final Loader loader = new Loader(feeds);
     private final SnapshotSet newSnapshots = new SnapshotSet();
-    private final AtomicLong longLabelsBytes = new AtomicLong();
+
+    /** By thread. */
+    private final Router[] routers;
+
+    /** The changes for all hosts, and where each host's begin. */
     private final Buffer changes = new Buffer();
+
+    private final IntArrayList starts = new IntArrayList();
 
     private long restedNanos;
     private boolean stepScheduled;
@@ -34,6 +39,8 @@ public final class FeedPublisher implements ShardWatcher {
     public FeedPublisher(Env env) {
         this.env = env;
         subscriptions = new Subscriptions(env);
+        routers = new Router[env.cores()];
+        Arrays.setAll(routers, thread -> new Router());
         restedNanos = env.nanos();
     }
 
@@ -44,7 +51,7 @@ public final class FeedPublisher implements ShardWatcher {
 
     @Override
     public void opened(int shard, Contents contents, long snapshot) {
-        feeds[shard] = new ShardFeed(shard, contents, snapshot, longLabelsBytes);
+        feeds[shard] = new ShardFeed(shard, contents, snapshot);
     }
 
     @Override
@@ -78,7 +85,7 @@ public final class FeedPublisher implements ShardWatcher {
             synchronized (newSnapshots) {
                 newSnapshots.add(snapshot);
             }
-            feed.routeChanges(subscriptions.of(shard), subscriptions.tree());
+            routers[feed.thread].route(feed, subscriptions.of(shard), subscriptions.routes());
         }
         feed.history.trim();
     }
@@ -98,11 +105,23 @@ public final class FeedPublisher implements ShardWatcher {
 
     /** A session that has lost its last shard ends only here, once its host has been told. */
     private void sendAll() {
-        for (Subscription subscription : subscriptions.all()) {
-            subscription.send(newSnapshots.list(), changes);
+        List<Subscription> listed = subscriptions.listed();
+        for (int i = 0; i < listed.size(); i++) {
+            starts.add(changes.size);
+            for (Router router : routers) {
+                router.layOut(listed.get(i), changes);
+            }
         }
+        starts.add(changes.size);
+        for (Router router : routers) {
+            router.moveTo(changes);
+        }
+        for (int i = 0; i < listed.size(); i++) {
+            listed.get(i).send(newSnapshots.list(), changes.bytes, starts.getInt(i), starts.getInt(i + 1));
+        }
+        changes.clear();
+        starts.clear();
         newSnapshots.clear();
-        longLabelsBytes.set(0);
         subscriptions.endIdle();
     }
 
@@ -118,26 +137,30 @@ public final class FeedPublisher implements ShardWatcher {
         stepScheduled = false;
         long beganNanos = env.nanos();
         if (subscriptions.haveChanged()) {
+            sendAll(); // What has been gathered goes by the targets' old numbers.
             resume(subscriptions.relist());
-            loader.onTargets(Subscriptions.targetsOf(subscriptions.all()));
-            sendAll();
         }
-        Set<Subscription> served = loader.hasTargets() ? loader.step() : Set.of();
-        served.forEach(subscription -> subscription.send(newSnapshots.list(), changes));
+        boolean served = loader.hasTargets() && loader.step();
+        sendAll();
         restedNanos = env.nanos() + REST_PER_WORK * (env.nanos() - beganNanos);
         // Regions that wait for a shard or for their host are looked at again after the next cut or message.
-        if (!served.isEmpty() || subscriptions.haveChanged()) {
+        if (served || subscriptions.haveChanged()) {
             scheduleStep();
         }
     }
 
     /** Their own tree is small, so the pass over the history is cheap for the many changes that concern none of them. */
     private void resume(List<Subscription> sessions) {
-        BoxTree<Target> own =
-                sessions.size() == subscriptions.all().size() ? subscriptions.tree() : Subscriptions.treeOf(sessions);
+        loader.onTargets(subscriptions.targets());
+        for (Router router : routers) {
+            router.onTargets(subscriptions.targets());
+        }
+        Routes own = sessions.size() == subscriptions.listed().size()
+                ? subscriptions.routes()
+                : Subscriptions.routesOf(sessions);
         for (ShardFeed feed : feeds) {
             if (feed != null) {
-                feed.routeChanges(sessions, own);
+                routers[0].route(feed, sessions, own);
             }
         }
     }

@@ -1,7 +1,6 @@
 package io.starling.cluster.feed;
 
-import java.util.ArrayDeque;
-import java.util.Iterator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Which of one shard's objects changed in the last three seconds, and where they were before, so that a host can resume at
@@ -20,13 +19,19 @@ final class History {
 
     private static final int FLAG_BITS = 3;
     private static final int CHANGE_INTS = 3;
+    private static final int RUN_LONGS = 3;
+    private static final int FROM = 1;
+    private static final int BORN = 2;
     private static final int LEAST_CHANGES = 16;
     private static final long KEPT_MICROS = 3_000_000;
 
     /** A pause between cuts ages the history by this much at most, since no host could move on during it. */
     private static final long LONGEST_STEP_MICROS = 200_000;
 
-    private final ArrayDeque<Run> runs = new ArrayDeque<>();
+    /** For each snapshot with changes, three longs: the snapshot, the number of its first change, and the age then. */
+    private final LongArrayList runs = new LongArrayList();
+
+    private int firstRun;
     private int[] ring = new int[LEAST_CHANGES * CHANGE_INTS];
     private int ringEnd;
     private long first;
@@ -36,11 +41,49 @@ final class History {
     private long reached;
     private long ageMicros;
 
-    /** The changes of one snapshot, which begin with the number {@code from}. */
-    private record Run(long snapshot, long from, long bornMicros) {}
+    /** The snapshot before the reached one, and the number of the first change after it. Most hosts are there. */
+    private long previous;
+
+    private long previousEnd;
+
+    /** Some changes that follow each other. */
+    static final class Batch {
+        private final int[] ints;
+        private int size;
+
+        Batch(int most) {
+            ints = new int[most * CHANGE_INTS];
+        }
+
+        int size() {
+            return size;
+        }
+
+        int slot(int index) {
+            return ints[index * CHANGE_INTS] >>> FLAG_BITS;
+        }
+
+        boolean has(int index, int flag) {
+            return (ints[index * CHANGE_INTS] & flag) != 0;
+        }
+
+        /** Whether the object was present before, and has kept its labels. */
+        boolean isOnlyMove(int index) {
+            return (ints[index * CHANGE_INTS] & (WAS_PRESENT | LABELS_CHANGED)) == WAS_PRESENT;
+        }
+
+        int oldLonE7(int index) {
+            return ints[index * CHANGE_INTS + 1];
+        }
+
+        int oldLatE7(int index) {
+            return ints[index * CHANGE_INTS + 2];
+        }
+    }
 
     History(long snapshot) {
         start = snapshot;
+        previous = snapshot;
         reached = snapshot;
     }
 
@@ -74,18 +117,27 @@ final class History {
     /** The changes that were added since the last call applied at this snapshot, which is a later one. */
     void reach(long snapshot) {
         ageMicros += Math.min(snapshot - reached, LONGEST_STEP_MICROS);
+        previous = reached;
+        previousEnd = reachedEnd;
         reached = snapshot;
         if (end > reachedEnd) {
-            runs.addLast(new Run(snapshot, reachedEnd, ageMicros));
+            runs.add(snapshot);
+            runs.add(reachedEnd);
+            runs.add(ageMicros);
             reachedEnd = end;
         }
     }
 
     /** Forgets old changes. */
     void trim() {
-        while (!runs.isEmpty() && ageMicros - runs.getFirst().bornMicros > KEPT_MICROS) {
-            start = runs.removeFirst().snapshot;
-            first = runs.isEmpty() ? reachedEnd : runs.getFirst().from;
+        while (firstRun < runs.size() && ageMicros - runs.getLong(firstRun + BORN) > KEPT_MICROS) {
+            start = runs.getLong(firstRun);
+            firstRun += RUN_LONGS;
+            first = firstRun < runs.size() ? runs.getLong(firstRun + FROM) : reachedEnd;
+        }
+        if (firstRun > runs.size() / 2) {
+            runs.removeElements(0, firstRun);
+            firstRun = 0;
         }
         if (ring.length / CHANGE_INTS > 4 * (end - first + LEAST_CHANGES)) {
             resize();
@@ -94,41 +146,27 @@ final class History {
 
     /** The number of the first change after this snapshot, or {@link #end}. */
     long firstAfter(long snapshot) {
-        long number = end;
-        for (Iterator<Run> older = runs.descendingIterator(); older.hasNext(); ) {
-            Run run = older.next();
-            if (run.snapshot <= snapshot) {
-                break;
-            }
-            number = run.from;
+        if (snapshot == previous) {
+            return previousEnd;
         }
-        return number;
+        int run = runs.size();
+        while (run > firstRun && runs.getLong(run - RUN_LONGS) > snapshot) {
+            run -= RUN_LONGS;
+        }
+        return run < runs.size() ? runs.getLong(run + FROM) : end;
     }
 
     /** Whether the change with this number applied before the reached snapshot. */
     boolean isEarlier(long number) {
-        return number < end && (number < runs.getLast().from || runs.getLast().snapshot < reached);
+        return number < previousEnd;
     }
 
-    int slot(long number) {
-        return ring[at(number)] >>> FLAG_BITS;
-    }
-
-    boolean has(long number, int flag) {
-        return (ring[at(number)] & flag) != 0;
-    }
-
-    /** Whether the object was present before, and has kept its labels. */
-    boolean isOnlyMove(long number) {
-        return (ring[at(number)] & (WAS_PRESENT | LABELS_CHANGED)) == WAS_PRESENT;
-    }
-
-    int oldLonE7(long number) {
-        return ring[at(number) + 1];
-    }
-
-    int oldLatE7(long number) {
-        return ring[at(number) + 2];
+    /** Fills the batch with changes from this number on, and at least with that one. */
+    void read(long number, Batch batch) {
+        int at = at(number);
+        int ints = (int) Math.min((end - number) * CHANGE_INTS, Math.min(batch.ints.length, ring.length - at));
+        System.arraycopy(ring, at, batch.ints, 0, ints);
+        batch.size = ints / CHANGE_INTS;
     }
 
     private int at(long number) {

@@ -126,9 +126,11 @@ final class Inflow {
             FeedProgress progress = data.getThrough(i);
             for (long rest = progress.getShards(); rest != 0; rest &= rest - 1) {
                 int shard = Long.numberOfTrailingZeros(rest);
-                Invariant.check(progress.getSnapshot() > through[shard], "A shard's feed has gone back");
-                through[shard] = progress.getSnapshot();
-                sources.onProgress(shard);
+                Invariant.check(progress.getSnapshot() >= through[shard], "A shard's feed has gone back");
+                if (progress.getSnapshot() > through[shard]) {
+                    through[shard] = progress.getSnapshot();
+                    sources.onProgress(shard);
+                }
             }
         }
         if (data.getGone() != 0) {
@@ -168,7 +170,8 @@ final class Inflow {
     }
 
     private FeedSubscribe.Builder wanted(long shards) {
-        FeedSubscribe.Builder wanted = FeedSubscribe.newBuilder().addAllSince(Progress.of(shards, through));
+        FeedSubscribe.Builder wanted = FeedSubscribe.newBuilder();
+        Progress.tell(shards, through, wanted::addSince);
         regions.forEach((id, region) ->
                 wanted.addRegions(region.loaded.toWire().setId(id).setBounds(Boxes.toWire(region.box))));
         return wanted;

@@ -17,13 +17,9 @@ final class Loaded {
         return whole;
     }
 
-    boolean has(int shard, int slot) {
-        return Masks.has(whole, shard) || slot < nextSlots[shard];
-    }
-
-    /** For a shard that is not whole. */
+    /** The first slot that it lacks. */
     int nextSlot(int shard) {
-        return nextSlots[shard];
+        return Masks.has(whole, shard) ? Integer.MAX_VALUE : nextSlots[shard];
     }
 
     /** @param nextSlot 0 if there is none */

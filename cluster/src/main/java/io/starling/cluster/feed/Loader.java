@@ -1,16 +1,16 @@
 package io.starling.cluster.feed;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.env.BoxTree;
+import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.ShardWatcher.Contents;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.model.ObjectState;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +30,14 @@ final class Loader {
     private final List<Target> loading = new ArrayList<>();
     private final ObjectState stored = new ObjectState();
     private final BoxTree.Batch batch = new BoxTree.Batch();
+    private final RowSorter sorter = new RowSorter();
+    private boolean served;
     private int shard;
     private int slotsLeft;
     private int bytesLeft;
 
-    private record Taker(Target target, int fromSlot, Rows rows) {}
+    /** The number is that of its piece. */
+    private record Taker(Target target, int number, int fromSlot) {}
 
     Loader(@Nullable ShardFeed[] feeds) {
         this.feeds = feeds;
@@ -52,14 +55,14 @@ final class Loader {
         return !loading.isEmpty();
     }
 
-    /** Returns the subscriptions that have got something. The others wait for a shard, or for their host. */
-    Set<Subscription> step() {
-        Set<Subscription> served = new LinkedHashSet<>();
+    /** Returns whether any region has got something. The others wait for a shard, or for their host. */
+    boolean step() {
+        served = false;
         slotsLeft = SLOTS_PER_STEP;
         bytesLeft = BYTES_PER_STEP;
         for (int tried = 0; tried < Shards.COUNT && slotsLeft > 0 && bytesLeft > 0; tried++) {
             ShardFeed feed = feeds[shard];
-            if (feed == null || load(feed, served)) {
+            if (feed == null || load(feed)) {
                 shard = (shard + 1) % Shards.COUNT;
             }
         }
@@ -67,51 +70,45 @@ final class Loader {
     }
 
     /** Returns whether there is no more to do in this shard for now. */
-    private boolean load(ShardFeed feed, Set<Subscription> served) {
+    private boolean load(ShardFeed feed) {
         long snapshot = feed.history.reached();
         List<Taker> takers = new ArrayList<>();
-        int from = Integer.MAX_VALUE;
         for (Target target : loading) {
-            Subscription subscription = target.subscription;
-            if (target.lacks(shard)
+            if (Masks.has(target.lacking(), shard)
                     && snapshot != 0
-                    && subscription.isAt(shard, snapshot)
-                    && subscription.outbox.hasRoomForContents()) {
-                var rows = new Rows();
-                rows.snapshot = snapshot;
-                takers.add(new Taker(target, target.loaded.nextSlot(shard), rows));
-                from = Math.min(from, target.loaded.nextSlot(shard));
+                    && target.subscription.isAt(shard, snapshot)
+                    && target.subscription.outbox.hasRoomForContents()) {
+                takers.add(new Taker(target, sorter.addPieces(1), target.loaded.nextSlot(shard)));
             }
         }
         if (takers.isEmpty()) {
             return true;
         }
-        int slots = feed.contents.slots();
-        int end = scan(feed.contents, from, snapshot, new BoxTree<>(takers, taker -> taker.target.box));
-        for (Taker taker : takers) {
-            if (taker.fromSlot < end || end >= slots) {
-                hand(taker, end, slots);
-                served.add(taker.target.subscription);
-            }
-        }
+        int end = scan(feed.contents, snapshot, takers);
+        handOut(takers, snapshot, end, feed.contents.slots());
         slotsLeft -= SLOTS_PER_TAKER * takers.size();
-        return end >= slots;
+        served = true;
+        return end >= feed.contents.slots();
     }
 
     /** Puts present objects into the takers that hold their places, and returns the first slot that it has not read. */
-    private int scan(Contents contents, int from, long snapshot, BoxTree<Taker> takers) {
-        int first = from;
+    private int scan(Contents contents, long snapshot, List<Taker> takers) {
+        var routes = new Routes(takers, taker -> taker.target.box, Taker::number);
+        int[] fromSlots = takers.stream().mapToInt(Taker::fromSlot).toArray();
+        int first = Arrays.stream(fromSlots).min().orElseThrow();
         while (first < contents.slots() && slotsLeft > 0 && bytesLeft > 0) {
             int count = Math.min(BoxTree.Batch.PLACES, contents.slots() - first);
             for (int i = 0; i < count; i++) {
                 batch.set(i, contents.lonE7(first + i, snapshot), contents.latE7(first + i));
             }
-            takers.locate(batch, count);
+            routes.locate(batch, count);
             int done = 0;
             for (; done < count && bytesLeft > 0; done++) {
-                List<Taker> holders = takers.at(batch, done).items();
-                if (batch.lonE7(done) != Contents.ABSENT && !holders.isEmpty()) {
-                    put(contents, first + done, holders);
+                int cell = routes.cellOf(batch, done);
+                for (int j = 0; j < routes.holders(cell); j++) {
+                    if (first + done >= fromSlots[routes.holder(cell, j)]) {
+                        put(contents, first + done, snapshot, routes.holder(cell, j));
+                    }
                 }
             }
             first += done;
@@ -120,33 +117,32 @@ final class Loader {
         return first;
     }
 
-    private void put(Contents contents, int slot, List<Taker> holders) {
+    private void put(Contents contents, int slot, long snapshot, int taker) {
         contents.readReport(slot, stored);
         contents.readIdAndLabels(slot, stored);
-        for (int i = 0; i < holders.size(); i++) {
-            Rows rows = holders.get(i).rows;
-            if (slot >= holders.get(i).fromSlot) {
-                int before = rows.buffer.size;
-                rows.add(stored, Rows.HAS_ID | Rows.HAS_LABELS);
-                // Labels that have come before take no room, but they take time.
-                bytesLeft -= Math.max(
-                        rows.buffer.size - before,
-                        Objects.requireNonNull(stored.labels).size() / 4);
-            }
-        }
+        int bytes = sorter.put(taker, stored, snapshot, Rows.HAS_ID | Rows.HAS_LABELS);
+        // Labels that have come before take no room, but they take time.
+        bytesLeft -= Math.max(bytes, Objects.requireNonNull(stored.labels).size() / 4);
     }
 
-    private void hand(Taker taker, int end, int slots) {
-        int nextSlot = end < slots ? end : 0;
-        ByteString rows = taker.rows.buffer.view();
-        taker.target.loaded.advance(shard, nextSlot);
-        taker.target.subscription.add(FeedRows.newBuilder()
-                .setRegion(taker.target.region)
-                .setSnapshot(taker.rows.snapshot)
-                .setRows(rows)
-                .setShard(shard)
-                .setNextSlot(nextSlot)
-                .setShare(slots == 0 ? 1 : (float) (end - taker.fromSlot) / slots)
-                .build());
+    private void handOut(List<Taker> takers, long snapshot, int end, int slots) {
+        var rows = new byte[takers.stream().mapToInt(taker -> sorter.sizeOf(taker.number)).sum()];
+        int at = 0;
+        for (Taker taker : takers) {
+            int size = sorter.sizeOf(taker.number);
+            sorter.place(taker.number, at);
+            if (taker.fromSlot < end || end >= slots) {
+                FeedRows.Builder run = FeedRows.newBuilder()
+                        .setRegion(taker.target.region)
+                        .setSnapshot(snapshot)
+                        .setRows(UnsafeByteOperations.unsafeWrap(rows, at, size))
+                        .setShard(shard)
+                        .setNextSlot(end < slots ? end : 0)
+                        .setShare(slots == 0 ? 1 : (float) (end - taker.fromSlot) / slots);
+                taker.target.subscription.add(taker.target, run.build());
+            }
+            at += size;
+        }
+        sorter.moveTo(rows);
     }
 }

@@ -1,6 +1,7 @@
 package io.starling.cluster.feed;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Envelope;
@@ -64,18 +65,18 @@ final class Outbox {
         sendWaiting();
     }
 
-    /** The buffer may be reused afterwards. */
-    void send(Buffer changes, FeedData.Builder rest) {
-        if (changes.size <= CHANGES_BYTES && waiting.isEmpty()) {
-            post(rest.setChanges(changes.view()));
+    /** The array may be reused afterwards. */
+    void send(byte[] changes, int from, int to, FeedData.Builder rest) {
+        if (to - from <= CHANGES_BYTES && waiting.isEmpty()) {
+            post(rest.setChanges(UnsafeByteOperations.unsafeWrap(changes, from, to - from)));
             return;
         }
-        int at = 0;
-        for (; changes.size - at > CHANGES_BYTES; at += CHANGES_BYTES) {
-            ByteString fragment = ByteString.copyFrom(changes.bytes, at, CHANGES_BYTES);
+        int at = from;
+        for (; to - at > CHANGES_BYTES; at += CHANGES_BYTES) {
+            ByteString fragment = ByteString.copyFrom(changes, at, CHANGES_BYTES);
             waiting.add(FeedData.newBuilder().setChanges(fragment).setContinued(true));
         }
-        waiting.add(rest.setChanges(ByteString.copyFrom(changes.bytes, at, changes.size - at)));
+        waiting.add(rest.setChanges(ByteString.copyFrom(changes, at, to - at)));
         sendWaiting();
     }
 

@@ -1,16 +1,14 @@
 package io.starling.cluster.feed;
 
 import io.starling.cluster.wire.FeedProgress;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 
 /** Says in few words how far some shards are. */
 final class Progress {
     private Progress() {}
 
     /** Groups the shards by their snapshot. Mostly they all have the same one. */
-    static List<FeedProgress> of(long shards, long[] snapshotByShard) {
-        List<FeedProgress> groups = new ArrayList<>(1);
+    static void tell(long shards, long[] snapshotByShard, Consumer<FeedProgress> groups) {
         for (long rest = shards; rest != 0; ) {
             long snapshot = snapshotByShard[Long.numberOfTrailingZeros(rest)];
             long same = 0;
@@ -19,12 +17,11 @@ final class Progress {
                     same |= Long.lowestOneBit(others);
                 }
             }
-            groups.add(FeedProgress.newBuilder()
+            groups.accept(FeedProgress.newBuilder()
                     .setShards(same)
                     .setSnapshot(snapshot)
                     .build());
             rest &= ~same;
         }
-        return groups;
     }
 }

@@ -4,7 +4,6 @@ import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.model.Invariant;
-import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 
 /** The rows that have arrived for one region and wait for their snapshot. Regions may apply theirs on different threads. */
@@ -13,7 +12,6 @@ public final class RegionFeed {
     final Loaded loaded = new Loaded();
 
     private final RowQueue queue = new RowQueue();
-    private final ObjectState scratch = new ObjectState();
     private long contentsSnapshot;
     private double contentsShare;
     private boolean contentsWaiting;
@@ -43,7 +41,7 @@ public final class RegionFeed {
      * that a host which waits for a failover uses that time.
      */
     public void load(long position, long enoughBytes, RegionSink sink) {
-        apply(Math.max(position, contentsSnapshot), enoughBytes, sink);
+        queue.apply(Math.max(position, contentsSnapshot), enoughBytes, sink);
         contentsWaiting &= queue.hasThrough(contentsSnapshot);
     }
 
@@ -55,15 +53,15 @@ public final class RegionFeed {
     /** Makes the region exact at a snapshot that {@link FeedReader#next} has given. */
     public void reach(long snapshot, RegionSink sink) {
         Invariant.check(isFilledBy(snapshot), "A region that lacks objects cannot be exact");
-        apply(snapshot, Long.MAX_VALUE, sink);
+        queue.apply(snapshot, Long.MAX_VALUE, sink);
     }
 
     void addChanges(long snapshot, byte[] rows, int from, int length) {
-        queue.at(snapshot).buffer.add(rows, from, length);
+        queue.at(snapshot).add(rows, from, length);
     }
 
     void addContents(FeedRows contents) {
-        queue.at(contents.getSnapshot()).buffer.add(contents.getRows());
+        queue.at(contents.getSnapshot()).add(contents.getRows());
         loaded.advance(contents.getShard(), contents.getNextSlot());
         contentsSnapshot = Math.max(contentsSnapshot, contents.getSnapshot());
         contentsWaiting = true;
@@ -80,17 +78,6 @@ public final class RegionFeed {
 
     void lose() {
         lost = true;
-        while (!queue.isEmpty()) {
-            queue.removeFirst();
-        }
-    }
-
-    private void apply(long snapshot, long enoughBytes, RegionSink sink) {
-        for (long left = enoughBytes; left > 0 && queue.hasThrough(snapshot); ) {
-            left -= queue.first().apply(left, scratch, sink);
-            if (queue.first().unreadBytes() == 0) {
-                queue.removeFirst();
-            }
-        }
+        queue.clear();
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.cluster.feed;
 
+import io.starling.model.ObjectState;
 import java.util.Arrays;
 
 /** One region's rows in the order of their snapshots, which is the order in which they apply. It reuses its buffers. */
@@ -7,41 +8,69 @@ final class RowQueue {
     /** A steady feed needs no more. Those of a backlog are left to the collector. */
     private static final int KEPT_BUFFERS = 4;
 
+    private final ObjectState scratch = new ObjectState();
+
     /** Those in use, and after them the spare ones. */
-    private Rows[] all = {new Rows()};
+    private Bucket[] all = {new Bucket()};
 
     private int size;
 
-    boolean isEmpty() {
-        return size == 0;
+    private static final class Bucket {
+        final Buffer rows = new Buffer();
+        long snapshot;
+        int read;
+
+        int unreadBytes() {
+            return rows.size - read;
+        }
     }
 
     boolean hasThrough(long snapshot) {
         return size > 0 && all[0].snapshot <= snapshot;
     }
 
-    Rows first() {
-        return all[0];
+    /** Gives the rows up to the snapshot to the sink, but stops once it has had enough bytes. */
+    void apply(long snapshot, long enoughBytes, RegionSink sink) {
+        for (long left = enoughBytes; left > 0 && hasThrough(snapshot); ) {
+            Bucket first = all[0];
+            int stop = first.read + (int) Math.min(first.unreadBytes(), left);
+            int at = first.read;
+            while (at < stop) {
+                at = Rows.apply(first.rows.bytes, at, first.snapshot, scratch, sink);
+            }
+            left -= at - first.read;
+            first.read = at;
+            if (first.unreadBytes() == 0) {
+                removeFirst();
+            }
+        }
+    }
+
+    void clear() {
+        while (size > 0) {
+            removeFirst();
+        }
     }
 
     /** Where to add the rows of this snapshot. */
-    Rows at(long snapshot) {
+    Buffer at(long snapshot) {
         int after = size;
         while (after > 0 && all[after - 1].snapshot > snapshot) {
             after--;
         }
-        return after > 0 && all[after - 1].snapshot == snapshot ? all[after - 1] : insert(after, snapshot);
+        return after > 0 && all[after - 1].snapshot == snapshot ? all[after - 1].rows : insert(after, snapshot).rows;
     }
 
-    void removeFirst() {
-        Rows spent = all[0];
-        spent.clear();
+    private void removeFirst() {
+        Bucket spent = all[0];
+        spent.rows.clear();
+        spent.read = 0;
         size--;
         if (size > 0) {
             System.arraycopy(all, 1, all, 0, size);
             all[size] = spent;
         } else if (all.length > KEPT_BUFFERS) {
-            all = new Rows[] {new Rows()};
+            all = new Bucket[] {new Bucket()};
         }
     }
 
@@ -53,18 +82,18 @@ final class RowQueue {
         return bytes;
     }
 
-    private Rows insert(int index, long snapshot) {
+    private Bucket insert(int index, long snapshot) {
         if (size == all.length) {
             all = Arrays.copyOf(all, size + 1);
-            all[size] = new Rows();
+            all[size] = new Bucket();
         }
-        Rows rows = all[size];
+        Bucket bucket = all[size];
         if (index < size) {
             System.arraycopy(all, index, all, index + 1, size - index);
-            all[index] = rows;
+            all[index] = bucket;
         }
         size++;
-        rows.snapshot = snapshot;
-        return rows;
+        bucket.snapshot = snapshot;
+        return bucket;
     }
 }

@@ -2,22 +2,18 @@ package io.starling.cluster.feed;
 
 import com.google.protobuf.ByteString;
 import io.starling.model.ObjectState;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.Objects;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one region at one snapshot, as they are written at the ledger and read at the host.
+ * Writes rows at the ledger, and reads them at the host. A piece has those of one region at one snapshot.
  *
  * <p>A row is a flag byte and the key. Unless the object left, place, speed and heading follow as four ints, and seq and
  * expiry as two longs. Then come those whose flags are set: the epoch, the report's snapshot if it is not the rows' own,
  * the id behind a byte with its length, and the labels behind an int with theirs. If that int is negative, it says how
- * far back the same labels stand, so objects that share long labels cost here what they cost in the table.
+ * far back in the piece the same labels stand, so objects that share long labels cost here what they cost in the table.
  */
 final class Rows {
     static final int HAS_ID = 1;
@@ -36,37 +32,19 @@ final class Rows {
     private static final int EXPIRES = 29;
     private static final int EXTRAS = 37;
 
-    /** Shorter labels are not worth looking for. */
-    static final int LONG_LABELS_BYTES = 256;
-
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    final Buffer buffer = new Buffer();
-    long snapshot;
+    private Rows() {}
 
-    private int read;
-    /** By their checksum, where long labels stand. */
-    private @Nullable Int2IntOpenHashMap longLabels;
-
-    int unreadBytes() {
-        return buffer.size - read;
-    }
-
-    void clear() {
-        buffer.clear();
-        read = 0;
-        longLabels = null;
-    }
-
-    void addLeave(int key) {
+    static void writeLeave(Buffer buffer, int key) {
         int at = buffer.reserve(LON);
         buffer.bytes[at] = LEFT;
         INT.set(buffer.bytes, at + KEY, key);
     }
 
     /** @param names which of {@link #HAS_ID} and {@link #HAS_LABELS} the row is to have */
-    void add(ObjectState object, int names) {
+    static void write(Buffer buffer, ObjectState object, long snapshot, int names) {
         int flags = names | (object.epoch != 0 ? HAS_EPOCH : 0) | (object.reported != snapshot ? HAS_REPORTED : 0);
         int at = buffer.reserve(EXTRAS);
         byte[] out = buffer.bytes;
@@ -79,25 +57,12 @@ final class Rows {
         LONG.set(out, at + SEQ, object.seq);
         LONG.set(out, at + EXPIRES, object.expires);
         if (flags != 0) {
-            addExtras(object, flags);
+            writeExtras(buffer, object, flags);
         }
     }
 
-    /** Gives the next rows to the sink, until it has had enough bytes, and returns how many. */
-    int apply(long enoughBytes, ObjectState scratch, RegionSink sink) {
-        byte[] in = buffer.bytes;
-        int from = read;
-        int stop = from + (int) Math.min(unreadBytes(), enoughBytes);
-        int at = from;
-        while (at < stop) {
-            at = apply(in, at, scratch, sink);
-        }
-        read = at;
-        return at - from;
-    }
-
-    /** Returns where the next row starts. */
-    private int apply(byte[] in, int at, ObjectState scratch, RegionSink sink) {
+    /** Gives the row at this offset to the sink, and returns where the next one starts. */
+    static int apply(byte[] in, int at, long snapshot, ObjectState scratch, RegionSink sink) {
         int flags = in[at];
         scratch.key = (int) INT.get(in, at + KEY);
         if ((flags & LEFT) != 0) {
@@ -119,7 +84,7 @@ final class Rows {
         return next;
     }
 
-    private void addExtras(ObjectState object, int flags) {
+    private static void writeExtras(Buffer buffer, ObjectState object, int flags) {
         if ((flags & HAS_EPOCH) != 0) {
             buffer.addLong(object.epoch);
         }
@@ -133,28 +98,8 @@ final class Rows {
         }
         if ((flags & HAS_LABELS) != 0) {
             ByteString labels = Objects.requireNonNull(object.labels);
-            int at = buffer.size;
             buffer.addInt(labels.size());
             buffer.add(labels);
-            if (labels.size() >= LONG_LABELS_BYTES) {
-                shareLabels(at);
-            }
-        }
-    }
-
-    /** Replaces the last labels, whose length stands here, if the same have come before. */
-    private void shareLabels(int at) {
-        byte[] bytes = buffer.bytes;
-        int length = buffer.size - at;
-        var checksum = new CRC32C();
-        checksum.update(bytes, at, length);
-        if (longLabels == null) {
-            longLabels = new Int2IntOpenHashMap();
-        }
-        int earlier = longLabels.computeIfAbsent((int) checksum.getValue(), unused -> at);
-        if (earlier != at && Arrays.equals(bytes, earlier, earlier + length, bytes, at, at + length)) {
-            buffer.size = at;
-            buffer.addInt(earlier - at);
         }
     }
 

@@ -13,18 +13,17 @@ import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedSubscribe;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * One host's session at a ledger node: what it has been sent, and what is being gathered for it. The arrays are by shard.
- * While changes are routed, only a shard's own thread touches its elements.
+ * One host's session at a ledger node: what it wants, and how far it has come. Several threads may advance it at once,
+ * each in a shard of its own.
  */
 final class Subscription {
-    static final long NO_CHANGE = Long.MAX_VALUE;
+    private static final long NO_CHANGE = Long.MAX_VALUE;
 
     final Address host;
     final long incarnation;
@@ -32,40 +31,41 @@ final class Subscription {
     final Outbox outbox;
     final List<Target> targets = new ArrayList<>();
 
-    /** While changes are routed, the number of the first that the host needs. */
-    final long[] nextChange = new long[Shards.COUNT];
+    /** The targets' ids, and the number of the first. The others' follow it. */
+    long[] regions = {};
 
+    int firstTarget;
     long shards;
     long heardNanos;
 
-    /** The snapshot up to which the host has the changes, counting those being gathered. */
+    /** By shard, the snapshot up to which the host has the changes, counting those being gathered. */
     private final long[] through = new long[Shards.COUNT];
 
-    private final long[] toldThrough = new long[Shards.COUNT];
-
-    /** Unless 0, the gathered rows hold the changes of earlier snapshots as if they were this one's. */
-    private final long[] skipTo = new long[Shards.COUNT];
-
-    /** The copy no longer has the changes that the host needs. */
-    private final boolean[] gone = new boolean[Shards.COUNT];
-
-    /** Some changes did not fit, so nothing that has been gathered may be sent. */
-    private volatile boolean overflowed;
-
     private final List<FeedRows> contents = new ArrayList<>();
-    private final int threads;
     private FeedAmendment offered = FeedAmendment.getDefaultInstance();
     private long amendment;
     private long everWanted;
 
+    /** The shards that all targets have in full. */
+    private long whole;
+
+    private boolean hasNews;
+
+    /** Unless 0, the gathered rows hold the changes of earlier snapshots as if they were this one's. */
+    private long skipTo;
+
+    /** The shards of which the copy no longer has the changes that the host needs. */
+    private long gone;
+
+    /** Some changes did not fit, so nothing that has been gathered may be sent. */
+    private boolean overflowed;
+
     Subscription(Env env, Address host, FeedMessage message) {
         this.host = host;
-        threads = env.cores();
         incarnation = message.getIncarnation();
         session = message.getSession();
         outbox = new Outbox(env, host, incarnation, session);
         heardNanos = env.nanos();
-        Arrays.fill(nextChange, NO_CHANGE);
         want(message.getSubscribe());
     }
 
@@ -92,75 +92,92 @@ final class Subscription {
     /** Moves on to the snapshot that the history has reached, and returns the first change that must be routed for that. */
     long advance(int shard, History history) {
         long from = through[shard];
-        nextChange[shard] = NO_CHANGE;
         if (!Masks.has(shards, shard) || from >= history.reached() || outbox.isFull()) {
             return NO_CHANGE;
         }
+        hasNews = true;
+        long first = NO_CHANGE;
         if (follows(shard)) {
             if (from < history.start()) {
-                gone[shard] = true;
+                onGone(shard);
                 return NO_CHANGE;
             }
-            nextChange[shard] = history.firstAfter(from);
-            skipTo[shard] = history.isEarlier(nextChange[shard]) ? history.reached() : skipTo[shard];
+            first = history.firstAfter(from);
+            if (history.isEarlier(first)) {
+                onSkip(history.reached());
+            }
         }
         through[shard] = history.reached();
-        return nextChange[shard];
+        return first;
     }
 
-    void overflow(int shard) {
+    /** Fills in its targets' elements. */
+    void tellNeeds(int shard, long firstChange, long[] firstChanges, int[] nextSlots) {
+        for (int i = 0; i < regions.length; i++) {
+            firstChanges[firstTarget + i] = firstChange;
+            nextSlots[firstTarget + i] = Masks.has(whole, shard)
+                    ? Integer.MAX_VALUE
+                    : targets.get(i).loaded.nextSlot(shard);
+        }
+    }
+
+    void overflow() {
         overflowed = true;
-        nextChange[shard] = NO_CHANGE;
     }
 
-    void add(FeedRows run) {
+    void add(Target target, FeedRows run) {
+        target.loaded.advance(run.getShard(), run.getNextSlot());
         contents.add(run);
         outbox.onGathered(run);
+        hasNews = true;
+        findWhole();
     }
 
-    /** Sends what has been gathered, if there is anything to say. */
-    void send(LongList snapshots, Buffer changes) {
-        changes.clear();
-        for (int i = 0; i < targets.size(); i++) {
-            targets.get(i).drainTo(changes);
-        }
-        long advanced = 0;
-        long lost = overflowed ? shards : 0;
-        long skipped = 0;
-        for (long rest = shards; rest != 0; rest &= rest - 1) {
-            int shard = Long.numberOfTrailingZeros(rest);
-            lost |= gone[shard] ? Masks.of(shard) : 0;
-            advanced |= through[shard] != toldThrough[shard] ? Masks.of(shard) : 0;
-            skipped = Math.max(skipped, skipTo[shard]);
-            toldThrough[shard] = through[shard];
-            skipTo[shard] = 0;
-        }
-        shards &= ~lost;
-        if (advanced == 0 && lost == 0 && contents.isEmpty()) {
+    /** Ends it without a word, since the host has opened another. */
+    void end() {
+        shards = 0;
+    }
+
+    /** Sends these changes and all else that has been gathered, if there is anything to say. */
+    void send(LongList snapshots, byte[] changes, int from, int to) {
+        if (!hasNews || shards == 0) {
             return;
         }
-        FeedData.Builder data = FeedData.newBuilder().setGone(lost).setAmendment(amendment);
+        gone |= overflowed ? shards : 0;
+        FeedData.Builder data = FeedData.newBuilder().setGone(gone).setAmendment(amendment);
         for (int i = 0; i < snapshots.size(); i++) {
             data.addSnapshots(snapshots.getLong(i));
         }
-        if (overflowed) {
-            changes.clear();
-        } else {
-            data.addAllThrough(Progress.of(advanced, through)).setSkipTo(skipped);
-            data.addAllContents(contents);
+        if (!overflowed) {
+            Progress.tell(shards, through, data::addThrough);
+            data.setSkipTo(skipTo).addAllContents(contents);
         }
+        outbox.send(changes, from, overflowed ? from : to, data);
+        shards &= ~gone;
         contents.clear();
-        outbox.send(changes, data);
+        hasNews = false;
+        skipTo = 0;
+        gone = 0;
+    }
+
+    private synchronized void onGone(int shard) {
+        gone |= Masks.of(shard);
+    }
+
+    private synchronized void onSkip(long snapshot) {
+        skipTo = Math.max(skipTo, snapshot);
     }
 
     /** Whether any region has some of the shard's contents, and so needs every later change. */
     private boolean follows(int shard) {
-        for (int i = 0; i < targets.size(); i++) {
-            if (targets.get(i).loaded.has(shard, 0)) {
-                return true;
-            }
-        }
-        return false;
+        return Masks.has(whole, shard) || targets.stream().anyMatch(target -> target.loaded.nextSlot(shard) > 0);
+    }
+
+    private void findWhole() {
+        whole = targets.stream()
+                .mapToLong(target -> target.loaded.whole())
+                .reduce((some, others) -> some & others)
+                .orElse(0);
     }
 
     private void want(FeedSubscribe wanted) {
@@ -168,10 +185,7 @@ final class Subscription {
         for (FeedProgress since : wanted.getSinceList()) {
             long fresh = since.getShards() & ~everWanted;
             added |= fresh;
-            Masks.forEach(fresh, shard -> {
-                through[shard] = since.getSnapshot();
-                toldThrough[shard] = since.getSnapshot();
-            });
+            Masks.forEach(fresh, shard -> through[shard] = since.getSnapshot());
         }
         everWanted |= added;
         shards |= added;
@@ -180,9 +194,11 @@ final class Subscription {
         targets.clear();
         for (FeedRegion region : wanted.getRegionsList()) {
             Target target =
-                    Objects.requireNonNullElseGet(kept.get(region.getId()), () -> new Target(this, region, threads));
+                    Objects.requireNonNullElseGet(kept.get(region.getId()), () -> new Target(this, region));
             target.loaded.take(region, added);
             targets.add(target);
         }
+        regions = targets.stream().mapToLong(target -> target.region).toArray();
+        findWhole();
     }
 }

@@ -3,13 +3,11 @@ package io.starling.cluster.feed;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.BoxTree;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
 import io.starling.cluster.wire.FeedMessage;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,18 +29,20 @@ final class Subscriptions {
     /** The sessions that have begun or been amended since they were last listed. */
     private final Map<Address, Subscription> resuming = new LinkedHashMap<>();
 
-    private BoxTree<Target> tree = treeOf(List.of());
+    private List<Subscription> listed = List.of();
+    private List<Target> targets = List.of();
+    private Routes routes = routesOf(List.of());
     private boolean changed;
 
     Subscriptions(Env env) {
         this.env = env;
     }
 
-    static BoxTree<Target> treeOf(Collection<Subscription> sessions) {
-        return new BoxTree<>(targetsOf(sessions), target -> target.box);
+    static Routes routesOf(List<Subscription> sessions) {
+        return new Routes(targetsOf(sessions), target -> target.box, target -> target.number);
     }
 
-    static List<Target> targetsOf(Collection<Subscription> sessions) {
+    private static List<Target> targetsOf(List<Subscription> sessions) {
         return sessions.stream().flatMap(session -> session.targets.stream()).toList();
     }
 
@@ -66,16 +66,21 @@ final class Subscriptions {
         }
     }
 
-    Collection<Subscription> all() {
-        return byHost.values();
+    List<Subscription> listed() {
+        return listed;
+    }
+
+    /** By their numbers. */
+    List<Target> targets() {
+        return targets;
     }
 
     List<Subscription> of(int shard) {
         return byShard.get(shard);
     }
 
-    BoxTree<Target> tree() {
-        return tree;
+    Routes routes() {
+        return routes;
     }
 
     boolean haveChanged() {
@@ -85,7 +90,13 @@ final class Subscriptions {
     /** Ends the sessions that have no shard left, or whose host has long been silent. */
     void endIdle() {
         long longAgo = env.nanos() - SESSION_NANOS;
-        changed |= byHost.values().removeIf(each -> each.shards == 0 || each.heardNanos - longAgo < 0);
+        for (int i = 0; i < listed.size(); i++) {
+            Subscription each = listed.get(i);
+            if (each.shards == 0 || each.heardNanos - longAgo < 0) {
+                each.end();
+                changed |= byHost.remove(each.host, each);
+            }
+        }
     }
 
     /** Returns the sessions that are new or amended. */
@@ -97,15 +108,25 @@ final class Subscriptions {
         changed = false;
         resumed.forEach(Subscription::amend);
         byShard.forEach(List::clear);
-        for (Subscription subscription : all()) {
+        listed = List.copyOf(byHost.values());
+        int number = 0;
+        for (Subscription subscription : listed) {
+            subscription.firstTarget = number;
+            for (Target target : subscription.targets) {
+                target.number = number++;
+            }
             Masks.forEach(subscription.shards, shard -> byShard.get(shard).add(subscription));
         }
-        tree = treeOf(all());
+        targets = targetsOf(listed);
+        routes = routesOf(listed);
         return resumed;
     }
 
     private void resume(Subscription subscription) {
-        byHost.put(subscription.host, subscription);
+        Subscription before = byHost.put(subscription.host, subscription);
+        if (before != null && !before.equals(subscription)) {
+            before.end();
+        }
         resuming.put(subscription.host, subscription);
         changed = true;
     }

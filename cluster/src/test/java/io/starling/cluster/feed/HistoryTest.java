@@ -29,12 +29,17 @@ class HistoryTest {
             long first = history.firstAfter(since);
             assertThat(first).isEqualTo(snapshots.size() - later.size());
             assertThat(history.isEarlier(first)).isEqualTo(!later.isEmpty() && later.get(0) < snapshot);
-            for (long number = first; number < history.end(); number++) {
-                assertThat(history.slot(number) == number
-                                && history.has(number, History.HAD_PLACE) == (number % 2 == 0)
-                                && history.oldLonE7(number) == -number
-                                && history.oldLatE7(number) == 2 * number)
-                        .isTrue();
+            var batch = new History.Batch(50);
+            for (long from = first; from < history.end(); from += batch.size()) {
+                history.read(from, batch);
+                for (int i = 0; i < batch.size(); i++) {
+                    long number = from + i;
+                    assertThat(batch.slot(i) == number
+                                    && batch.has(i, History.HAD_PLACE) == (number % 2 == 0)
+                                    && batch.oldLonE7(i) == -number
+                                    && batch.oldLatE7(i) == 2 * number)
+                            .isTrue();
+                }
             }
         }
         assertThat(history.start()).isGreaterThan(25_000_000);

@@ -1,0 +1,160 @@
+package io.starling.cluster.feed;
+
+import io.starling.cluster.env.BoxTree;
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.feed.ShardWatcher.Contents;
+import io.starling.model.ObjectState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Turns the copies' histories into rows for the regions that they concern, on one thread.
+ *
+ * <p>A row always has the object's state at the reached snapshot. So a subscriber that is several snapshots behind gets
+ * their changes as that one's, and is told to pass over the others. No earlier snapshot would do, even if no change was
+ * told since: an expired object's marks change untold.
+ */
+final class Router {
+    /** A short write can move an object with long labels, so those are the one thing that the writes do not bound. */
+    private static final long MOST_LONG_LABELS_BYTES = 64 << 20;
+
+    private final RowSorter sorter = new RowSorter();
+    private final ObjectState stored = new ObjectState();
+    private final BoxTree.Batch places = new BoxTree.Batch();
+    private final History.Batch changes = new History.Batch(BoxTree.Batch.PLACES);
+
+    /** Those that rows have been gathered for. Each has a piece for every target. */
+    private final LongArrayList snapshots = new LongArrayList();
+
+    private List<Target> targets = List.of();
+    private long longLabelsBytes;
+
+    // While one shard's changes are routed. By target: the first change that it needs, and the first slot that it lacks.
+    private long[] firstChanges = {};
+    private int[] nextSlots = {};
+    private long snapshot;
+    private int firstPiece;
+
+    /** Nothing may have been gathered. */
+    void onTargets(List<Target> numbered) {
+        targets = numbered;
+        firstChanges = new long[numbered.size()];
+        nextSlots = new int[numbered.size()];
+    }
+
+    /** Brings the subscribers up to the reached snapshot, in one pass however many of them are behind. */
+    void route(ShardFeed feed, List<Subscription> subscribers, Routes routes) {
+        History history = feed.history;
+        long from = history.end();
+        Arrays.fill(nextSlots, 0);
+        for (int i = 0; i < subscribers.size(); i++) {
+            Subscription subscriber = subscribers.get(i);
+            long first = subscriber.advance(feed.shard, history);
+            if (first < history.end()) {
+                from = Math.min(from, first);
+                subscriber.tellNeeds(feed.shard, first, firstChanges, nextSlots);
+            }
+        }
+        if (from < history.end()) {
+            begin(history.reached());
+        }
+        for (; from < history.end(); from += changes.size()) {
+            history.read(from, changes);
+            route(feed, from, routes);
+        }
+    }
+
+    /** Adds the heads of the subscriber's pieces to the message, and leaves room for their rows. */
+    void layOut(Subscription subscriber, Buffer message) {
+        for (int i = 0; i < snapshots.size(); i++) {
+            for (int j = 0; j < subscriber.regions.length; j++) {
+                int piece = i * targets.size() + subscriber.firstTarget + j;
+                int size = sorter.sizeOf(piece);
+                if (size > 0) {
+                    sorter.place(piece, Changes.addPiece(subscriber.regions[j], snapshots.getLong(i), size, message));
+                }
+            }
+        }
+    }
+
+    /** Fills in the rows once all subscribers have been laid out, and starts anew. */
+    void moveTo(Buffer messages) {
+        sorter.moveTo(messages.bytes);
+        snapshots.clear();
+        longLabelsBytes = 0;
+    }
+
+    private void begin(long reached) {
+        int index = snapshots.lastIndexOf(reached);
+        snapshot = reached;
+        firstPiece = index < 0 ? sorter.addPieces(targets.size()) : index * targets.size();
+        if (index < 0) {
+            snapshots.add(reached);
+        }
+    }
+
+    private void route(ShardFeed feed, long from, Routes routes) {
+        Contents contents = feed.contents;
+        for (int i = 0; i < changes.size(); i++) {
+            places.set(i, contents.lonE7(changes.slot(i), snapshot), contents.latE7(changes.slot(i)));
+        }
+        routes.locate(places, changes.size());
+        for (int i = 0; i < changes.size(); i++) {
+            int cell = routes.cellOf(places, i);
+            if (!changes.isOnlyMove(i) || !routes.contains(cell, changes.oldLonE7(i), changes.oldLatE7(i))) {
+                cross(feed, from, i, cell, routes);
+            } else if (routes.holders(cell) > 0) {
+                contents.readReport(changes.slot(i), stored);
+                sorter.write(stored, snapshot);
+                for (int j = 0; j < routes.holders(cell); j++) {
+                    if (needs(routes.holder(cell, j), from + i, changes.slot(i))) {
+                        sorter.putLast(firstPiece + routes.holder(cell, j));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Any change but a move within one cell. */
+    private void cross(ShardFeed feed, long from, int index, int after, Routes routes) {
+        int slot = changes.slot(index);
+        int before = changes.has(index, History.HAD_PLACE)
+                ? routes.cellAt(changes.oldLonE7(index), changes.oldLatE7(index))
+                : Routes.NOWHERE;
+        for (int i = 0; i < routes.holders(before); i++) {
+            int target = routes.holder(before, i);
+            if (needs(target, from + index, slot) && !routes.holds(target, after)) {
+                sorter.writeLeave(slot * Shards.COUNT + feed.shard);
+                sorter.putLast(firstPiece + target);
+            }
+        }
+        if (routes.holders(after) > 0) {
+            feed.contents.readReport(slot, stored);
+            feed.contents.readIdAndLabels(slot, stored);
+        }
+        int labels = changes.has(index, History.LABELS_CHANGED) ? Rows.HAS_LABELS : 0;
+        for (int i = 0; i < routes.holders(after); i++) {
+            int target = routes.holder(after, i);
+            if (needs(target, from + index, slot)) {
+                boolean held = changes.has(index, History.WAS_PRESENT) && routes.holds(target, before);
+                put(target, held ? labels : Rows.HAS_ID | Rows.HAS_LABELS);
+            }
+        }
+    }
+
+    private boolean needs(int target, long change, int slot) {
+        return slot < nextSlots[target] && change >= firstChanges[target];
+    }
+
+    private void put(int target, int names) {
+        int bytes = sorter.put(firstPiece + target, stored, snapshot, names);
+        if (bytes > RowSorter.LONG_LABELS_BYTES) {
+            longLabelsBytes += bytes;
+            if (longLabelsBytes > MOST_LONG_LABELS_BYTES) {
+                targets.get(target).subscription.overflow();
+                nextSlots[target] = 0;
+            }
+        }
+    }
+}
