@@ -76,10 +76,12 @@ final class HostedRegion implements RegionSink {
 
     /** Settles at once, while the new rows are in the cache. */
     void reach(long snapshot, long searchNanos, PartialSink sink) {
-        begin();
-        feed.reach(snapshot, this);
-        meter.onRows(env.nanos() - beganNanos);
-        settle(snapshot, searchNanos, sink);
+        if (isReady()) {
+            begin();
+            feed.reach(snapshot, this);
+            meter.onRows(env.nanos() - beganNanos);
+            settle(snapshot, searchNanos, sink);
+        }
     }
 
     void onNewWork() {

@@ -53,6 +53,7 @@ final class PartServer {
     private float load;
     private long searchNanos;
     private long upkeepNanos;
+    private boolean unfinishedSnapshot;
     private long dearReportNanos;
 
     PartServer(Env env, Long2ObjectMap<HostedRegion> regions, Crew crew, long heapBytes) {
@@ -84,7 +85,10 @@ final class PartServer {
         sessions.all().forEach(session -> session.onRegionClosed(region));
     }
 
-    /** Takes every filled region to the snapshot, and returns whether any has become ready with that. */
+    /**
+     * Takes the regions with queries to the snapshot, and returns whether any region has become ready with it. The
+     * results leave when the turn ends, so all else waits for {@link #finishSnapshot}.
+     */
     boolean reach(long next) {
         long beganNanos = env.nanos();
         snapshot = next;
@@ -106,18 +110,32 @@ final class PartServer {
             session.sendAfterSnapshot(load);
         }
         indexed.accept(next);
-        standingBy.run();
-        long now = env.nanos();
-        upkeepNanos = Math.max(0, now - beganNanos - searchedNanos);
-        strain.onWork(upkeepNanos);
-        strain.onSnapshot(next, now);
-        if (strain.review(now)) {
-            shed();
-        }
+        upkeepNanos = Math.max(0, env.nanos() - beganNanos - searchedNanos);
+        unfinishedSnapshot = true;
+        askForTurn();
         return readied;
     }
 
-    /** Ends a turn, with a slice of the work that has had to wait. */
+    /** Begins a turn. If the last one reached a snapshot, this does the rest of that, serves, and returns true. */
+    boolean finishSnapshot() {
+        if (!unfinishedSnapshot) {
+            return false;
+        }
+        unfinishedSnapshot = false;
+        long beganNanos = env.nanos();
+        standingBy.run();
+        long now = env.nanos();
+        upkeepNanos += now - beganNanos;
+        strain.onWork(upkeepNanos);
+        strain.onSnapshot(snapshot, now);
+        if (strain.review(now)) {
+            shed();
+        }
+        serve();
+        return true;
+    }
+
+    /** Does a slice of the work that has had to wait. */
     void serve() {
         startParts();
         for (HostedRegion region : regions.values()) {
@@ -138,7 +156,7 @@ final class PartServer {
             unfinished |= region.hasWork() || region.canLoad(snapshot);
         }
         if (unfinished) {
-            env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.
+            askForTurn();
         }
     }
 
@@ -151,6 +169,11 @@ final class PartServer {
                     .filter(cost -> loadOf(cost) >= LEAST_REPORTED_LOAD)
                     .forEach(cost -> sessions.of(cost.tag()).note(cost.tag(), PartialEntries.Kind.DEAR, loadOf(cost)));
         }
+    }
+
+    /** It comes after the messages that have arrived meanwhile. */
+    private void askForTurn() {
+        env.execute(() -> {});
     }
 
     private void startParts() {

@@ -67,10 +67,13 @@ public final class RegionHost implements Actor {
 
     @Override
     public void onIdle() {
-        for (long snapshot = feeds.next(); snapshot != 0; snapshot = feeds.next()) {
+        boolean served = server.finishSnapshot();
+        long snapshot = feeds.next();
+        if (snapshot != 0) {
             reportDue |= server.reach(snapshot);
+        } else if (!served) {
+            server.serve();
         }
-        server.serve();
         feeds.endTurn();
         if (reportDue) {
             report();
