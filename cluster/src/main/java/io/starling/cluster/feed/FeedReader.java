@@ -11,7 +11,6 @@ import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,11 +74,6 @@ public final class FeedReader {
                 learn(data.getThrough(i).getSnapshot());
             }
         }
-    }
-
-    /** The ledger nodes that this host keeps having to turn from. */
-    public List<String> unreachable() {
-        return regions.isEmpty() ? List.of() : inflow.unreachable();
     }
 
     public RegionFeed open(long region, Box box) {

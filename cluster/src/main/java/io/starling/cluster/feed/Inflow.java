@@ -111,10 +111,6 @@ final class Inflow {
         }
     }
 
-    List<String> unreachable() {
-        return sources.unreachable();
-    }
-
     private void take(LedgerSession session, FeedData data) {
         for (FeedRows contents : data.getContentsList()) {
             RegionFeed region = regions.get(contents.getRegion());

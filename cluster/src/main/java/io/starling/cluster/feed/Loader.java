@@ -126,7 +126,8 @@ final class Loader {
     }
 
     private void handOut(List<Taker> takers, long snapshot, int end, int slots) {
-        var rows = new byte[takers.stream().mapToInt(taker -> sorter.sizeOf(taker.number)).sum()];
+        var rows = new byte
+                [takers.stream().mapToInt(taker -> sorter.sizeOf(taker.number)).sum()];
         int at = 0;
         for (Taker taker : takers) {
             int size = sorter.sizeOf(taker.number);

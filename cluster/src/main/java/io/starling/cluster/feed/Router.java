@@ -30,7 +30,8 @@ final class Router {
     private List<Target> targets = List.of();
     private long longLabelsBytes;
 
-    // While one shard's changes are routed. By target: the first change that it needs, and the first slot that it lacks.
+    // While one shard's changes are routed. By target: the first change that it needs, and the first slot that it
+    // lacks.
     private long[] firstChanges = {};
     private int[] nextSlots = {};
     private long snapshot;

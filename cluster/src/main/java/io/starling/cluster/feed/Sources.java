@@ -104,14 +104,6 @@ final class Sources {
         gone[shard] = 0;
     }
 
-    /** The nodes that failed again as soon as they were tried again. */
-    List<String> unreachable() {
-        return shunned.entrySet().stream()
-                .filter(node -> node.getValue().times > 1)
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
     Map<String, Long> shardsByNode() {
         Map<String, Long> masks = new TreeMap<>();
         for (int shard = 0; shard < shards.size(); shard++) {

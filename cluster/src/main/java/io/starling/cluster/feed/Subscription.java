@@ -193,8 +193,7 @@ final class Subscription {
         targets.forEach(target -> kept.put(target.region, target));
         targets.clear();
         for (FeedRegion region : wanted.getRegionsList()) {
-            Target target =
-                    Objects.requireNonNullElseGet(kept.get(region.getId()), () -> new Target(this, region));
+            Target target = Objects.requireNonNullElseGet(kept.get(region.getId()), () -> new Target(this, region));
             target.loaded.take(region, added);
             targets.add(target);
         }

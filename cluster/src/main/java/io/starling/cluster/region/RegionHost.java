@@ -125,10 +125,7 @@ public final class RegionHost implements Actor {
 
     private void report() {
         reportDue = false;
-        HostReport.Builder report = HostReport.newBuilder()
-                .setBusy(env.busy())
-                .setCpu(crew.meanCpu())
-                .addAllUnreachableLedgers(feeds.unreachable());
+        HostReport.Builder report = HostReport.newBuilder().setBusy(env.busy()).setCpu(crew.meanCpu());
         long objects = 0;
         long parts = 0;
         for (HostedRegion region : regions.values()) {

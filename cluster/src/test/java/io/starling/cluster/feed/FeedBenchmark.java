@@ -127,8 +127,7 @@ final class FeedBenchmark implements RegionSink {
                 .map(each -> Arrays.stream(each).sorted().toArray()[ROUNDS_TIMED / 2])
                 .map(median -> (double) median / (FED_SHARDS * changesPerShard))
                 .toArray();
-        return "ledger %.0f ns and %.0f B of garbage, wire %.0f B, hosts %.0f ns and %.0f B."
-                .formatted(medians);
+        return "ledger %.0f ns and %.0f B of garbage, wire %.0f B, hosts %.0f ns and %.0f B.".formatted(medians);
     }
 
     private void emptyCaches(boolean cold) {

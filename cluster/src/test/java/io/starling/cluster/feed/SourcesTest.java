@@ -39,7 +39,6 @@ class SourcesTest {
         }
         assertThat(millis).isBetween(60L, 80L);
         assertThat(sources.shardsByNode()).containsEntry("second", Masks.of(0));
-        assertThat(sources.unreachable()).isEmpty();
     }
 
     @Test
@@ -52,7 +51,7 @@ class SourcesTest {
     }
 
     @Test
-    void aSourceThatStaysSilentIsSeldomTriedAndIsNamed() {
+    void aSourceThatStaysSilentIsSeldomTried() {
         List<Long> tries = new ArrayList<>();
         for (long millis = 0; millis < 30_000; millis += 10) {
             boolean atFirst = sources.shardsByNode().get("first") == Masks.ALL;
@@ -62,7 +61,6 @@ class SourcesTest {
             }
         }
         assertThat(tries).containsExactly(4L, 12L, 20L, 28L);
-        assertThat(sources.unreachable()).containsExactly("first");
     }
 
     @ParameterizedTest(name = "seed {0}")
