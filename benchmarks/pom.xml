@@ -8,7 +8,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>starling-benchmarks</artifactId>
-  <description>Plays the bench's city against Redis, and against the index alone. It is not part of the package.</description>
+  <description>Plays the bench's city against Redis, and times the index and the client alone. It is not part of the package.</description>
 
   <dependencies>
     <dependency>
