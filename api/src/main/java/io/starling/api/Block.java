@@ -6,15 +6,15 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The layout of an array that holds up to 64 encoded members. It is a bare array because an object around it would be
- * one more cache miss for each change.
+ * The layout of an array that holds encoded members. It is a bare array because an object around it would be one more
+ * cache miss for each change.
  *
- * <p>A header is followed by a byte for each slot, which is 0 or a digest of its key, so that a search looks at eight
- * slots in one step. Then come the slots. Each has a column for the id, the key, and a column for the member's other
- * fields. A column is led by its length, so a change never has to read the one that it writes.
+ * <p>A header is followed by each slot's key, and then by the slots. A member takes the first free slot from its key's
+ * home on, and never moves. A change says whether its key is a member, so a search needs no free slot to stop at, and a
+ * leaver only clears its key. A slot has a column for the id and one for the other fields, each led by its length.
  */
 final class Block {
-    static final int MOST_SLOTS = Long.SIZE;
+    static final int MOST_SLOTS = 512;
     static final int ABSENT = -1;
 
     /** Longer fields are kept elsewhere, so that one member with many tags does not widen every slot. */
@@ -22,19 +22,19 @@ final class Block {
 
     static final int KEPT_APART = 255;
 
+    /** No member has this key. */
+    static final int NO_KEY = Integer.MIN_VALUE;
+
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    // The header starts with a bit for each slot that is taken.
-    private static final int CAPACITY = 8;
-    private static final int ID_WIDTH = 9;
-    private static final int REST_WIDTH = 10;
-    private static final int DEPTH = 11;
-    private static final int SHARED = 12;
-    private static final int DIGESTS = 16;
-
-    private static final long LOW_BITS = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final int SIZE = 0;
+    private static final int CAPACITY = 2;
+    private static final int ID_WIDTH = 4;
+    private static final int REST_WIDTH = 5;
+    private static final int DEPTH = 6;
+    private static final int SHARED = 7;
+    private static final int KEYS = 8;
 
     private Block() {}
 
@@ -42,37 +42,32 @@ final class Block {
     static byte[] create(int capacity, int idWidth, int restWidth, int depth) {
         int ids = (idWidth + 7) & -8;
         int rests = (restWidth + 7) & -8;
-        byte[] block = new byte[slotsAt(capacity) + capacity * (ids + Integer.BYTES + rests)];
-        block[CAPACITY] = (byte) capacity;
+        byte[] block = new byte[keyAt(capacity) + capacity * (ids + rests)];
+        CHAR.set(block, CAPACITY, (char) capacity);
         block[ID_WIDTH] = (byte) ids;
         block[REST_WIDTH] = (byte) rests;
         block[DEPTH] = (byte) depth;
         return block;
     }
 
-    /** Copies the members in the given slots into an empty block that is large enough. */
-    static byte[] copy(byte[] from, long slots, byte[] to) {
-        int next = 0;
-        for (long left = slots; left != 0; left &= left - 1, next++) {
-            int slot = Long.numberOfTrailingZeros(left);
-            take(to, next, key(from, slot));
-            System.arraycopy(from, idAt(from, slot), to, idAt(to, next), idWidth(from));
-            System.arraycopy(from, restAt(from, slot), to, restAt(to, next), restWidth(from));
-        }
-        return to;
-    }
-
-    /** A bit for each slot that holds a member. */
-    static long taken(byte[] block) {
-        return (long) LONG.get(block, 0);
+    /** Copies a member into a block that has room for it, and columns as wide. */
+    static void copy(byte[] from, int slot, byte[] to) {
+        int target = take(to, key(from, slot));
+        System.arraycopy(from, idAt(from, slot), to, idAt(to, target), idWidth(from));
+        System.arraycopy(from, restAt(from, slot), to, restAt(to, target), restWidth(from));
     }
 
     static int size(byte[] block) {
-        return Long.bitCount(taken(block));
+        return (char) CHAR.get(block, SIZE);
     }
 
     static int capacity(byte[] block) {
-        return block[CAPACITY];
+        return (char) CHAR.get(block, CAPACITY);
+    }
+
+    /** An eighth stays free, which keeps members near their homes. */
+    static boolean isFull(byte[] block) {
+        return size(block) >= capacity(block) - capacity(block) / 8;
     }
 
     static int idWidth(byte[] block) {
@@ -103,80 +98,64 @@ final class Block {
         return own;
     }
 
+    static int home(byte[] block, int key) {
+        return (key * 0x2C1B3C6D >>> Short.SIZE) * capacity(block) >>> Short.SIZE;
+    }
+
+    /** It reads every key before it says {@link #ABSENT}. */
     static int find(byte[] block, int key) {
-        long wanted = LOW_BITS * digest(key);
-        for (int first = 0; first < capacity(block); first += Long.BYTES) {
-            for (long hits = hits(block, first, wanted); hits != 0; hits &= hits - 1) {
-                int slot = first + (Long.numberOfTrailingZeros(hits) >>> 3);
-                if (key(block, slot) == key) {
-                    return slot;
-                }
-            }
-        }
-        return ABSENT;
+        return firstWith(block, key, home(block, key));
     }
 
-    /** The first slot that may have the key, or else the first free one. It reads no slot. */
-    static int guess(byte[] block, int key) {
-        long wanted = LOW_BITS * digest(key);
-        for (int first = 0; first < capacity(block); first += Long.BYTES) {
-            long hits = hits(block, first, wanted);
-            if (hits != 0) {
-                return first + (Long.numberOfTrailingZeros(hits) >>> 3);
-            }
-        }
-        return firstFree(block);
+    /** The slot that a new member would take. */
+    static int freeSlot(byte[] block, int key) {
+        return firstWith(block, NO_KEY, home(block, key));
     }
 
-    /** The capacity, if the block is full. */
-    static int firstFree(byte[] block) {
-        return Long.numberOfTrailingZeros(~taken(block));
-    }
-
-    static void take(byte[] block, int slot, int key) {
-        LONG.set(block, 0, taken(block) | 1L << slot);
-        block[DIGESTS + slot] = (byte) digest(key);
-        INT.set(block, keyAt(block, slot), key);
+    /** Returns the slot of a new member. The block is not full. */
+    static int take(byte[] block, int key) {
+        int slot = freeSlot(block, key);
+        INT.set(block, keyAt(slot), key ^ NO_KEY);
+        CHAR.set(block, SIZE, (char) (size(block) + 1));
+        return slot;
     }
 
     /** What the slot holds stays readable until it is taken again. */
     static void free(byte[] block, int slot) {
-        LONG.set(block, 0, taken(block) & ~(1L << slot));
-        block[DIGESTS + slot] = 0;
+        INT.set(block, keyAt(slot), 0);
+        CHAR.set(block, SIZE, (char) (size(block) - 1));
     }
 
     static void clear(byte[] block) {
-        LONG.set(block, 0, 0L);
-        Arrays.fill(block, DIGESTS, DIGESTS + capacity(block), (byte) 0);
+        CHAR.set(block, SIZE, (char) 0);
+        Arrays.fill(block, KEYS, keyAt(capacity(block)), (byte) 0);
     }
 
+    /** {@link #NO_KEY} in a free slot. */
     static int key(byte[] block, int slot) {
-        return (int) INT.get(block, keyAt(block, slot));
+        return (int) INT.get(block, keyAt(slot)) ^ NO_KEY;
     }
 
-    static int slotsAt(int capacity) {
-        return DIGESTS + ((capacity + 7) & -8);
+    static int keyAt(int slot) {
+        return KEYS + slot * Integer.BYTES;
     }
 
     static int idAt(byte[] block, int slot) {
-        return slotsAt(capacity(block)) + slot * (idWidth(block) + Integer.BYTES + restWidth(block));
-    }
-
-    static int keyAt(byte[] block, int slot) {
-        return idAt(block, slot) + idWidth(block);
+        return keyAt(capacity(block)) + slot * (idWidth(block) + restWidth(block));
     }
 
     static int restAt(byte[] block, int slot) {
-        return keyAt(block, slot) + Integer.BYTES;
+        return idAt(block, slot) + idWidth(block);
     }
 
-    /** The highest bit of each of eight digests that is the wanted one. */
-    private static long hits(byte[] block, int first, long wanted) {
-        long difference = (long) LONG.get(block, DIGESTS + first) ^ wanted;
-        return ~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS;
-    }
-
-    private static int digest(int key) {
-        return Math.max(1, (key * 0x2C1B3C6D) >>> 24);
+    private static int firstWith(byte[] block, int key, int home) {
+        int capacity = capacity(block);
+        for (int slot = home, left = capacity; left > 0; left--) {
+            if (key(block, slot) == key) {
+                return slot;
+            }
+            slot = slot + 1 == capacity ? 0 : slot + 1;
+        }
+        return ABSENT;
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.api;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.WireFormat;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
@@ -103,7 +104,7 @@ public final class ChangeList {
     }
 
     /** Reads into the processor's cache what applying each change to its result, by index, will touch. */
-    public void prefetch(Members[] results) {
+    public void prefetch(@Nullable Members[] results) {
         prefetcher.fetch(results, this);
     }
 

@@ -15,44 +15,49 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The members of one result, kept current by its changes. Not thread-safe.
+ * The members of one result, kept current by its changes. Not thread-safe. A subclass can put what else each change
+ * touches in the same cache line.
  *
  * <p>Members stay encoded, in {@link Block}s that are changed in place, so millions of them cost the collector little.
- * A small result is one block. A larger one finds its blocks by the leading bits of a key's hash, and splits a block
+ * Most results are one block. A larger one finds its blocks by the leading bits of a key's hash, and splits a block
  * that is full (extendible hashing). So no change ever has to move more than one block's members.
  */
-public final class Members {
+public class Members {
     /** The order of a nearest result: by distance, then by the id's UTF-8 bytes. */
     public static final Comparator<Member> RANK = Comparator.comparingDouble(Member::getMeters)
             .thenComparing(Member::getIdBytes, ByteString.unsignedLexicographicalComparator());
 
     /** A reset aims at up to this many members for a block, which leaves room for chance. */
-    private static final int MOST_PLANNED = 40;
+    private static final int MOST_PLANNED = 5 * Block.MOST_SLOTS / 8;
 
     private static final byte[] EMPTY = Block.create(0, 0, 0, 0);
-
-    private static final byte[][] NO_DIRECTORY = {EMPTY};
 
     static {
         Block.share(EMPTY);
     }
 
+    /** What few results need. */
+    private static final class Extras {
+        int count = ChangeReader.NO_COUNT;
+
+        /** The fields that are too long for a slot, by key, and those of the last change's leavers. */
+        final Map<Integer, byte[]> apart = new HashMap<>();
+
+        final Map<Integer, byte[]> gone = new HashMap<>();
+    }
+
     private int size;
-    private int count = ChangeReader.NO_COUNT;
     private byte[] only = EMPTY;
 
     /**
-     * Unless it has one place, it stands in for {@link #only}. A block is listed once for each hash that its depth leaves
-     * open. Only the prefetcher reads this from outside.
+     * If set, it stands in for the only block. A block is listed once for each hash that its depth leaves open. Only the
+     * prefetcher reads this from outside.
      */
-    byte[][] directory = NO_DIRECTORY;
+    byte @Nullable [][] directory;
 
-    /** The fields that are too long for a slot, by key. Those of the last change's leavers are in {@link #gone}. */
-    private @Nullable Map<Integer, byte[]> apart;
+    private @Nullable Extras extras;
 
-    private @Nullable Map<Integer, byte[]> gone;
-
-    public void apply(Change change) {
+    public final void apply(Change change) {
         byte[] encoded = change.toByteArray();
         var changes = new ChangeList();
         changes.clear(encoded);
@@ -61,15 +66,13 @@ public final class Members {
         apply(changes, 0);
     }
 
-    public void apply(ChangeList changes, int index) {
+    public final void apply(ChangeList changes, int index) {
         int first = changes.firstEntry(index);
         int end = changes.firstEntry(index + 1);
         if (changes.isReset(index)) {
-            reset(changes, first, end);
-            count = changes.count(index);
-        }
-        if (gone != null) {
-            gone = null;
+            reset(changes, index);
+        } else if (extras != null) {
+            extras.gone.clear();
         }
         // Leavers go last, so that nobody takes their slots before the next change.
         if (end - first <= MembersPrefetcher.MOST_ENTRIES) {
@@ -90,8 +93,8 @@ public final class Members {
     }
 
     /** Whether a reset names just these members, and unless only ids count, with the same fields. */
-    public boolean equalsReset(ChangeList changes, int index, boolean idsOnly) {
-        if (changes.entryCount(index) != size || changes.count(index) != count) {
+    public final boolean equalsReset(ChangeList changes, int index, boolean idsOnly) {
+        if (changes.entryCount(index) != size || changes.count(index) != count()) {
             return false;
         }
         for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
@@ -99,7 +102,7 @@ public final class Members {
             int slot = Block.find(block, changes.key(entry));
             if (slot == Block.ABSENT
                     || !changes.hasId(entry, block, Block.idAt(block, slot))
-                    || !(idsOnly || Arrays.equals(changes.rest(entry), rest(block, slot, apart)))) {
+                    || !(idsOnly || Arrays.equals(changes.rest(entry), rest(block, slot, changes.key(entry))))) {
                 return false;
             }
         }
@@ -107,20 +110,22 @@ public final class Members {
     }
 
     /** Whether it is the result of a query that counts, which has a size and lists nobody. */
-    public boolean isCount() {
-        return count != ChangeReader.NO_COUNT;
+    public final boolean isCount() {
+        return count() != ChangeReader.NO_COUNT;
     }
 
-    public int size() {
-        return isCount() ? count : size;
+    public final int size() {
+        return isCount() ? count() : size;
     }
 
     /** Returns a copy in {@link #RANK} order. */
-    public List<Member> ranked() {
+    public final List<Member> ranked() {
         List<Member> members = new ArrayList<>(size);
         forEachBlock(block -> {
-            for (long left = Block.taken(block); left != 0; left &= left - 1) {
-                members.add(decode(block, Long.numberOfTrailingZeros(left), apart));
+            for (int slot = 0; slot < Block.capacity(block); slot++) {
+                if (Block.key(block, slot) != Block.NO_KEY) {
+                    members.add(decode(block, slot, Block.key(block, slot)));
+                }
             }
         });
         members.sort(RANK);
@@ -128,68 +133,93 @@ public final class Members {
     }
 
     /** Returns those who left with the last change, which is given again, as they last were. */
-    public List<Member> left(ChangeList changes, int index) {
-        List<Member> members = new ArrayList<>();
-        for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
-            if (changes.kind(entry) == ChangeList.LEFT && changes.freedSlot(entry) != Block.ABSENT) {
-                members.add(decode(blockOf(changes.key(entry)), changes.freedSlot(entry), gone));
-            }
-        }
-        return members;
+    public final List<Member> left(ChangeList changes, int index) {
+        return named(changes, index, ChangeList.LEFT);
     }
 
     /** Returns those who entered with the last change, which is given again. */
-    public List<Member> entered(ChangeList changes, int index) {
+    public final List<Member> entered(ChangeList changes, int index) {
         return named(changes, index, ChangeList.ENTERED);
     }
 
     /** Returns those who moved with the last change, which is given again. */
-    public List<Member> moved(ChangeList changes, int index) {
+    public final List<Member> moved(ChangeList changes, int index) {
         return named(changes, index, ChangeList.MOVED);
     }
 
     /** A large result shares its blocks with the copy, and each side copies one when it first changes it. */
-    public Members copy() {
+    public final Members copy() {
         var copy = new Members();
         copy.size = size;
-        copy.count = count;
-        copy.apart = apart == null ? null : new HashMap<>(apart);
-        if (directory.length == 1) {
-            copy.only = Block.isShared(only) ? only : only.clone();
-        } else {
+        copy.only = Block.isShared(only) ? only : only.clone();
+        if (extras != null) {
+            Extras copied = copy.extras();
+            copied.count = extras.count;
+            copied.apart.putAll(extras.apart);
+        }
+        byte[][] places = directory;
+        if (places != null) {
             forEachBlock(Block::share);
-            copy.directory = directory.clone();
+            copy.directory = places.clone();
         }
         return copy;
     }
 
-    byte[] blockOf(int key) {
-        byte[] listed = directory[placeOf(key, directory)];
-        return directory.length == 1 ? only : listed;
+    /** Exchanges the contents of the two. */
+    public final void swapWith(Members other) {
+        int ownSize = size;
+        byte[] ownBlock = only;
+        byte[][] ownDirectory = directory;
+        Extras ownExtras = extras;
+        directory = other.directory;
+        other.directory = ownDirectory;
+        size = other.size;
+        only = other.only;
+        extras = other.extras;
+        other.size = ownSize;
+        other.only = ownBlock;
+        other.extras = ownExtras;
+    }
+
+    final byte[] blockOf(int key) {
+        byte[][] places = directory;
+        return places == null ? only : places[placeOf(key, places)];
+    }
+
+    private int count() {
+        return extras == null ? ChangeReader.NO_COUNT : extras.count;
+    }
+
+    private Extras extras() {
+        extras = Objects.requireNonNullElseGet(extras, Extras::new);
+        return extras;
     }
 
     /** Sizes the blocks for what enters. A small result keeps its block if that will do. */
-    private void reset(ChangeList changes, int first, int end) {
-        int entering = end - first;
+    private void reset(ChangeList changes, int index) {
+        int first = changes.firstEntry(index);
+        int entering = changes.entryCount(index);
         int idWidth = 0;
         int restWidth = 0;
-        for (int entry = first; entry < Math.min(end, first + Block.MOST_SLOTS); entry++) {
+        for (int entry = first; entry < first + Math.min(entering, Block.MOST_SLOTS); entry++) {
             idWidth = Math.max(idWidth, changes.idColumnLength(entry));
             restWidth = Math.max(restWidth, restColumnLength(changes, entry));
         }
         size = 0;
-        if (apart != null) {
-            apart = null;
+        directory = null;
+        extras = null;
+        if (changes.count(index) != ChangeReader.NO_COUNT) {
+            extras().count = changes.count(index);
         }
-        if (entering > Block.MOST_SLOTS) {
+        if (entering > MOST_PLANNED) {
             int depth = Integer.SIZE - Integer.numberOfLeadingZeros((entering - 1) / MOST_PLANNED);
-            directory = new byte[1 << depth][];
-            for (int place = 0; place < directory.length; place++) {
-                directory[place] = Block.create(roomFor(entering >> depth), idWidth, restWidth, depth);
+            byte[][] places = new byte[1 << depth][];
+            for (int place = 0; place < places.length; place++) {
+                places[place] = Block.create(roomFor(entering >> depth), idWidth, restWidth, depth);
             }
+            directory = places;
             only = EMPTY;
         } else if (Block.isShared(only) || entering > Block.capacity(only) || isTooLarge(only, entering)) {
-            directory = NO_DIRECTORY;
             only = entering == 0 ? EMPTY : Block.create(roomFor(entering), idWidth, restWidth, 0);
         } else {
             Block.clear(only);
@@ -210,38 +240,31 @@ public final class Members {
         int idWidth = enters ? changes.idColumnLength(entry) : 0;
         int restWidth = restColumnLength(changes, entry);
         byte[] block = blockOf(key);
-        int slot = Block.find(block, key);
-        boolean isNew = slot == Block.ABSENT;
-        if (isNew && !enters) {
-            throw new IllegalStateException("Object " + Integer.toUnsignedString(key) + " is no member");
-        }
         if (Block.isShared(block)
                 || idWidth > Block.idWidth(block)
                 || restWidth > Block.restWidth(block)
-                || (isNew
-                        && (Block.firstFree(block) == Block.capacity(block) || isTooLarge(block, Block.size(block))))) {
-            block = rebuild(key, isNew, idWidth, restWidth);
-            slot = Block.find(block, key);
+                || (enters && (Block.isFull(block) || isTooLarge(block, Block.size(block))))) {
+            block = rebuild(key, idWidth, restWidth);
         }
-        if (isNew) {
-            slot = Block.firstFree(block);
-            Block.take(block, slot, key);
-            size++;
-        }
+        int slot;
         if (enters) {
+            assert Block.find(block, key) == Block.ABSENT : "Object " + key + " enters twice";
+            slot = Block.take(block, key);
             changes.copyIdColumn(entry, block, Block.idAt(block, slot));
+            size++;
+        } else {
+            slot = slotOf(block, key);
         }
         int at = Block.restAt(block, slot);
         int length = changes.restLength(entry);
         if (length > Block.MOST_INLINE_BYTES) {
             block[at] = (byte) Block.KEPT_APART;
-            apart = Objects.requireNonNullElseGet(apart, HashMap::new);
-            apart.put(key, changes.rest(entry));
+            extras().apart.put(key, changes.rest(entry));
         } else {
             block[at] = (byte) length;
             changes.copyRest(entry, block, at + 1);
-            if (apart != null) {
-                apart.remove(key);
+            if (extras != null && !extras.apart.isEmpty()) {
+                extras.apart.remove(key);
             }
         }
     }
@@ -256,23 +279,26 @@ public final class Members {
 
     private int remove(int key) {
         byte[] block = blockOf(key);
-        int slot = Block.find(block, key);
-        if (slot == Block.ABSENT) {
-            return slot;
-        }
+        int slot = slotOf(block, key);
         Block.free(Block.isShared(block) ? install(key, Block.unshared(block)) : block, slot);
         size--;
-        byte[] rest = apart == null ? null : apart.remove(key);
-        if (rest != null) {
-            gone = Objects.requireNonNullElseGet(gone, HashMap::new);
-            gone.put(key, rest);
+        if (extras != null && !extras.apart.isEmpty() && extras.apart.containsKey(key)) {
+            extras.gone.put(key, extras.apart.remove(key));
         }
         return slot;
     }
 
-    /** Gives the key a block of its own result that is wide enough, and has room for a new member if need be. */
-    private byte[] rebuild(int key, boolean isNew, int idWidth, int restWidth) {
-        while (isNew && Block.size(blockOf(key)) == Block.MOST_SLOTS) {
+    private static int slotOf(byte[] block, int key) {
+        int slot = Block.find(block, key);
+        if (slot == Block.ABSENT) {
+            throw new IllegalStateException("Object " + Integer.toUnsignedString(key) + " is no member");
+        }
+        return slot;
+    }
+
+    /** Gives the key a block of its own result that is wide enough, and has room for a new member. */
+    private byte[] rebuild(int key, int idWidth, int restWidth) {
+        while (Block.capacity(blockOf(key)) == Block.MOST_SLOTS && Block.isFull(blockOf(key))) {
             split(key);
         }
         byte[] old = blockOf(key);
@@ -281,38 +307,44 @@ public final class Members {
                 Math.max(idWidth, Block.idWidth(old)),
                 Math.max(restWidth, Block.restWidth(old)),
                 Block.depth(old));
-        return install(key, Block.copy(old, Block.taken(old), block));
+        copyThose(old, 0, 0, block);
+        return install(key, block);
     }
 
     private void split(int key) {
         byte[] full = blockOf(key);
         int depth = Block.depth(full) + 1;
-        byte[][] places = directory.length == 1 ? new byte[][] {only} : directory;
-        if (places.length < 1L << depth) {
-            byte[][] old = places;
-            places = new byte[2 * old.length][];
+        byte[][] old = Objects.requireNonNullElse(directory, new byte[][] {only});
+        byte[][] places = old.length < 1L << depth ? new byte[2 * old.length][] : old;
+        if (places.length > old.length) {
             Arrays.setAll(places, place -> old[place / 2]);
         }
         directory = places;
         only = EMPTY;
         int bit = 1 << (Integer.SIZE - depth);
-        long upper = 0;
-        for (int slot = 0; slot < Block.MOST_SLOTS; slot++) {
-            upper |= (hash(Block.key(full, slot)) & bit) == 0 ? 0 : 1L << slot;
+        for (int half : new int[] {0, bit}) {
+            byte[] block = Block.create(Block.MOST_SLOTS, Block.idWidth(full), Block.restWidth(full), depth);
+            copyThose(full, bit, half, block);
+            list((hash(key) & ~bit) | half, block, places);
         }
-        for (long half : new long[] {~upper, upper}) {
-            byte[] block =
-                    Block.create(roomFor(Long.bitCount(half)), Block.idWidth(full), Block.restWidth(full), depth);
-            int hash = half == upper ? hash(key) | bit : hash(key) & ~bit;
-            list(hash, Block.copy(full, half, block), places);
+    }
+
+    /** Copies the members whose hashes have this value in these bits. */
+    private static void copyThose(byte[] from, int bits, int value, byte[] to) {
+        for (int slot = 0; slot < Block.capacity(from); slot++) {
+            int key = Block.key(from, slot);
+            if (key != Block.NO_KEY && (hash(key) & bits) == value) {
+                Block.copy(from, slot, to);
+            }
         }
     }
 
     private byte[] install(int key, byte[] block) {
-        if (directory.length == 1) {
+        byte[][] places = directory;
+        if (places == null) {
             only = block;
         } else {
-            list(hash(key), block, directory);
+            list(hash(key), block, places);
         }
         return block;
     }
@@ -324,7 +356,7 @@ public final class Members {
     }
 
     private void forEachBlock(Consumer<byte[]> action) {
-        byte[][] places = directory.length == 1 ? new byte[][] {only} : directory;
+        byte[][] places = Objects.requireNonNullElse(directory, new byte[][] {only});
         for (int place = 0; place < places.length; place += places.length >> Block.depth(places[place])) {
             action.accept(places[place]);
         }
@@ -334,18 +366,19 @@ public final class Members {
         List<Member> members = new ArrayList<>();
         for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
             if (changes.kind(entry) == kind) {
-                byte[] block = blockOf(changes.key(entry));
-                members.add(decode(block, Block.find(block, changes.key(entry)), apart));
+                int key = changes.key(entry);
+                byte[] block = blockOf(key);
+                members.add(decode(block, kind == ChangeList.LEFT ? changes.freedSlot(entry) : slotOf(block, key), key));
             }
         }
         return members;
     }
 
-    private static Member decode(byte[] block, int slot, @Nullable Map<Integer, byte[]> apart) {
+    private Member decode(byte[] block, int slot, int key) {
         int at = Block.idAt(block, slot);
         try {
             return Member.newBuilder()
-                    .mergeFrom(rest(block, slot, apart))
+                    .mergeFrom(rest(block, slot, key))
                     .setIdBytes(ByteString.copyFrom(block, at + 1, block[at]))
                     .build();
         } catch (InvalidProtocolBufferException e) {
@@ -353,11 +386,11 @@ public final class Members {
         }
     }
 
-    private static byte[] rest(byte[] block, int slot, @Nullable Map<Integer, byte[]> apart) {
+    private byte[] rest(byte[] block, int slot, int key) {
         int at = Block.restAt(block, slot);
         int length = Byte.toUnsignedInt(block[at]);
         return length == Block.KEPT_APART
-                ? Objects.requireNonNull(Objects.requireNonNull(apart).get(Block.key(block, slot)))
+                ? Objects.requireNonNull(extras().apart.getOrDefault(key, extras().gone.get(key)))
                 : Arrays.copyOfRange(block, at + 1, at + 1 + length);
     }
 
@@ -367,14 +400,14 @@ public final class Members {
     }
 
     private static int roomFor(int members) {
-        return Math.min(Block.MOST_SLOTS, members + members / 3 + 2);
+        return Math.min(Block.MOST_SLOTS, members + members / 2 + 2);
     }
 
     private static boolean isTooLarge(byte[] block, int members) {
         return Block.capacity(block) > 4 * members + 16;
     }
 
-    static int placeOf(int key, byte[][] places) {
+    private static int placeOf(int key, byte[][] places) {
         return (int) ((Integer.toUnsignedLong(hash(key)) * places.length) >>> Integer.SIZE);
     }
 

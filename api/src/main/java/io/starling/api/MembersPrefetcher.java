@@ -1,5 +1,6 @@
 package io.starling.api;
 
+import org.jspecify.annotations.Nullable;
 /**
  * Reads into the processor's cache what changes will touch in their results. A miss by itself takes many times as long
  * as one among others, and misses overlap only in a loop that does little else. So each step first works out its places,
@@ -11,6 +12,8 @@ final class MembersPrefetcher {
 
     static final int SLICE = 128;
 
+    private static final byte[][] NO_DIRECTORY = {};
+
     /** Kept so that the compiler cannot drop the reads that make it. */
     long sum;
 
@@ -19,19 +22,17 @@ final class MembersPrefetcher {
     private int[] lasts = entries;
 
     /** Takes the result of each change, by the change's index. */
-    void fetch(Members[] results, ChangeList changes) {
-        byte[][][] directories = new byte[results.length][][];
-        for (int index = 0; index < results.length; index++) {
-            directories[index] = results[index].directory;
-        }
-        fetchDirectories(directories);
+    void fetch(@Nullable Members[] results, ChangeList changes) {
+        fetchDirectories(results);
         byte[][] blocks = makeRoom(Math.min(changes.firstEntry(results.length), results.length * MOST_ENTRIES));
         int count = 0;
         for (int index = 0; index < results.length; index++) {
-            int end = changes.entryCount(index) > MOST_ENTRIES ? 0 : changes.firstEntry(index + 1);
-            for (int entry = changes.firstEntry(index); entry < end; entry++) {
-                entries[count] = entry;
-                blocks[count++] = results[index].blockOf(changes.key(entry));
+            Members result = results[index];
+            if (result != null && changes.entryCount(index) <= MOST_ENTRIES) {
+                for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
+                    entries[count] = entry;
+                    blocks[count++] = result.blockOf(changes.key(entry));
+                }
             }
         }
         fetch(blocks, count, changes);
@@ -50,35 +51,41 @@ final class MembersPrefetcher {
         fetch(blocks, count, changes);
     }
 
-    private void fetchDirectories(byte[][][] directories) {
+    private void fetchDirectories(@Nullable Members[] results) {
         long read = 0;
-        for (byte[][] directory : directories) {
-            read += directory.length;
+        for (Members result : results) {
+            byte[][] directory = result == null ? null : result.directory;
+            read += (directory == null ? NO_DIRECTORY : directory).length;
         }
         sum += read;
     }
 
     private void fetch(byte[][] blocks, int count, ChangeList changes) {
         fetchHeaders(blocks, count);
-        fetchDigests(blocks, count);
+        fetchKeys(blocks, count, changes);
+        int written = 0;
         for (int at = 0; at < count; at++) {
-            locate(at, blocks[at], changes);
+            if (changes.kind(entries[at]) != ChangeList.LEFT) {
+                locate(written, blocks[at], entries[at], changes);
+                blocks[written++] = blocks[at];
+            }
         }
-        fetchSlots(blocks, count);
+        fetchSlots(blocks, written);
     }
 
     private void fetchHeaders(byte[][] blocks, int count) {
         long read = 0;
         for (int at = 0; at < count; at++) {
-            read += blocks[at].length;
+            read += Block.capacity(blocks[at]);
         }
         sum += read;
     }
 
-    private void fetchDigests(byte[][] blocks, int count) {
+    private void fetchKeys(byte[][] blocks, int count, ChangeList changes) {
         long read = 0;
         for (int at = 0; at < count; at++) {
-            read += blocks[at][Block.slotsAt(Block.capacity(blocks[at])) - 1];
+            byte[] block = blocks[at];
+            read += block[Math.min(block.length - 1, Block.keyAt(Block.home(block, changes.key(entries[at])) + 1))];
         }
         sum += read;
     }
@@ -91,14 +98,14 @@ final class MembersPrefetcher {
         sum += read;
     }
 
-    private void locate(int at, byte[] block, ChangeList changes) {
-        int entry = entries[at];
-        int kind = changes.kind(entry);
-        int slot = Block.guess(block, changes.key(entry));
+    private void locate(int at, byte[] block, int entry, ChangeList changes) {
+        boolean enters = changes.kind(entry) == ChangeList.ENTERED;
+        int key = changes.key(entry);
+        int slot = Math.max(0, enters ? Block.freeSlot(block, key) : Block.find(block, key));
         int last = block.length - 1;
-        int key = Block.keyAt(block, slot);
-        firsts[at] = Math.min(last, kind == ChangeList.ENTERED ? key - Block.idWidth(block) : key);
-        lasts[at] = Math.min(last, kind == ChangeList.LEFT ? key : key + Integer.BYTES + changes.restLength(entry));
+        int rest = Block.restAt(block, slot);
+        firsts[at] = Math.min(last, enters ? Block.idAt(block, slot) : rest);
+        lasts[at] = Math.min(last, rest + changes.restLength(entry));
     }
 
     /** The array is new each time: under G1, a store into an old one waits for all the reads before it. */

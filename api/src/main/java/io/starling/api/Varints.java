@@ -12,17 +12,17 @@ public final class Varints {
     private Varints() {}
 
     /** Eight bytes, from which the next two methods read a number without a branch. */
-    static long word(byte[] bytes, int at) {
+    public static long word(byte[] bytes, int at) {
         return (long) LONG.get(bytes, at);
     }
 
     /** The bytes that the word's first number takes, or 9 if it goes on beyond the word. */
-    static int length(long word) {
+    public static int length(long word) {
         return (Long.numberOfTrailingZeros(~word & HIGH_BITS) >>> 3) + 1;
     }
 
     /** The low 32 bits of that number. */
-    static int intValue(long word) {
+    public static int intValue(long word) {
         long ends = ~word & HIGH_BITS;
         long own = word & (ends ^ (ends - 1));
         return (int) ((own & 0x7F)

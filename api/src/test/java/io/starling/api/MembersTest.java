@@ -22,7 +22,7 @@ class MembersTest {
         var members = new Members();
         var changes = new ChangeList();
         Map<Integer, Member> expected = new HashMap<>();
-        int keys = seed % 2 == 0 ? 100 : 700;
+        int keys = seed % 2 == 0 ? 100 : 2000;
         for (int step = 0; step < 900; step++) {
             var change = Change.newBuilder().setReset(random.nextInt(100) == 0);
             if (change.getReset()) {
@@ -30,7 +30,7 @@ class MembersTest {
             }
             List<Member> expectedLeft = new ArrayList<>();
             double leaving = step / 300 % 2 == 0 ? 0.1 : 0.9;
-            for (int key : random.ints(random.nextInt(random.nextInt(20) == 0 ? 400 : 12), -20, keys)
+            for (int key : random.ints(random.nextInt(random.nextInt(20) == 0 ? 900 : 12), -20, keys)
                     .distinct()
                     .toArray()) {
                 Member next = member(key, random);

@@ -18,9 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Changes {
     private record Difference(List<Member> entered, List<Member> moved, List<Member> left) {}
 
-    final StandingQuery query;
+    final ShownResult after;
     long snapshot;
-    private final Members after;
     private final boolean first;
 
     /** Either the whole earlier result, or the list that has the one change since then. */
@@ -32,26 +31,25 @@ public final class Changes {
     private @Nullable Difference difference;
     private boolean expired;
 
-    private Changes(StandingQuery query, Members after, boolean first) {
-        this.query = query;
+    private Changes(ShownResult after, boolean first) {
         this.after = after;
         this.first = first;
     }
 
     /** Applies an encoded change to the members in place, and keeps what is needed to describe it. */
-    static Changes applying(StandingQuery query, boolean first, ChangeList list, int index) {
-        var changes = new Changes(query, query.members, first);
+    static Changes applying(ShownResult shown, boolean first, ChangeList list, int index) {
+        var changes = new Changes(shown, first);
         if (list.isReset(index)) {
-            changes.before = query.members.copy();
+            changes.before = shown.copy();
         }
         changes.list = list;
         changes.index = index;
-        query.members.apply(list, index);
+        shown.apply(list, index);
         return changes;
     }
 
-    static Changes between(StandingQuery query, Members before, Members after, boolean first) {
-        var changes = new Changes(query, after, first);
+    static Changes since(Members before, ShownResult after, boolean first) {
+        var changes = new Changes(after, first);
         changes.before = before;
         return changes;
     }
@@ -64,6 +62,11 @@ public final class Changes {
     /** What {@link StandingQuery#exactThrough} gives during the listener's call, at less cost. */
     public long snapshot() {
         return snapshot;
+    }
+
+    /** What {@link StandingQuery#size} gives during the listener's call, at less cost. */
+    public int size() {
+        return after.size();
     }
 
     /**
@@ -127,7 +130,7 @@ public final class Changes {
             Member earlier = gone.remove(member.getIdBytes());
             if (earlier == null) {
                 entered.add(member);
-            } else if ((first || !query.registration.idsOnly)
+            } else if ((first || !this.after.query.registration.idsOnly)
                     && !earlier.toBuilder().setKey(member.getKey()).build().equals(member)) {
                 moved.add(member);
             }

@@ -43,7 +43,7 @@ final class Placement {
         List<WatchStream> targets = homeless.isEmpty() ? List.of() : targets(wanted, now);
         if (targets.isEmpty()) {
             if (homeless.size() > 2 * openQueries) {
-                homeless.removeIf(query -> query.closed);
+                homeless.removeIf(query -> query.shown.closed);
             }
             return;
         }
@@ -51,7 +51,7 @@ final class Placement {
         boolean many = homeless.size() > MOST_WAITING;
         for (int turn = 0; !homeless.isEmpty(); turn++) {
             StandingQuery query = homeless.remove();
-            if (!query.closed) {
+            if (!query.shown.closed) {
                 (many ? targets.get(turn % targets.size()) : leastLoaded(targets)).register(query);
             }
         }

@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import io.starling.api.Members;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,32 +10,26 @@ final class Prefetcher {
     /** Kept so that the compiler cannot drop the reads that make it. */
     long sum;
 
-    private final Members nobody = new Members();
-
-    /** Returns the query of each result in the frame's present group. One that was dropped is null. */
+    /** Returns the result that each change in the frame's present group is to. One that was dropped is null. */
     @Nullable
-    StandingQuery[] fetch(Frame frame, @Nullable StandingQuery[] byNumber) {
+    ShownResult[] fetch(Frame frame, @Nullable ShownResult[] byNumber) {
         int count = frame.changes.size();
         // New each time: under G1, a store into an old array waits for all the reads before it.
-        @Nullable StandingQuery[] queries = new StandingQuery[count];
-        Members[] members = new Members[count];
+        @Nullable ShownResult[] results = new ShownResult[count];
         long read = 0;
         for (int index = 0; index < count; index++) {
             int number = frame.numbers[index];
-            queries[index] = number >= 0 && number < byNumber.length ? byNumber[number] : null;
+            results[index] = number >= 0 && number < byNumber.length ? byNumber[number] : null;
         }
-        // An object may straddle two cache lines. The JVM puts an int first, and references last.
-        for (int index = 0; index < count; index++) {
-            StandingQuery query = queries[index];
-            read += query == null ? 0 : query.exactAt;
-            members[index] = query == null ? nobody : query.members;
+        // An object may straddle two cache lines. The JVM puts a superclass's fields first.
+        for (ShownResult result : results) {
+            read += result == null ? 0 : result.exactAt + result.size();
         }
-        for (int index = 0; index < count; index++) {
-            StandingQuery query = queries[index];
-            read += query == null ? 0 : query.listener.getClass().getModifiers();
+        for (ShownResult result : results) {
+            read += result == null ? 0 : result.listener.getClass().getModifiers();
         }
         sum += read;
-        frame.changes.prefetch(members);
-        return queries;
+        frame.changes.prefetch(results);
+        return results;
     }
 }

@@ -27,11 +27,12 @@ final class Results {
      * Applies a result of the frame's present group, to a query that has no untold one. Returns false if the result was
      * staged and waits for {@link #offerStaged}.
      */
-    boolean apply(StandingQuery query, Frame frame, int index) {
-        if (query.fed && !frame.more[index]) {
-            show(query, frame, index, false);
+    boolean apply(ShownResult shown, Frame frame, int index) {
+        if (shown.fed && !frame.more[index]) {
+            show(shown, frame, index, false);
             return true;
         }
+        StandingQuery query = shown.query;
         Registration registration = query.registration;
         boolean reset = frame.changes.isReset(index);
         if (!reset && !registration.based) {
@@ -45,12 +46,12 @@ final class Results {
         } else {
             coverage.start(registration.number, frame.snapshot);
         }
-        if (registration.staged == null && !frame.more[index] && frame.snapshot >= query.exactAt) {
-            show(query, frame, index, feed(query));
+        if (registration.staged == null && !frame.more[index] && frame.snapshot >= query.shown.exactAt) {
+            show(shown, frame, index, feed(query));
             return true;
         }
         if (registration.staged == null) {
-            registration.staged = reset ? new Members() : query.members.copy();
+            registration.staged = reset ? new Members() : query.shown.copy();
         }
         registration.staged.apply(frame.changes, index);
         registration.stagedAt = frame.more[index] ? 0 : frame.snapshot;
@@ -66,23 +67,23 @@ final class Results {
         }
         Coverage coverage = registration.stream().coverage;
         long through = Math.max(registration.stagedAt, coverage.through(registration.number));
-        if (registration.stagedAt == 0 || through < query.exactAt) {
+        if (registration.stagedAt == 0 || through < query.shown.exactAt) {
             query.marked |= coverage.isMarked(registration.number);
             return false;
         }
-        var changes = Changes.between(query, query.members, staged, feed(query));
-        query.members = staged;
+        query.shown.swapWith(staged);
+        var changes = Changes.since(staged, query.shown, feed(query));
         registration.staged = null;
-        publish(query, changes, through);
+        publish(query.shown, changes, through);
         return true;
     }
 
     /** Cuts a result off from what fed it. It stays fresh for as long as its snapshot is. */
     void freeze(StandingQuery query) {
-        if (query.fed) {
-            query.exactAt = query.through();
+        if (query.shown.fed) {
+            query.shown.exactAt = query.through();
             query.marked = query.isMarked();
-            query.fed = false;
+            query.shown.fed = false;
             query.registration.stream().onFrozen(query);
             if (!query.listedAsFrozen) {
                 query.listedAsFrozen = true;
@@ -99,9 +100,9 @@ final class Results {
     void tick() {
         long floor = freshness.floor(loop.now());
         frozen.removeIf(query -> {
-            query.listedAsFrozen = !query.fed && !query.closed && !query.toldStale && !query.isStaleBelow(floor);
-            if (!query.listedAsFrozen && !query.fed) {
-                query.marked |= !query.closed;
+            query.listedAsFrozen = !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleBelow(floor);
+            if (!query.listedAsFrozen && !query.shown.fed) {
+                query.marked |= !query.shown.closed;
                 recheck(query);
             }
             return !query.listedAsFrozen;
@@ -111,11 +112,11 @@ final class Results {
 
     void tell() {
         for (Changes changes : untold) {
-            StandingQuery query = changes.query;
-            query.untold = false;
-            if (!query.closed) {
+            ShownResult shown = changes.after;
+            shown.untold = false;
+            if (!shown.closed) {
                 try {
-                    query.listener.onResult(query, changes);
+                    shown.listener.onResult(shown.query, changes);
                 } catch (RuntimeException | AssertionError e) {
                     Loop.onCallbackFailed(e);
                 }
@@ -139,44 +140,41 @@ final class Results {
         Registration registration = query.registration;
         boolean first = query.shownVersion != registration.acceptedVersion;
         query.shownVersion = registration.acceptedVersion;
-        query.fed = true;
+        query.shown.fed = true;
         registration.stream().onFed(query);
         recheck(query);
         return first;
     }
 
     /** A result that says what the query already shows, as after a failover, only moves its snapshot. */
-    private void show(StandingQuery query, Frame frame, int index, boolean first) {
+    private void show(ShownResult shown, Frame frame, int index, boolean first) {
         ChangeList list = frame.changes;
         boolean same = !first
                 && (list.isReset(index)
-                        ? query.members.equalsReset(list, index, query.registration.idsOnly)
+                        ? shown.equalsReset(list, index, shown.query.registration.idsOnly)
                         : list.entryCount(index) == 0);
         if (same) {
-            query.exactAt = Math.max(query.exactAt, frame.snapshot);
+            shown.exactAt = Math.max(shown.exactAt, frame.snapshot);
         } else {
-            publish(query, Changes.applying(query, first, list, index), frame.snapshot);
+            publish(shown, Changes.applying(shown, first, list, index), frame.snapshot);
         }
     }
 
-    private void publish(StandingQuery query, Changes changes, long snapshot) {
-        query.exactAt = Math.max(query.exactAt, snapshot);
-        if (query.size != query.members.size()) {
-            query.size = query.members.size();
-        }
-        changes.snapshot = query.exactAt;
-        query.untold = true;
+    private void publish(ShownResult shown, Changes changes, long snapshot) {
+        shown.exactAt = Math.max(shown.exactAt, snapshot);
+        changes.snapshot = shown.exactAt;
+        shown.untold = true;
         untold.add(changes);
     }
 
     private void tellStaleness(StandingQuery query, long floor) {
         boolean stale = query.isStaleBelow(floor);
-        if (stale != query.toldStale && query.shownVersion > 0 && !query.closed) {
-            query.toldStale = stale;
-            if (query.fed) {
+        if (stale != query.shown.toldStale && query.shownVersion > 0 && !query.shown.closed) {
+            query.shown.toldStale = stale;
+            if (query.shown.fed) {
                 query.registration.stream().onTold(query);
             }
-            Loop.guarded(() -> query.listener.onStale(query, stale));
+            Loop.guarded(() -> query.shown.listener.onStale(query, stale));
         }
     }
 }

@@ -9,31 +9,17 @@ public final class StandingQuery implements AutoCloseable {
     /** Under the gateway's limit for a message, which it enforces by ending the stream of every query. */
     private static final int MAX_BYTES = 15 << 20;
 
-    // What each change touches comes first, since the JVM keeps fields of one size in this order.
-    final WatchListener listener;
+    final ShownResult shown;
 
-    // The result. Written on the watcher's thread under its result lock, which other threads take to read.
-    Members members = new Members();
-    volatile int size;
-
-    /** The snapshot of the newest result. While nothing feeds the query, also what progress had said of it. */
-    long exactAt;
-
+    // Written on the watcher's thread under its result lock.
     long shownVersion;
-
-    /** Whether what its stream says applies to {@link #members} as they are. */
-    boolean fed;
 
     /** While nothing feeds it: it is stale, whatever its snapshot. */
     boolean marked;
 
     // Only for the watcher's thread, but that others may read the stream and the number of a query that is fed.
-    boolean untold;
-    boolean toldStale;
     boolean admitted;
     boolean listedAsFrozen;
-    volatile boolean closed;
-
     final Registration registration = new Registration();
     final Watcher watcher;
     final boolean moves;
@@ -52,7 +38,7 @@ public final class StandingQuery implements AutoCloseable {
         this.watcher = watcher;
         this.name = name;
         this.moves = moves;
-        this.listener = listener;
+        this.shown = new ShownResult(this, listener);
         this.request = encode(1, query);
         this.askedArea = isArea(query);
     }
@@ -88,14 +74,16 @@ public final class StandingQuery implements AutoCloseable {
             version = shownVersion;
             snapshot = through();
             stale = isStale();
-            copy = members.copy();
+            copy = shown.copy();
         }
         return new QueryResult(version, snapshot, stale, copy.ranked(), copy.size());
     }
 
     /** The number of members. */
     public int size() {
-        return size;
+        synchronized (watcher.resultLock) {
+            return shown.size();
+        }
     }
 
     /** The version that the result answers, or 0 before the first. */
@@ -122,16 +110,16 @@ public final class StandingQuery implements AutoCloseable {
     /** The stream whose {@link StreamProgress} speaks for this result, or -1 while none does. */
     public int streamId() {
         synchronized (watcher.resultLock) {
-            return fed ? registration.stream().id : -1;
+            return shown.fed ? registration.stream().id : -1;
         }
     }
 
     long through() {
-        return fed ? Math.max(exactAt, registration.stream().coverage.through(registration.number)) : exactAt;
+        return shown.fed ? Math.max(shown.exactAt, registration.stream().coverage.through(registration.number)) : shown.exactAt;
     }
 
     boolean isMarked() {
-        return fed ? registration.stream().coverage.isMarked(registration.number) : marked;
+        return shown.fed ? registration.stream().coverage.isMarked(registration.number) : marked;
     }
 
     /** Takes the oldest snapshot that is fresh. */

@@ -54,7 +54,7 @@ final class WatchStream extends Link {
     private final Frame frame = new Frame();
     private final Prefetcher prefetcher = new Prefetcher();
     private final List<Runnable> rejections = new ArrayList<>();
-    private @Nullable StandingQuery[] byNumber = new StandingQuery[16];
+    private @Nullable ShownResult[] byNumber = new ShownResult[16];
 
     /** The numbers of the queries that it feeds, and of those among them that were told that they are stale. */
     private final BitSet fed = new BitSet();
@@ -133,7 +133,7 @@ final class WatchStream extends Link {
     }
 
     void onTold(StandingQuery query) {
-        toldStale.set(query.registration.number, query.toldStale);
+        toldStale.set(query.registration.number, query.shown.toldStale);
     }
 
     void ping() {
@@ -192,7 +192,7 @@ final class WatchStream extends Link {
         }
         for (boolean last = false; !last; ) {
             last = frame.readGroup();
-            @Nullable StandingQuery[] group = prefetcher.fetch(frame, byNumber);
+            @Nullable ShownResult[] group = prefetcher.fetch(frame, byNumber);
             unreportedResults += group.length;
             for (int next = 0; next < group.length; results.tell()) {
                 synchronized (watcher.resultLock) {
@@ -239,7 +239,7 @@ final class WatchStream extends Link {
             if (number >= byNumber.length) {
                 byNumber = Arrays.copyOf(byNumber, 2 * number);
             }
-            byNumber[number] = query;
+            byNumber[number] = query.shown;
             registration.number = number;
         }
         coverage.setMarked(number, false);
@@ -249,23 +249,23 @@ final class WatchStream extends Link {
     }
 
     /** Stops before a query that has an untold result, whose members must stay as they are. Returns where it stopped. */
-    private int apply(@Nullable StandingQuery[] group, int first) {
+    private int apply(@Nullable ShownResult[] group, int first) {
         for (int index = first; index < group.length; index++) {
-            StandingQuery query = group[index];
-            if (query == null) {
+            ShownResult shown = group[index];
+            if (shown == null) {
                 continue; // It was dropped while its result was on its way.
             }
-            if (query.untold) {
+            if (shown.untold) {
                 return index;
             }
-            if (!results.apply(query, frame, index)) {
-                staged.add(query);
+            if (!results.apply(shown, frame, index)) {
+                staged.add(shown.query);
             }
             if (frame.stale) {
                 coverage.setMarked(frame.numbers[index], true);
             }
-            if (frame.stale || query.toldStale) {
-                results.recheck(query);
+            if (frame.stale || shown.toldStale) {
+                results.recheck(shown.query);
             }
         }
         return group.length;
@@ -319,7 +319,7 @@ final class WatchStream extends Link {
     }
 
     private StandingQuery numbered(int number) {
-        return Objects.requireNonNull(byNumber[number]);
+        return Objects.requireNonNull(byNumber[number]).query;
     }
 
     /** Nothing that the gateway has said or says under the query's number counts for it any more. */

@@ -83,7 +83,7 @@ final class Watcher {
 
     void drop(StandingQuery query) {
         synchronized (inbox) {
-            query.closed = true;
+            query.shown.closed = true;
             if (byName.remove(query.name(), query)) {
                 changed(query);
             }
@@ -109,7 +109,7 @@ final class Watcher {
         synchronized (inbox) {
             boolean area = query.askedArea;
             boolean based = area && query.shownVersion == query.askedVersion;
-            target.addWatch(query.request, based ? query.exactAt : 0);
+            target.addWatch(query.request, based ? query.shown.exactAt : 0);
             return new WatchStream.Sent(
                     query, query.registration.stay, query.askedVersion, area && !query.moves, based);
         }
@@ -139,9 +139,9 @@ final class Watcher {
     }
 
     void fail(StandingQuery query, StarlingException error) {
-        if (!query.closed) {
+        if (!query.shown.closed) {
             drop(query);
-            Loop.guarded(() -> query.listener.onError(query, error));
+            Loop.guarded(() -> query.shown.listener.onError(query, error));
         }
     }
 
@@ -192,7 +192,7 @@ final class Watcher {
         }
         for (StandingQuery query : changed) {
             WatchStream stream = query.registration.stream;
-            if (stream != null && query.closed) {
+            if (stream != null && query.shown.closed) {
                 synchronized (resultLock) {
                     stream.release(query);
                 }

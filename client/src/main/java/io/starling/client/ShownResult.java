@@ -1,0 +1,29 @@
+package io.starling.client;
+
+import io.starling.api.Members;
+
+/**
+ * What a standing query shows, with all else that a change to it touches, so that one cache miss brings it all. It is
+ * written on the watcher's thread under its result lock, which other threads take to read.
+ */
+final class ShownResult extends Members {
+    final StandingQuery query;
+    final WatchListener listener;
+
+    /** The snapshot of the newest result. While nothing feeds the query, also what progress had said of it. */
+    long exactAt;
+
+    /** Whether what its stream says applies to the members as they are. */
+    boolean fed;
+
+    // Only for the watcher's thread.
+    boolean untold;
+    boolean toldStale;
+
+    volatile boolean closed;
+
+    ShownResult(StandingQuery query, WatchListener listener) {
+        this.query = query;
+        this.listener = listener;
+    }
+}
