@@ -1,7 +1,9 @@
 package io.starling.client;
 
 import io.starling.api.v1.WriteRequest;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of one attempt, which go to one gateway in one request. */
@@ -26,8 +28,21 @@ final class Batch {
     String failedAt = "";
 
     long notBeforeNanos;
-    private Submission[] submissions = new Submission[16];
-    private int[] indexes = new int[16];
+    /** Writes that follow each other in one submission. */
+    static final class Run {
+        final Submission submission;
+        final int from;
+        int to;
+
+        Run(Submission submission, int from) {
+            this.submission = submission;
+            this.from = from;
+            to = from;
+        }
+    }
+
+    final List<Run> runs = new ArrayList<>(4);
+
     private int size;
     private int bytes;
     private long oldestNanos = Long.MAX_VALUE;
@@ -37,14 +52,18 @@ final class Batch {
     }
 
     void add(Submission submission, int index) {
-        if (size == indexes.length) {
-            int room = Math.max(2 * size, Math.min(MAX_WRITES, size + submission.size() - index));
-            submissions = Arrays.copyOf(submissions, room);
-            indexes = Arrays.copyOf(indexes, room);
+        add(submission, index, index + 1);
+    }
+
+    void add(Submission submission, int from, int to) {
+        Run last = runs.isEmpty() ? null : runs.get(runs.size() - 1);
+        if (last == null || last.submission != submission || last.to != from) {
+            last = new Run(submission, from);
+            runs.add(last);
         }
-        submissions[size] = submission;
-        indexes[size++] = index;
-        bytes += submission.length(index);
+        last.to = to;
+        size += to - from;
+        bytes += submission.start(to) - submission.start(from);
         oldestNanos = Math.min(oldestNanos, submission.submittedNanos);
     }
 
@@ -56,33 +75,30 @@ final class Batch {
         return size >= MAX_WRITES || bytes >= MAX_BYTES;
     }
 
+    /** Whether it would still not be full with these writes. */
+    boolean fits(Submission submission, int from, int to) {
+        return size + to - from < MAX_WRITES && bytes + submission.start(to) - submission.start(from) < MAX_BYTES;
+    }
+
     /** When its oldest write was submitted. */
     long oldestNanos() {
         return oldestNanos;
     }
 
-    Submission submission(int position) {
-        return submissions[position];
-    }
-
-    int index(int position) {
-        return indexes[position];
-    }
-
-    long idHash(int position) {
-        return submissions[position].idHash(indexes[position]);
+    /** Gives each write's submission, and its index there. */
+    void forEach(ObjIntConsumer<Submission> action) {
+        for (Run run : runs) {
+            for (int index = run.from; index < run.to; index++) {
+                action.accept(run.submission, index);
+            }
+        }
     }
 
     Slices encode(long requestNumber) {
         Slices request = Slices.of(
                 WriteRequest.newBuilder().setNumber(requestNumber).build().toByteArray());
-        for (int first = 0, next = 1; first < size; next++) {
-            Submission submission = submissions[first];
-            if (next == size || submissions[next] != submission || indexes[next] != indexes[next - 1] + 1) {
-                request.add(
-                        submission.encoded, submission.start(indexes[first]), submission.start(indexes[next - 1] + 1));
-                first = next;
-            }
+        for (Run run : runs) {
+            request.add(run.submission.encoded(), run.submission.start(run.from), run.submission.start(run.to));
         }
         return request;
     }

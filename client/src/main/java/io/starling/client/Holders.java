@@ -13,7 +13,10 @@ final class Holders {
     /** Enough for a batch to each call that the largest {@link ClientOptions#maxPendingBytes} has room for. */
     static final int NUMBER_BITS = 23;
 
-    private static final int LEAST_SLOTS = 1 << 8;
+    /** The most writes that are claimed at once. */
+    static final int TOGETHER = 128;
+
+    private static final int LEAST_SLOTS = 8 * TOGETHER;
 
     /** Kept so that the compiler cannot drop the reads that make it. */
     long fetched;
@@ -28,10 +31,7 @@ final class Holders {
 
     /** Returns the batch that holds the object, which is this one if no other did. Then add the write to it. */
     Batch claim(long idHash, Batch batch) {
-        if (2 * used >= slots.length
-                || (batch.number == 0 && batches.size() >= Math.min(slots.length, 1 << NUMBER_BITS))) {
-            renew();
-        }
+        makeRoom(1, batch);
         int at = find(idHash);
         if (slots[at] == 0) {
             used++;
@@ -45,13 +45,37 @@ final class Holders {
         return batch;
     }
 
+    /** Claims writes for as long as nobody is in their way. Returns the first that it did not. Then add those to it. */
+    int claimWhileFree(Submission submission, int from, int to, Batch batch) {
+        makeRoom(to - from, batch);
+        fetch(submission, from, to);
+        int number = numberOf(batch);
+        for (int index = from; index < to; index++) {
+            long idHash = submission.idHash(index);
+            int at = find(idHash);
+            if (slots[at] != 0) {
+                return index;
+            }
+            slots[at] = idHash << NUMBER_BITS | number;
+            used++;
+        }
+        return to;
+    }
+
+    private void makeRoom(int writes, Batch batch) {
+        if (2 * (used + writes) > slots.length
+                || (batch.number == 0 && batches.size() >= Math.min(slots.length, 1 << NUMBER_BITS))) {
+            renew();
+        }
+    }
+
     void release(Batch batch) {
         batches.set(batch.number, null);
         batch.number = 0;
     }
 
     /** Reads the places of some writes into the processor's cache, in a loop so tight that the misses overlap. */
-    void fetch(Submission submission, int from, int to) {
+    private void fetch(Submission submission, int from, int to) {
         long read = 0;
         for (int index = from; index < to; index++) {
             read += slots[home(submission.idHash(index))];
@@ -87,11 +111,11 @@ final class Holders {
         for (Batch batch : open) {
             batch.number = 0;
             int number = numberOf(batch);
-            for (int position = 0; position < batch.size(); position++) {
-                int at = find(batch.idHash(position));
+            batch.forEach((submission, index) -> {
+                int at = find(submission.idHash(index));
                 used += slots[at] == 0 ? 1 : 0;
-                slots[at] = batch.idHash(position) << NUMBER_BITS | number;
-            }
+                slots[at] = submission.idHash(index) << NUMBER_BITS | number;
+            });
         }
     }
 

@@ -6,11 +6,14 @@ import java.util.function.Consumer;
 /** The writes of one call, encoded as fields of a {@link WriteRequest} so that the caller's objects can die young. */
 final class Submission {
     /** What a write and a call take besides the encoding, roughly. */
-    private static final int BYTES_PER_WRITE = 32;
+    private static final int BYTES_PER_WRITE = 20;
 
     private static final int BYTES_PER_CALL = 300;
 
-    final byte[] encoded;
+    private final WritePage page;
+    private final byte[] encoded;
+    private final int size;
+    private final long memoryBytes;
     final WriteResults results;
     final Consumer<WriteResults> callback;
     final long submittedNanos;
@@ -18,19 +21,32 @@ final class Submission {
     private final long[] idHashes;
     int unsettled;
 
-    /** The starts end with the end of the last write. */
-    Submission(byte[] encoded, int[] starts, long[] idHashes, Consumer<WriteResults> callback, long submittedNanos) {
-        this.encoded = encoded;
-        this.starts = starts;
-        this.idHashes = idHashes;
+    /** It reads the first so many writes of the page, until {@link #release}. */
+    Submission(WritePage page, int size, Consumer<WriteResults> callback, long submittedNanos) {
+        page.readers.incrementAndGet();
+        this.page = page;
+        this.size = size;
+        encoded = page.bytes;
+        starts = page.starts;
+        idHashes = page.idHashes;
+        memoryBytes = page.memoryBytes() + (long) size * BYTES_PER_WRITE + BYTES_PER_CALL;
         this.callback = callback;
         this.submittedNanos = submittedNanos;
-        unsettled = idHashes.length;
+        unsettled = size;
         results = new WriteResults(unsettled);
     }
 
     int size() {
-        return idHashes.length;
+        return size;
+    }
+
+    byte[] encoded() {
+        return encoded;
+    }
+
+    /** Every write has its outcome, and gRPC has copied whatever was sent. */
+    void release() {
+        page.readers.decrementAndGet();
     }
 
     /**
@@ -50,6 +66,6 @@ final class Submission {
     }
 
     long memoryBytes() {
-        return encoded.length + (long) size() * BYTES_PER_WRITE + BYTES_PER_CALL;
+        return memoryBytes;
     }
 }

@@ -18,6 +18,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -40,14 +41,20 @@ public final class WriteBuffer {
     /** A write's tag, and one byte for its length. A longer length is made room for when the write is complete. */
     private static final int PREFIX_BYTES = 2;
 
+    private static final int LEAST_LENT_BYTES = 8 << 10;
+    private static final int MOST_LENT_PAGES = 64;
+
     private final Fields fields = new Fields();
 
-    /** The writes as fields of a {@link WriteRequest}. */
+    private WritePage page;
+
+    /** Earlier pages that submissions may still read, oldest first. */
+    private final ArrayDeque<WritePage> lent = new ArrayDeque<>(0);
+
+    /** The page's. */
     private byte[] bytes;
 
     private int end;
-    private int[] starts;
-    private long[] idHashes;
     private int size;
 
     /** The last write may get more fields, and lacks its length. */
@@ -58,9 +65,8 @@ public final class WriteBuffer {
     }
 
     WriteBuffer(int expectedWrites) {
-        bytes = new byte[128 * Math.min(expectedWrites, 1 << 16)];
-        starts = new int[expectedWrites + 1];
-        idHashes = new long[expectedWrites + 1];
+        page = new WritePage(expectedWrites, 128 * Math.min(expectedWrites, 1 << 16));
+        bytes = page.bytes;
     }
 
     public int size() {
@@ -68,6 +74,14 @@ public final class WriteBuffer {
     }
 
     public void clear() {
+        if (page.readers.get() > 0) {
+            lent.add(page);
+            page = lent.element().readers.get() == 0 ? lent.remove() : new WritePage(size + size / 8, end + end / 8);
+            bytes = page.bytes;
+        }
+        if (lent.size() > MOST_LENT_PAGES) {
+            lent.remove();
+        }
         size = 0;
         end = 0;
         open = false;
@@ -75,13 +89,13 @@ public final class WriteBuffer {
 
     /** Adds a write of any kind. */
     public WriteBuffer add(Write write) {
-        begin();
+        begin(0);
         int start = end;
         putMessage(write);
-        idHashes[size - 1] = 0;
+        page.idHashes[size - 1] = 0;
         for (fields.open(bytes, start, end); fields.next(); ) {
             if (fields.number() == Write.ID_FIELD_NUMBER) {
-                idHashes[size - 1] = hash(bytes, fields.start(), fields.end());
+                page.idHashes[size - 1] = hash(bytes, fields.start(), fields.end());
                 break;
             }
         }
@@ -104,15 +118,15 @@ public final class WriteBuffer {
             throw new IllegalArgumentException("An id must be UTF-8, and these bytes are not: "
                     + Arrays.toString(Arrays.copyOfRange(id, offset, offset + length)));
         }
-        begin();
-        putVarint(Write.ID_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, length);
-        ensure(length);
-        System.arraycopy(id, offset, bytes, end, length);
-        idHashes[size - 1] = hash(id, offset, offset + length);
-        end += length;
-        putVarint(Write.SEQ_FIELD_NUMBER, WIRETYPE_VARINT, seq);
-        putDouble(Write.LON_FIELD_NUMBER, lon);
-        return putDouble(Write.LAT_FIELD_NUMBER, lat);
+        begin(4 * FIELD_BYTES + length);
+        byte[] out = bytes;
+        int at = putVarint(out, end, Write.ID_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, length);
+        System.arraycopy(id, offset, out, at, length);
+        page.idHashes[size - 1] = hash(id, offset, offset + length);
+        at = putVarint(out, at + length, Write.SEQ_FIELD_NUMBER, WIRETYPE_VARINT, seq);
+        at = putDouble(out, at, Write.LON_FIELD_NUMBER, lon);
+        end = putDouble(out, at, Write.LAT_FIELD_NUMBER, lat);
+        return this;
     }
 
     public WriteBuffer epoch(long epoch) {
@@ -142,33 +156,31 @@ public final class WriteBuffer {
         return this;
     }
 
-    /** Copies the writes, so that the buffer is free for more. */
+    /** The buffer is free for more at once. Writes that fill little of its page are copied, and others lent. */
     Submission submit(Consumer<WriteResults> callback, long nowNanos) {
         complete();
-        starts[size] = end;
-        return new Submission(
-                Arrays.copyOf(bytes, end),
-                Arrays.copyOf(starts, size + 1),
-                Arrays.copyOf(idHashes, size),
-                callback,
-                nowNanos);
+        page.starts[size] = end;
+        boolean lends = end >= LEAST_LENT_BYTES && end > bytes.length / 2;
+        return new Submission(lends ? page : page.copy(size), size, callback, nowNanos);
     }
 
-    private void begin() {
+    /** Starts a write that has room for so many bytes. */
+    private void begin(int length) {
         complete();
-        if (size + 1 == starts.length) {
-            starts = Arrays.copyOf(starts, 2 * starts.length);
-            idHashes = Arrays.copyOf(idHashes, starts.length);
+        if (size + 1 == page.starts.length) {
+            page.makeRoomForWrites();
         }
-        starts[size++] = end;
+        ensure(PREFIX_BYTES + length);
+        page.starts[size++] = end;
         open = true;
-        putVarint(WriteRequest.WRITES_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, 0);
+        bytes[end] = WriteRequest.WRITES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+        end += PREFIX_BYTES;
     }
 
     private void complete() {
         if (open) {
             open = false;
-            int body = starts[size - 1] + PREFIX_BYTES;
+            int body = page.starts[size - 1] + PREFIX_BYTES;
             int length = end - body;
             if (length > Byte.MAX_VALUE) {
                 int extra = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
@@ -181,24 +193,33 @@ public final class WriteBuffer {
     }
 
     private WriteBuffer putVarint(int field, int wireType, long value) {
-        putTag(field, wireType);
-        end = Varints.put(bytes, end, value);
+        ensureField();
+        end = putVarint(bytes, end, field, wireType, value);
         return this;
     }
 
     private WriteBuffer putDouble(int field, double value) {
-        putTag(field, WIRETYPE_FIXED64);
-        LONG.set(bytes, end, Double.doubleToRawLongBits(value));
-        end += Long.BYTES;
+        ensureField();
+        end = putDouble(bytes, end, field, value);
         return this;
     }
 
-    private void putTag(int field, int wireType) {
+    private void ensureField() {
         if (!open) {
             throw new IllegalStateException("There is no report to add to. Call update first");
         }
         ensure(FIELD_BYTES);
-        bytes[end++] = (byte) (field << 3 | wireType);
+    }
+
+    private static int putVarint(byte[] out, int at, int field, int wireType, long value) {
+        out[at] = (byte) (field << 3 | wireType);
+        return Varints.put(out, at + 1, value);
+    }
+
+    private static int putDouble(byte[] out, int at, int field, double value) {
+        out[at] = (byte) (field << 3 | WIRETYPE_FIXED64);
+        LONG.set(out, at + 1, Double.doubleToRawLongBits(value));
+        return at + 1 + Long.BYTES;
     }
 
     private void putMessage(MessageLite message) {
@@ -215,6 +236,7 @@ public final class WriteBuffer {
     private void ensure(int length) {
         if (length > bytes.length - end) {
             bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(end, length), 2 * bytes.length));
+            page.bytes = bytes;
         }
     }
 

@@ -29,8 +29,6 @@ final class Writer implements WriteLinks.Listener {
     /** A gateway asks for a wait this long when the cause will not pass by itself. */
     private static final int LASTING_REFUSAL_MS = 1_000;
 
-    private static final int FETCHED_TOGETHER = 256;
-
     private final Loop loop;
     private final WriteLinks links;
     private final long lingerNanos;
@@ -79,6 +77,7 @@ final class Writer implements WriteLinks.Listener {
             }
             return;
         }
+        submission.release();
         WriteDetail detail = error(obstacle);
         for (int index = 0; index < submission.size(); index++) {
             submission.results.set(index, Outcome.REFUSED, 0, detail);
@@ -140,15 +139,22 @@ final class Writer implements WriteLinks.Listener {
         // Only what is there now, so that busy callers cannot keep the loop from its replies.
         for (int count = inbox.size(); count > 0; count--) {
             Submission submission = inbox.remove();
-            for (int index = 0; index < submission.size(); index++) {
-                if (index % FETCHED_TOGETHER == 0) {
-                    holders.fetch(submission, index, Math.min(submission.size(), index + FETCHED_TOGETHER));
-                }
-                admit(submission, index);
+            for (int from = 0; from < submission.size(); from += Holders.TOGETHER) {
+                admit(submission, from, Math.min(submission.size(), from + Holders.TOGETHER));
             }
         }
         seal();
         onRoom();
+    }
+
+    private void admit(Submission submission, int from, int to) {
+        int next = filling.fits(submission, from, to) ? holders.claimWhileFree(submission, from, to, filling) : from;
+        if (next > from) {
+            filling.add(submission, from, next);
+        }
+        while (next < to) {
+            admit(submission, next++);
+        }
     }
 
     private void admit(Submission submission, int index) {
@@ -226,22 +232,19 @@ final class Writer implements WriteLinks.Listener {
         }
         WriteDetail failure = error(reply.getReason());
         int details = 0;
-        for (int position = 0; position < batch.size(); position++) {
-            Outcome outcome = reply.getOutcomes(position);
-            WriteDetail detail = null;
-            if (details < reply.getDetailsCount() && reply.getDetails(details).getIndex() == position) {
-                detail = reply.getDetails(details++);
-            }
-            switch (outcome) {
-                case REFUSED, UNKNOWN, UNRECOGNIZED ->
-                    fail(batch, position, outcome != Outcome.REFUSED, retry, failure);
-                default ->
-                    settle(
-                            batch.submission(position),
-                            batch.index(position),
-                            outcome,
-                            reply.getSnapshots(position),
-                            detail);
+        int position = 0;
+        for (Batch.Run run : batch.runs) {
+            for (int index = run.from; index < run.to; index++, position++) {
+                Outcome outcome = reply.getOutcomes(position);
+                WriteDetail detail = null;
+                if (details < reply.getDetailsCount() && reply.getDetails(details).getIndex() == position) {
+                    detail = reply.getDetails(details++);
+                }
+                switch (outcome) {
+                    case REFUSED, UNKNOWN, UNRECOGNIZED ->
+                        fail(run.submission, index, outcome != Outcome.REFUSED, retry, failure);
+                    default -> settle(run.submission, index, outcome, reply.getSnapshots(position), detail);
+                }
             }
         }
         conclude(batch, retry);
@@ -251,9 +254,7 @@ final class Writer implements WriteLinks.Listener {
     public void onLost(Batch batch, String reason) {
         Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
         WriteDetail failure = error(reason);
-        for (int position = 0; position < batch.size(); position++) {
-            fail(batch, position, true, retry, failure);
-        }
+        batch.forEach((submission, index) -> fail(submission, index, true, retry, failure));
         conclude(batch, retry);
     }
 
@@ -284,15 +285,14 @@ final class Writer implements WriteLinks.Listener {
         return retry;
     }
 
-    private void fail(Batch batch, int position, boolean unknown, Batch retry, WriteDetail cause) {
-        Submission submission = batch.submission(position);
+    private void fail(Submission submission, int index, boolean unknown, Batch retry, WriteDetail cause) {
         if (unknown) {
-            submission.results.markUnknown(batch.index(position));
+            submission.results.markUnknown(index);
         }
         if (retry.notBeforeNanos - submission.submittedNanos < retryNanos) {
-            retry.add(submission, batch.index(position));
+            retry.add(submission, index);
         } else {
-            settle(submission, batch.index(position), Outcome.REFUSED, 0, cause);
+            settle(submission, index, Outcome.REFUSED, 0, cause);
         }
     }
 
@@ -305,29 +305,25 @@ final class Writer implements WriteLinks.Listener {
         Batch rest = new Batch(batch.failures);
         rest.reason = batch.reason;
         WriteDetail cause = error(reason);
-        for (int position = 0; position < batch.size(); position++) {
-            Submission submission = batch.submission(position);
+        batch.forEach((submission, index) -> {
             if (now - submission.submittedNanos >= patienceNanos(batch)) {
-                settle(submission, batch.index(position), Outcome.REFUSED, 0, cause);
+                settle(submission, index, Outcome.REFUSED, 0, cause);
             } else {
-                rest.add(submission, batch.index(position));
+                rest.add(submission, index);
             }
-        }
+        });
         conclude(batch, rest);
     }
 
     /** Hands a finished batch's objects to its retry, or else to the writes that wait for them. */
     private void conclude(Batch batch, Batch retry) {
         holders.release(batch);
-        for (int position = 0; position < retry.size(); position++) {
-            holders.claim(retry.idHash(position), retry);
-        }
+        retry.forEach((submission, index) -> holders.claim(submission.idHash(index), retry));
         if (retry.size() > 0) {
             resting.add(retry);
         }
-        Batch waiting = batch.waiting;
-        for (int position = 0; waiting != null && position < waiting.size(); position++) {
-            admit(waiting.submission(position), waiting.index(position));
+        if (batch.waiting != null) {
+            batch.waiting.forEach(this::admit);
         }
         seal();
     }
@@ -335,7 +331,13 @@ final class Writer implements WriteLinks.Listener {
     private void settle(
             Submission submission, int index, Outcome outcome, long snapshot, @Nullable WriteDetail detail) {
         submission.results.set(index, outcome, snapshot, detail);
-        if (--submission.unsettled == 0) {
+        onSettled(submission, 1);
+    }
+
+    private void onSettled(Submission submission, int writes) {
+        submission.unsettled -= writes;
+        if (submission.unsettled == 0) {
+            submission.release();
             memory.release(cost(submission));
             Loop.guarded(() -> submission.callback.accept(submission.results));
         }

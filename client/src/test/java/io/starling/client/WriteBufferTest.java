@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,30 @@ class WriteBufferTest {
             }
             assertThat(submission.size()).isEqualTo(expected.size());
             assertThat(WriteRequest.parseFrom(batch.encode(1)).getWritesList()).isEqualTo(chosen);
+        }
+    }
+
+    @Test
+    void submittedWritesStayAsTheyWereWhileTheBufferGoesOn() throws IOException {
+        var random = new Random(5);
+        Map<Submission, List<Write>> open = new LinkedHashMap<>();
+        List<Write> held = new ArrayList<>();
+        for (int round = 0; round < 200; round++) {
+            if (random.nextInt(5) > 0) {
+                buffer.clear();
+                held.clear();
+            }
+            for (int count = random.nextInt(1, 300); count > 0; count--) {
+                held.add(addAny(random));
+            }
+            open.put(buffer.submit(results -> {}, 0), List.copyOf(held));
+            while (open.size() > random.nextInt(2, 6)) {
+                Submission settled = List.copyOf(open.keySet()).get(random.nextInt(2));
+                var batch = new Batch(0);
+                batch.add(settled, 0, settled.size());
+                assertThat(WriteRequest.parseFrom(batch.encode(1)).getWritesList()).isEqualTo(open.remove(settled));
+                settled.release();
+            }
         }
     }
 
