@@ -99,7 +99,7 @@ final class Block {
     }
 
     static int home(byte[] block, int key) {
-        return (key * 0x2C1B3C6D >>> Short.SIZE) * capacity(block) >>> Short.SIZE;
+        return (((key * 0x2C1B3C6D) >>> Short.SIZE) * capacity(block)) >>> Short.SIZE;
     }
 
     /** It reads every key before it says {@link #ABSENT}. */

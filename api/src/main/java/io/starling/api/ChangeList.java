@@ -1,10 +1,10 @@
 package io.starling.api;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.WireFormat;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some encoded {@link Change}s from one array, taken apart into entries where they lie. With the keys known in advance,

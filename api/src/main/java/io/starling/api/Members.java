@@ -368,7 +368,8 @@ public class Members {
             if (changes.kind(entry) == kind) {
                 int key = changes.key(entry);
                 byte[] block = blockOf(key);
-                members.add(decode(block, kind == ChangeList.LEFT ? changes.freedSlot(entry) : slotOf(block, key), key));
+                members.add(
+                        decode(block, kind == ChangeList.LEFT ? changes.freedSlot(entry) : slotOf(block, key), key));
             }
         }
         return members;
@@ -390,7 +391,8 @@ public class Members {
         int at = Block.restAt(block, slot);
         int length = Byte.toUnsignedInt(block[at]);
         return length == Block.KEPT_APART
-                ? Objects.requireNonNull(extras().apart.getOrDefault(key, extras().gone.get(key)))
+                ? Objects.requireNonNull(
+                        extras().apart.getOrDefault(key, extras().gone.get(key)))
                 : Arrays.copyOfRange(block, at + 1, at + 1 + length);
     }
 

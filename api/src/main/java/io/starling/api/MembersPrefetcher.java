@@ -1,6 +1,7 @@
 package io.starling.api;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads into the processor's cache what changes will touch in their results. A miss by itself takes many times as long
  * as one among others, and misses overlap only in a loop that does little else. So each step first works out its places,

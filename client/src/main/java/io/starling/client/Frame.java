@@ -1,16 +1,16 @@
 package io.starling.client;
 
-import java.util.Arrays;
-import io.starling.api.Varints;
-import com.google.protobuf.WireFormat;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.starling.api.ChangeList;
 import io.starling.api.Fields;
+import io.starling.api.Varints;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
 import io.starling.api.v1.WatchFrame;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +21,9 @@ final class Frame {
 
     private static final int GROUP_ENTRIES = 4 * GROUP;
 
-    private static final int RESULT_TAG = WatchFrame.RESULTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-    private static final int NUMBER_TAG = Result.NUMBER_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
-    private static final int CHANGE_TAG = Result.CHANGE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int RESULT_TAG = (WatchFrame.RESULTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int NUMBER_TAG = (Result.NUMBER_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
+    private static final int CHANGE_TAG = (Result.CHANGE_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     final List<Receipt> receipts = new ArrayList<>();
     long snapshot;
@@ -56,7 +56,9 @@ final class Frame {
         progress = null;
         boundCount = 0;
         boundsRead = 0;
-        for (int at = 0; fields.open(bytes, noteUsualResults(at, length), length).next(); at = fields.end()) {
+        for (int at = 0;
+                fields.open(bytes, noteUsualResults(at, length), length).next();
+                at = fields.end()) {
             int start = fields.start();
             switch (fields.number()) {
                 case WatchFrame.RECEIPTS_FIELD_NUMBER ->
@@ -74,7 +76,9 @@ final class Frame {
     /** Reads the next group, which may be empty, and returns whether it is the last. */
     boolean readGroup() {
         changes.clear(bytes);
-        for (; boundsRead < boundCount && changes.size() < GROUP && changes.entryCount() < GROUP_ENTRIES; boundsRead += 2) {
+        for (;
+                boundsRead < boundCount && changes.size() < GROUP && changes.entryCount() < GROUP_ENTRIES;
+                boundsRead += 2) {
             int index = changes.size();
             more[index] = false;
             changes.begin();

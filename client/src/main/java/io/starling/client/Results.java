@@ -100,7 +100,8 @@ final class Results {
     void tick() {
         long floor = freshness.floor(loop.now());
         frozen.removeIf(query -> {
-            query.listedAsFrozen = !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleBelow(floor);
+            query.listedAsFrozen =
+                    !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleBelow(floor);
             if (!query.listedAsFrozen && !query.shown.fed) {
                 query.marked |= !query.shown.closed;
                 recheck(query);

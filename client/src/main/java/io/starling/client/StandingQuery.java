@@ -115,7 +115,9 @@ public final class StandingQuery implements AutoCloseable {
     }
 
     long through() {
-        return shown.fed ? Math.max(shown.exactAt, registration.stream().coverage.through(registration.number)) : shown.exactAt;
+        return shown.fed
+                ? Math.max(shown.exactAt, registration.stream().coverage.through(registration.number))
+                : shown.exactAt;
     }
 
     boolean isMarked() {

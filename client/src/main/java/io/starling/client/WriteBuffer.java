@@ -173,7 +173,7 @@ public final class WriteBuffer {
         ensure(PREFIX_BYTES + length);
         page.starts[size++] = end;
         open = true;
-        bytes[end] = WriteRequest.WRITES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+        bytes[end] = (WriteRequest.WRITES_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
         end += PREFIX_BYTES;
     }
 

@@ -237,7 +237,8 @@ final class Writer implements WriteLinks.Listener {
             for (int index = run.from; index < run.to; index++, position++) {
                 Outcome outcome = reply.getOutcomes(position);
                 WriteDetail detail = null;
-                if (details < reply.getDetailsCount() && reply.getDetails(details).getIndex() == position) {
+                if (details < reply.getDetailsCount()
+                        && reply.getDetails(details).getIndex() == position) {
                     detail = reply.getDetails(details++);
                 }
                 switch (outcome) {

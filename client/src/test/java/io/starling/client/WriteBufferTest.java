@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.starling.api.v1.WriteRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -68,7 +68,8 @@ class WriteBufferTest {
                 Submission settled = List.copyOf(open.keySet()).get(random.nextInt(2));
                 var batch = new Batch(0);
                 batch.add(settled, 0, settled.size());
-                assertThat(WriteRequest.parseFrom(batch.encode(1)).getWritesList()).isEqualTo(open.remove(settled));
+                assertThat(WriteRequest.parseFrom(batch.encode(1)).getWritesList())
+                        .isEqualTo(open.remove(settled));
                 settled.release();
             }
         }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FreshnessProbes {
     private static final int PER_SLICE = 5;
+    private static final int BUCKETS = 4096;
 
     private final Stage stage;
     private final Subscribers subscribers;
@@ -24,6 +26,9 @@ final class FreshnessProbes {
 
     /** For each of the subscribers' places, the newest probe. It leads to the earlier ones. */
     private final AtomicReferenceArray<@Nullable Probe> newest;
+
+    /** The unfinished probes by the low bits of their places. It stays cached, and spares most results a miss. */
+    private final AtomicIntegerArray unfinished = new AtomicIntegerArray(BUCKETS);
 
     FreshnessProbes(Stage stage, Subscribers subscribers, int places, ProbeLanes lanes) {
         this.stage = stage;
@@ -41,6 +46,7 @@ final class FreshnessProbes {
             Subscriber subscriber = subscribers.any();
             if (subscriber != null) {
                 Probe probe = new Probe(random.nextInt(writes), due, subscriber);
+                unfinished.incrementAndGet(subscriber.place % BUCKETS);
                 probe.earlier = unfinishedFrom(newest.getAndSet(subscriber.place, probe));
                 probes.add(probe);
                 lanes.add(probe, subscriber.lane());
@@ -51,6 +57,9 @@ final class FreshnessProbes {
 
     /** A result may be ahead of its stream's progress. */
     void onResult(int place, long snapshot) {
+        if (unfinished.get(place % BUCKETS) == 0) {
+            return;
+        }
         for (Probe probe = newest.get(place); probe != null; probe = probe.earlier) {
             probe.onHeld(snapshot);
         }
@@ -146,6 +155,7 @@ final class FreshnessProbes {
 
         private void finish() {
             finished = true;
+            unfinished.decrementAndGet(place % BUCKETS);
             newest.compareAndSet(place, this, unfinishedFrom(earlier));
         }
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Plays one part of a city's load against a cluster, once: it warms up, measures, and counts the fleet. */
 public final class Load implements AutoCloseable {
     private static final int REPORTS_PER_THREAD = 1_100_000;
-    private static final int QUERIES_PER_THREAD = 50_000;
+    private static final int QUERIES_PER_THREAD = 110_000;
     private static final int MOST_BYTES_PER_REPORT = 330;
     private static final double LEAST_CHECKS_PER_SECOND = 500;
     private static final double MOST_CHECKS_PER_SECOND = 4000;
@@ -153,7 +153,7 @@ public final class Load implements AutoCloseable {
         }
         settle(time, () -> outcomes.isSettled() && oneShots.isSettled() && lanes.isSettled(), SETTLE_SECONDS);
         List<Subscriber> remaining = subscribers.all();
-        remaining.forEach(subscriber -> subscriber.onStale(subscriber.query(), false));
+        remaining.forEach(subscriber -> subscriber.onStale(false));
         measurements.addAllSeconds(timeline.encode(seconds));
         inspector.sampleLargeResults();
         remaining.forEach(Subscriber::end);

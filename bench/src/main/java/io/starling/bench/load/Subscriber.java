@@ -13,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The holder of one standing query, from its start through its moves to its end. */
-final class Subscriber implements WatchListener {
+final class Subscriber {
     /** One version of the query, and the newest snapshot that had been acknowledged when it was sent. */
     record Asked(long version, Group group, double due, long ackedBefore) {
         List<Wait> firstAnswer() {
@@ -35,13 +35,7 @@ final class Subscriber implements WatchListener {
     private final Subscribers all;
     private final Stage stage;
     private volatile @Nullable StandingQuery query;
-    private volatile ProbeLanes.@Nullable Lane lane;
-
-    /** Another thread reads it only to label a sample. */
-    private long resultSnapshot;
-
-    /** The size of the newest result. Other threads may read an older one. */
-    private int size;
+    private final Listener listener;
 
     // The newest version, in plain fields: a young object in each old subscriber would lengthen the collector's pauses.
     private long version;
@@ -57,13 +51,14 @@ final class Subscriber implements WatchListener {
         this.stage = stage;
         this.place = place;
         this.occupant = occupant;
+        listener = new Listener(place);
         name = "q" + all.seatOf(place) + "-" + occupant;
         setAsked(ask(1, question, due));
     }
 
     /** No other thread may know of this subscriber before. */
     void start(Question first) {
-        query = stage.client().watch(name, first.query(), first.moves(), this);
+        query = stage.client().watch(name, first.query(), first.moves(), listener);
     }
 
     /** Returns the call that tells the library. */
@@ -77,16 +72,16 @@ final class Subscriber implements WatchListener {
     }
 
     synchronized void end() {
-        onStale(query(), false);
+        onStale(false);
         ended = true;
         query().close();
-        all.lanes.members.add(-size);
+        all.lanes.members.add(-listener.size);
     }
 
     /** The client library announces staleness only from the first result on. */
     synchronized void markStaleIfUnanswered() {
-        if (lane == null) {
-            onStale(query(), true);
+        if (listener.lane == null) {
+            onStale(true);
         }
     }
 
@@ -113,16 +108,16 @@ final class Subscriber implements WatchListener {
     }
 
     ProbeLanes.@Nullable Lane lane() {
-        return lane;
+        return listener.lane;
     }
 
     /** The snapshot with which the newest result came. */
     long resultSnapshot() {
-        return resultSnapshot;
+        return listener.resultSnapshot;
     }
 
     int size() {
-        return size;
+        return listener.size;
     }
 
     private Asked ask(long version, Question question, double due) {
@@ -131,30 +126,59 @@ final class Subscriber implements WatchListener {
         return next;
     }
 
-    @Override
-    public void onResult(StandingQuery standing, Changes changes) {
-        long snapshot = changes.snapshot();
-        if (snapshot < resultSnapshot) {
-            stage.promises().onNextResult(name, snapshot, resultSnapshot);
+    /** Holds only what each result touches, since its time counts as the library's. */
+    private final class Listener implements WatchListener {
+        private final int seat;
+
+        /** Another thread reads it only to label a sample. */
+        long resultSnapshot;
+
+        /** The size of the newest result. Other threads may read an older one. */
+        int size;
+
+        volatile ProbeLanes.@Nullable Lane lane;
+
+        Listener(int seat) {
+            this.seat = seat;
         }
-        resultSnapshot = snapshot;
-        all.probes.onResult(place, snapshot);
-        ProbeLanes.Lane own = lane;
-        if (own == null) {
-            own = all.lanes.ofThisThread();
-            lane = own;
-            onStale(standing, false); // From here on the library announces each change, starting from fresh.
-        }
-        int members = standing.size();
-        own.changes += changes.count();
-        own.memberGrowth += members - size;
-        size = members;
-        if (changes.first()) {
-            Asked newest = asked();
-            if (standing.version() == newest.version) {
-                long waitedNanos = stage.clock().nanosSince(newest.due);
-                own.defer(() -> onFirstAnswer(newest, snapshot, members, waitedNanos));
+
+        @Override
+        public void onResult(StandingQuery standing, Changes changes) {
+            long snapshot = changes.snapshot();
+            if (snapshot < resultSnapshot) {
+                stage.promises().onNextResult(name, snapshot, resultSnapshot);
             }
+            resultSnapshot = snapshot;
+            ProbeLanes.Lane own = lane;
+            if (own == null) {
+                own = all.lanes.ofThisThread();
+                own.probed = all.probes;
+                lane = own;
+                Subscriber.this.onStale(false); // From here on the library announces each change, starting from fresh.
+            }
+            Objects.requireNonNull(own.probed).onResult(seat, snapshot);
+            int members = changes.size();
+            own.changes += changes.count();
+            own.memberGrowth += members - size;
+            size = members;
+            if (changes.first()) {
+                Asked newest = asked();
+                if (standing.version() == newest.version) {
+                    long waitedNanos = stage.clock().nanosSince(newest.due);
+                    own.defer(() -> onFirstAnswer(newest, snapshot, members, waitedNanos));
+                }
+            }
+        }
+
+        @Override
+        public void onStale(StandingQuery standing, boolean stale) {
+            Subscriber.this.onStale(stale);
+        }
+
+        @Override
+        public void onError(StandingQuery standing, StarlingException error) {
+            stage.evidence()
+                    .found(Finding.Kind.REJECTED, standing.name() + " is valid, but got: " + error.getMessage());
         }
     }
 
@@ -169,8 +193,7 @@ final class Subscriber implements WatchListener {
         stage.promises().onFirstAnswer(name, snapshot, asked.ackedBefore);
     }
 
-    @Override
-    public synchronized void onStale(StandingQuery standing, boolean stale) {
+    synchronized void onStale(boolean stale) {
         if (ended || stale == (staleSince != FRESH)) {
             return;
         }
@@ -181,10 +204,5 @@ final class Subscriber implements WatchListener {
             all.onFresh(staleSince);
             staleSince = FRESH;
         }
-    }
-
-    @Override
-    public void onError(StandingQuery standing, StarlingException error) {
-        stage.evidence().found(Finding.Kind.REJECTED, standing.name() + " is valid, but got: " + error.getMessage());
     }
 }

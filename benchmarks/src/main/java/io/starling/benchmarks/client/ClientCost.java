@@ -34,6 +34,7 @@ public final class ClientCost {
 
     /** One for each query, as a real program has. */
     private static final class Counter implements WatchListener {
+        @SuppressWarnings("UnusedVariable") // It is there to be written.
         long changes;
 
         @Override
@@ -93,7 +94,7 @@ public final class ClientCost {
                 buffer.clear();
                 for (int i = 0; i < WRITES_IN_REQUEST; i++, object++) {
                     for (int digit = 0; digit < 4; digit++) {
-                        id[digit] = (byte) (object >> 6 * digit & 63 | 64);
+                        id[digit] = (byte) (((object >> (6 * digit)) & 63) | 64);
                     }
                     buffer.update(id, 0, id.length, round, 13.4, 52.5)
                             .speed(10)

@@ -51,7 +51,7 @@ final class MadeUpResults {
     }
 
     private Member.Builder enter(int[] members, int at) {
-        members[at] = ++lastKey * 0x9E3779B1 & 0xFFF_FFFF;
+        members[at] = (++lastKey * 0x9E3779B1) & 0xFFF_FFFF;
         return member(members[at]).setId("vehicle-0123456789-abcdefghijklmnopq".substring(random.nextInt(17)));
     }
 
