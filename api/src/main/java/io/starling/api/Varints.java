@@ -21,6 +21,15 @@ public final class Varints {
         return (Long.numberOfTrailingZeros(~word & HIGH_BITS) >>> 3) + 1;
     }
 
+    /** The word's first number, which ends within it. */
+    public static long value(long word) {
+        long ends = ~word & HIGH_BITS;
+        long bits = word & (ends ^ (ends - 1)) & ~HIGH_BITS;
+        bits = (bits & 0x007F007F007F007FL) | (bits & 0x7F007F007F007F00L) >>> 1;
+        bits = (bits & 0x00003FFF00003FFFL) | (bits & 0x3FFF00003FFF0000L) >>> 2;
+        return (bits & 0x0FFFFFFFL) | (bits >>> 32) << 28;
+    }
+
     /** The low 32 bits of that number. */
     public static int intValue(long word) {
         long ends = ~word & HIGH_BITS;

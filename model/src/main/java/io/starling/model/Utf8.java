@@ -33,6 +33,10 @@ public final class Utf8 {
         return value == 0xEE || value == 0xEF ? value + 0x10 : value;
     }
 
+    private static long word(byte[] text, int at) {
+        return (long) WORD.get(text, at);
+    }
+
     private static boolean isAscii(byte[] text, int from, int to) {
         long allBits = 0;
         if (to - from < Long.BYTES) {
@@ -40,9 +44,15 @@ public final class Utf8 {
                 allBits |= text[at];
             }
         } else {
-            allBits = (long) WORD.get(text, to - Long.BYTES);
-            for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
-                allBits |= (long) WORD.get(text, at);
+            // Five words that may overlap cover most ids without a loop, whose end would be guessed wrong.
+            int last = to - Long.BYTES;
+            allBits = word(text, from)
+                    | word(text, Math.min(from + 8, last))
+                    | word(text, Math.min(from + 16, last))
+                    | word(text, Math.min(from + 24, last))
+                    | word(text, last);
+            for (int at = from + 32; at < last; at += Long.BYTES) {
+                allBits |= word(text, at);
             }
         }
         return (allBits & HIGH_BITS) == 0;

@@ -7,14 +7,19 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
+import io.starling.api.Varints;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One {@link Write} after another, read where it lies. Parsing each into a message would be a quarter of a node's
@@ -23,6 +28,13 @@ import java.util.List;
 public final class WriteFields {
     /** By field number. */
     private static final int[] TYPES = wireTypes();
+
+    /** For each field number that fits a tag of one byte, that tag, or a value that no byte has. */
+    private static final int[] SHORT_TAGS = IntStream.range(0, 16)
+            .map(number -> number > 0 && number < TYPES.length ? number << 3 | TYPES[number] : Integer.MAX_VALUE)
+            .toArray();
+
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final Fields field = new Fields();
     /** By field number. */
@@ -52,7 +64,9 @@ public final class WriteFields {
         idEnd = from;
         Arrays.fill(numbers, 0);
         try {
-            for (field.open(bytes, from, to); field.next(); present |= 1 << field.number()) {
+            for (field.open(bytes, readShortFields(bytes, from, to), to);
+                    field.next();
+                    present |= 1 << field.number()) {
                 readField();
             }
         } catch (Cursor.Broken | InvalidProtocolBufferException broken) {
@@ -61,6 +75,37 @@ public final class WriteFields {
         dropIfUnknown(Write.SPEED_FIELD_NUMBER);
         dropIfUnknown(Write.HEADING_FIELD_NUMBER);
         return this;
+    }
+
+    /**
+     * Reads the id and the numbers, in any order, up to the first field that is anything else or comes too near the end.
+     * It keeps its place in a register, which {@link Fields} cannot. Returns where it stopped.
+     */
+    private int readShortFields(byte[] bytes, int from, int to) {
+        int at = from;
+        int seen = 0;
+        while (to - at > Long.BYTES) {
+            int tag = bytes[at];
+            int number = tag >> 3 & 15;
+            long word = (long) WORD.get(bytes, at + 1);
+            if (tag != SHORT_TAGS[number]) {
+                break;
+            } else if ((tag & 7) == WireFormat.WIRETYPE_FIXED64) {
+                numbers[number] = word;
+                at += 1 + Long.BYTES;
+            } else if ((tag & 7) == WireFormat.WIRETYPE_VARINT && Varints.length(word) <= Long.BYTES) {
+                numbers[number] = Varints.value(word);
+                at += 1 + Varints.length(word);
+            } else if (number == Write.ID_FIELD_NUMBER && (byte) word >= 0 && (byte) word <= to - at - 2) {
+                readId(bytes, at + 2, at + 2 + (byte) word);
+                at = idEnd;
+            } else {
+                break;
+            }
+            seen |= 1 << number;
+        }
+        present = seen;
+        return at;
     }
 
     /** Phones send -1 for a speed or heading that they do not know. */
@@ -205,7 +250,7 @@ public final class WriteFields {
         if (type != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
             numbers[number] = field.value();
         } else if (number == Write.ID_FIELD_NUMBER) {
-            readId();
+            readId(bytes(), field.start(), field.end());
         } else {
             readMessage();
         }
@@ -227,10 +272,10 @@ public final class WriteFields {
         return BadInput.of("the entry is no valid Write: %s", String.valueOf(broken.getMessage()));
     }
 
-    private void readId() {
-        idStart = field.start();
-        idEnd = field.end();
-        if (!Utf8.isValid(bytes(), idStart, idEnd)) {
+    private void readId(byte[] bytes, int from, int to) {
+        idStart = from;
+        idEnd = to;
+        if (!Utf8.isValid(bytes, from, to)) {
             throw new Cursor.Broken("its id is not in UTF-8");
         }
     }

@@ -14,6 +14,23 @@ public interface Disk {
     /** Opens a file, and creates it if it is missing. */
     File open(String name);
 
+    /**
+     * Opens a file for writes that nobody will read soon, which may then pass by the page cache. Each must be of whole
+     * {@linkplain #blockBytes blocks}, from the start of a {@link #newBuffer}.
+     */
+    default File openUncached(String name) {
+        return open(name);
+    }
+
+    default int blockBytes() {
+        return 1;
+    }
+
+    /** It has room for at least so many bytes. */
+    default ByteBuffer newBuffer(int bytes) {
+        return ByteBuffer.allocate(bytes);
+    }
+
     /** Replaces {@code to} in one step, if it exists. */
     void rename(String from, String to);
 

@@ -5,11 +5,14 @@ import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriterRun;
 import io.starling.model.Invariant;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * order, and any may be missing.
  */
 final class Backlog {
-    private final NavigableMap<Long, Step> steps = new TreeMap<>();
+    private final Long2ObjectSortedMap<KnownStep> steps = new Long2ObjectAVLTreeMap<>();
     private final Map<Long, NavigableMap<Long, Batch>> batchesByWriter = new TreeMap<>();
 
     private Step head = Step.getDefaultInstance();
@@ -25,6 +28,8 @@ final class Backlog {
     private Step base = Step.getDefaultInstance();
 
     private long bytes;
+    private long parts;
+    private Consumer<Batch> onDropped = batch -> {};
 
     /** Whether nothing is left to decide about the batch after this step: it has applied, or never will. */
     static boolean isDecided(long writer, long opened, long number, Step step) {
@@ -34,6 +39,10 @@ final class Backlog {
             }
         }
         return opened <= step.getNumber();
+    }
+
+    void onDropped(Consumer<Batch> listener) {
+        onDropped = listener;
     }
 
     /** The newest step that is known. */
@@ -47,7 +56,7 @@ final class Backlog {
 
     /** Returns whether the step is news. */
     boolean add(Step step) {
-        Step known = step.getNumber() <= base.getNumber() ? step : steps.putIfAbsent(step.getNumber(), step);
+        Step known = step.getNumber() <= base.getNumber() ? step : step(step.getNumber());
         if (known != null) {
             Invariant.check(
                     known.getSnapshot() == step.getSnapshot(),
@@ -58,6 +67,7 @@ final class Backlog {
                     step.getSnapshot());
             return false;
         }
+        steps.put(step.getNumber(), new KnownStep(step));
         head = step.getNumber() > head.getNumber() ? step : head;
         return true;
     }
@@ -77,12 +87,14 @@ final class Backlog {
         batchesByWriter
                 .computeIfAbsent(part.getWriter(), writer -> new TreeMap<>())
                 .put(part.getNumber(), batch);
+        parts++;
         return news ? batch : null;
     }
 
     @Nullable
     Step step(long number) {
-        return steps.get(number);
+        KnownStep known = steps.get(number);
+        return known == null ? null : known.step;
     }
 
     @Nullable
@@ -91,20 +103,31 @@ final class Backlog {
         return batches == null ? null : batches.get(number);
     }
 
-    /** The step's batches in the order in which they apply, or null unless the shard's part of each is here. */
+    /** The step with this number, if it is here with the shard's part of each of its batches. */
     @Nullable
-    List<Batch> batchesOf(Step step, int shard) {
-        List<Batch> batches = new ArrayList<>(step.getWritersCount());
-        for (WriterRun run : step.getWritersList()) {
+    KnownStep ready(long number, int shard) {
+        KnownStep known = steps.get(number);
+        if (known != null && !Masks.has(known.shards, shard) && known.checkedAt != parts) {
+            findBatches(known);
+        }
+        return known != null && Masks.has(known.shards, shard) ? known : null;
+    }
+
+    private void findBatches(KnownStep known) {
+        known.checkedAt = parts;
+        known.shards = Masks.ALL;
+        known.batches.clear();
+        for (WriterRun run : known.step.getWritersList()) {
             for (long number = run.getAfter() + 1; number <= run.getThrough(); number++) {
                 Batch batch = batch(run.getWriter(), number);
-                if (batch == null || !Masks.has(batch.shards, shard)) {
-                    return null;
+                if (batch == null) {
+                    known.shards = 0;
+                    return;
                 }
-                batches.add(batch);
+                known.shards &= batch.shards;
+                known.batches.add(batch);
             }
         }
-        return batches;
     }
 
     /** The batches that a later step may commit. */
@@ -125,7 +148,7 @@ final class Backlog {
     long firstMissingAfter(long number) {
         long from = Math.max(number, base.getNumber());
         long next = from + 1;
-        for (long known : steps.tailMap(from, false).keySet()) {
+        for (long known : steps.tailMap(next).keySet()) {
             if (known != next) {
                 return next;
             }
@@ -136,15 +159,17 @@ final class Backlog {
 
     /** Forgets the steps up to this one, and the batches that they decided. */
     void dropThrough(long number) {
-        Map.Entry<Long, Step> last = steps.floorEntry(number);
-        if (last == null) {
+        if (steps.isEmpty() || steps.firstLongKey() > number) {
             return;
         }
-        base = last.getValue();
-        steps.headMap(number, true).clear();
+        while (!steps.isEmpty() && steps.firstLongKey() <= number) {
+            base = steps.remove(steps.firstLongKey()).step;
+        }
         for (NavigableMap<Long, Batch> batches : batchesByWriter.values()) {
             while (!batches.isEmpty() && isDecided(batches.firstEntry().getValue(), base)) {
-                bytes -= batches.pollFirstEntry().getValue().bytes();
+                Batch dropped = batches.pollFirstEntry().getValue();
+                bytes -= dropped.bytes();
+                onDropped.accept(dropped);
             }
         }
         batchesByWriter.values().removeIf(Map::isEmpty);

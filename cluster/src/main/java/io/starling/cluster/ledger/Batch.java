@@ -3,7 +3,10 @@ package io.starling.cluster.ledger;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.BatchOutcome;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.WriteBatch;
+import org.jspecify.annotations.Nullable;
 
 /** What this node has of one batch of one writer. A batch never changes, so its parts may come from anywhere. */
 final class Batch {
@@ -26,6 +29,15 @@ final class Batch {
     /** Those that are on disk too. */
     long synced;
 
+    /** The message that brought it from its gateway, whose array its rows lie in, and the sync that logs those. */
+    @Nullable
+    Envelope message;
+
+    long loggedBy;
+
+    /** What its gateway has yet to be told. */
+    BatchOutcome.@Nullable Builder untold;
+
     private final ByteString[] entries = new ByteString[Shards.COUNT];
     private long bytes = OVERHEAD_BYTES;
 
@@ -41,10 +53,11 @@ final class Batch {
     /** Takes the part's shards that are new, and returns whether there were any. */
     boolean merge(WriteBatch part) {
         long fresh = part.getShards() & ~shards;
-        Masks.forEach(fresh, shard -> {
+        for (long rest = fresh; rest != 0; rest &= rest - 1) {
+            int shard = Long.numberOfTrailingZeros(rest);
             entries[shard] = part.getEntries(Masks.rank(part.getShards(), shard));
             bytes += entries[shard].size();
-        });
+        }
         shards |= fresh;
         return fresh != 0;
     }

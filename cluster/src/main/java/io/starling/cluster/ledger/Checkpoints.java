@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Saves the copies in turn, and deletes the segments of the shared log that nobody needs any more. */
 final class Checkpoints {
@@ -19,6 +18,7 @@ final class Checkpoints {
     private static final int LOG_BYTES_PER_TABLE_BYTE = 4;
 
     private static final long LEAST_GAP_BYTES = 4 << 10;
+    private static final int LEAST_GAP_BLOCKS = 32;
     private static final long LEAST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Env env;
@@ -27,10 +27,9 @@ final class Checkpoints {
     private final Backlog backlog;
     private final SharedLog log;
     private final DoubleConsumer seconds;
-    private final CheckpointWriter writer;
-
-    /** Reused, since a new one would often live through a collection and be promoted. */
-    private @Nullable TableImage lastImage;
+    private final CheckpointWriter ownWriter;
+    private final CheckpointWriter imageWriter;
+    private final byte[] scratch = new byte[TableImage.SCRATCH_BYTES];
 
     private int saving;
     private long dueBytes = LEAST_GAP_BYTES;
@@ -42,7 +41,8 @@ final class Checkpoints {
         this.copies = copies;
         this.backlog = backlog;
         this.log = log;
-        writer = new CheckpointWriter(env.disk());
+        ownWriter = new CheckpointWriter(env.disk(), LedgerFiles.UNFINISHED_CHECKPOINT);
+        imageWriter = new CheckpointWriter(env.disk(), LedgerFiles.UNFINISHED_IMAGE);
         dueNanos = env.nanos();
         seconds = env.meters().histogram("ledger_checkpoint_seconds", "Time to write one shard's checkpoint.");
     }
@@ -59,39 +59,49 @@ final class Checkpoints {
             }
         }
         if (oldest != null) {
-            saveOwn(oldest);
+            dueBytes = log.loggedBytes()
+                    + Math.max(
+                            LEAST_GAP_BYTES,
+                            (long) LEAST_GAP_BLOCKS * env.disk().blockBytes())
+                    + LOG_BYTES_PER_TABLE_BYTE * oldest.table.bytes();
+            dueNanos = env.nanos() + LEAST_GAP_NANOS;
+            new Saving(oldest).writeSlice();
         }
     }
 
     /** Replaces the shard's checkpoint by a table that is no older. */
     void save(int shard, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
-        var head = CheckpointHead.newBuilder()
+        saving++;
+        lane.submit(
+                () -> {
+                    imageWriter.add(head(shard, step, snapshot));
+                    for (ImagePart part : parts.get()) {
+                        if (!imageWriter.add(part)) {
+                            imageWriter.writeSlice();
+                        }
+                    }
+                    imageWriter.finish(shard);
+                },
+                () -> {
+                    saving--;
+                    then.run();
+                });
+    }
+
+    /** Deletes the checkpoint of a copy that has been dropped. */
+    void delete(int shard) {
+        Disk disk = env.disk();
+        String name = LedgerFiles.checkpoint(shard);
+        lane.submit(() -> disk.list().stream().filter(name::equals).forEach(disk::delete), () -> {});
+    }
+
+    private static CheckpointHead head(int shard, long step, long snapshot) {
+        return CheckpointHead.newBuilder()
                 .setFormat(LedgerFiles.FORMAT)
                 .setShard(shard)
                 .setStep(step)
                 .setSnapshot(snapshot)
                 .build();
-        long startNanos = env.nanos();
-        saving++;
-        lane.submit(() -> writer.write(head, parts.get()), () -> {
-            saving--;
-            seconds.accept((env.nanos() - startNanos) / 1e9);
-            then.run();
-        });
-    }
-
-    /** Deletes the checkpoint of a copy that has been dropped. */
-    void delete(int shard) {
-        lane.submit(() -> writer.delete(shard), () -> {});
-    }
-
-    private void saveOwn(Copy copy) {
-        dueBytes = log.loggedBytes() + LEAST_GAP_BYTES + LOG_BYTES_PER_TABLE_BYTE * copy.table.bytes();
-        dueNanos = env.nanos() + LEAST_GAP_NANOS;
-        TableImage image = copy.table.image(lastImage);
-        lastImage = image;
-        long step = copy.step;
-        save(copy.shard, step, copy.snapshot, image::parts, () -> copy.saved = Math.max(copy.saved, step));
     }
 
     /** A batch that this node vouched for stays until two copies have stored its step, whether or not its own has. */
@@ -107,6 +117,50 @@ final class Checkpoints {
         Disk disk = env.disk();
         for (long segment : log.takeSegmentsThrough(step)) {
             lane.submit(() -> disk.delete(LedgerFiles.segment(segment)), () -> {});
+        }
+    }
+
+    /** A copy's table on its way to the disk. The copy goes on taking steps between the slices. */
+    private final class Saving {
+        private final Copy copy;
+        private final long step;
+        private final TableImage image;
+        private final long startNanos = env.nanos();
+        private int nextPart;
+
+        Saving(Copy copy) {
+            this.copy = copy;
+            step = copy.step;
+            image = copy.table.image();
+            ownWriter.add(head(copy.shard, step, copy.snapshot));
+            saving++;
+        }
+
+        void writeSlice() {
+            boolean hasRoom = true;
+            while (hasRoom && nextPart < image.partCount()) {
+                hasRoom = ownWriter.add(image.part(nextPart++, () -> scratch));
+            }
+            if (nextPart < image.partCount()) {
+                lane.submit(ownWriter::writeSlice, this::onSliceWritten);
+                return;
+            }
+            image.close();
+            lane.submit(() -> ownWriter.finish(copy.shard), () -> {
+                saving--;
+                copy.saved = Math.max(copy.saved, step);
+                seconds.accept((env.nanos() - startNanos) / 1e9);
+            });
+        }
+
+        /** It must not replace a later checkpoint, nor bring a deleted one back. */
+        private void onSliceWritten() {
+            if (copies.get(copy.shard) == copy && !copy.stranded && copy.saved < step) {
+                writeSlice();
+            } else {
+                image.close();
+                lane.submit(ownWriter::abandon, () -> saving--);
+            }
         }
     }
 }

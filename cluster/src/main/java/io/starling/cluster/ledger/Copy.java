@@ -57,7 +57,8 @@ final class Copy {
      * @param onRows gets, for each batch with rows for the shard, the encoded results of those that were not simply applied
      * @return the number of rows
      */
-    int take(Step next, List<Batch> batches, Applier applier, BiConsumer<Batch, ByteString> onRows) {
+    int take(KnownStep known, Applier applier, BiConsumer<Batch, ByteString> onRows) {
+        Step next = known.step;
         Invariant.check(
                 next.getNumber() == step + 1 && next.getSnapshot() > snapshot,
                 "Shard %d is at step %d and snapshot %d, so step %d at %d cannot follow",
@@ -68,7 +69,7 @@ final class Copy {
                 next.getSnapshot());
         step = next.getNumber();
         snapshot = next.getSnapshot();
-        return applier.apply(table, new OwnEntries(shard, batches, onRows), snapshot);
+        return applier.apply(table, new OwnEntries(shard, known.batches, onRows), snapshot);
     }
 
     /** Goes on from a later table, which is on disk. */

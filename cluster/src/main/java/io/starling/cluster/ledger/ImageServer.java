@@ -2,12 +2,13 @@ package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.ImageAsk;
 import io.starling.cluster.wire.ImageChunk;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.cluster.wire.LedgerMessage;
 import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -21,7 +22,7 @@ final class ImageServer {
     private final Copies copies;
     private final Map<Long, Transfer> transfers = new HashMap<>();
 
-    private record Transfer(long step, long snapshot, List<ImagePart> parts, long askedNanos) {}
+    private record Transfer(long step, long snapshot, TableImage image, long askedNanos) {}
 
     ImageServer(Env env, Copies copies) {
         this.env = env;
@@ -37,24 +38,33 @@ final class ImageServer {
                 && transfers.size() < MOST_TRANSFERS
                 && copy != null
                 && copy.step >= ask.getLeastStep()) {
-            transfer = new Transfer(copy.step, copy.snapshot, copy.table.image().parts(), 0);
+            transfer = new Transfer(copy.step, copy.snapshot, copy.table.image(), 0);
         }
         if (transfer != null) {
-            List<ImagePart> parts = transfer.parts;
+            TableImage image = transfer.image;
             int next = Math.max(0, ask.getAfter());
-            for (int bytes = 0; next < parts.size() && bytes < CHUNK_BYTES; next++) {
-                chunk.addParts(parts.get(next));
-                bytes += parts.get(next).getSerializedSize();
+            for (int bytes = 0; next < image.partCount() && bytes < CHUNK_BYTES; next++) {
+                ImagePart part = image.part(next);
+                chunk.addParts(part);
+                bytes += part.getSerializedSize();
             }
-            chunk.setStep(transfer.step).setSnapshot(transfer.snapshot).setLast(next >= parts.size());
-            if (!chunk.getLast()) {
-                transfers.put(ask.getToken(), new Transfer(transfer.step, transfer.snapshot, parts, env.nanos()));
+            chunk.setStep(transfer.step).setSnapshot(transfer.snapshot).setLast(next >= image.partCount());
+            if (chunk.getLast()) {
+                image.close();
+            } else {
+                transfers.put(ask.getToken(), new Transfer(transfer.step, transfer.snapshot, image, env.nanos()));
             }
         }
         Mail.send(env, from, LedgerMessage.newBuilder().setImageChunk(chunk));
     }
 
     void tick() {
-        transfers.values().removeIf(transfer -> env.nanos() - transfer.askedNanos > ABANDONED_NANOS);
+        for (Iterator<Transfer> all = transfers.values().iterator(); all.hasNext(); ) {
+            Transfer transfer = all.next();
+            if (env.nanos() - transfer.askedNanos > ABANDONED_NANOS) {
+                transfer.image.close();
+                all.remove();
+            }
+        }
     }
 }

@@ -62,7 +62,7 @@ public final class Ledger implements Actor {
             // Steps and other nodes' messages may be lost at any time, but a view is not sent again.
             earlyView = message.hasView() ? message : earlyView;
         } else if (message.hasLedger()) {
-            open.onMessage(from, message.getLedger());
+            open.onMessage(from, message);
         } else if (message.hasCuts()) {
             open.onSteps(from, message.getCuts());
         } else if (message.hasView()) {

@@ -74,10 +74,11 @@ final class OpenLedger {
         report();
     }
 
-    void onMessage(Address from, LedgerMessage message) {
+    void onMessage(Address from, Envelope envelope) {
+        LedgerMessage message = envelope.getLedger();
         switch (message.getOfCase()) {
             case BATCHES -> {
-                intake.onBatches(from, message.getBatches());
+                intake.onBatches(from, envelope);
                 stepper.onNews();
                 keepTicking();
             }
@@ -131,7 +132,7 @@ final class OpenLedger {
         Step head = backlog.head();
         if (head.getNumber() > before) {
             heardStep = true;
-            intake.onHead(head);
+
             log.onHead(head);
             cutter.onHead(from, cluster, head.getNumber() > before + 1);
             copies.trim(backlog, mostBacklogBytes);
@@ -216,7 +217,7 @@ final class OpenLedger {
         Step next = backlog.step(copy.step + 1);
         if (copy.step != copy.seenStep
                 || copy.step >= backlog.head().getNumber()
-                || (next != null && backlog.batchesOf(next, copy.shard) != null)) {
+                || backlog.ready(copy.step + 1, copy.shard) != null) {
             copy.seenStep = copy.step;
             copy.movedNanos = env.nanos();
         }
@@ -231,9 +232,7 @@ final class OpenLedger {
 
     private void report() {
         var report = LedgerReport.newBuilder().setBusy(env.busy());
-        if (copies.count() > 0) { // Else this is its last report, which must not blame a link for good.
-            report.addAllUnheardGateways(intake.unheardGateways());
-        }
+
         for (Copy copy : copies) {
             var state = CopyReport.newBuilder()
                     .setShard(copy.shard)

@@ -4,49 +4,70 @@ import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Masks;
+import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.BatchOutcomes;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.ShardExceptions;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /** Tells the gateways what became of their rows. Every copy does, and a gateway takes the first answer. */
 final class Outcomes {
-    private final Env env;
-    private final Map<Batch, BatchOutcome.Builder> waiting = new LinkedHashMap<>();
-    private int bytes;
+    /** A little over a usual round. */
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** One shard's part of a batch has applied, with these rows that were not simply applied. */
-    record Applied(Batch batch, int shard, long snapshot, ByteString exceptions) {}
+    private final Env env;
+    private final Timer deadline;
+    private final List<Batch> waiting = new ArrayList<>();
+    private int bytes;
 
     Outcomes(Env env) {
         this.env = env;
+        deadline = new Timer(env, this::send);
     }
 
-    void add(Applied applied) {
-        BatchOutcome.Builder outcome = waiting.computeIfAbsent(
-                applied.batch,
-                batch -> BatchOutcome.newBuilder()
-                        .setWriter(batch.writer)
-                        .setNumber(batch.number)
-                        .setSnapshot(applied.snapshot));
-        outcome.setShards(outcome.getShards() | Masks.of(applied.shard));
-        if (!applied.exceptions.isEmpty()) {
-            outcome.addExceptions(
-                    ShardExceptions.newBuilder().setShard(applied.shard).setRows(applied.exceptions));
-            bytes += applied.exceptions.size();
+    /** One shard's part of a batch has applied, with these results for the rows that were not simply applied. */
+    void add(Batch batch, int shard, long snapshot, ByteString exceptions) {
+        BatchOutcome.Builder outcome = batch.untold;
+        if (outcome == null) {
+            outcome = BatchOutcome.newBuilder()
+                    .setWriter(batch.writer)
+                    .setNumber(batch.number)
+                    .setSnapshot(snapshot);
+            batch.untold = outcome;
+            waiting.add(batch);
+        }
+        outcome.setShards(outcome.getShards() | Masks.of(shard));
+        if (!exceptions.isEmpty()) {
+            outcome.addExceptions(ShardExceptions.newBuilder().setShard(shard).setRows(exceptions));
+            bytes += exceptions.size();
         }
         if (bytes >= Mail.ENOUGH_BYTES) {
             send();
         }
     }
 
+    /** For answers that another copy has most likely given. They go with the next round's, and so cost no packet. */
+    void sendSoon() {
+        if (!waiting.isEmpty()) {
+            deadline.setBy(env.nanos() + LONGEST_WAIT_NANOS);
+        }
+    }
+
     void send() {
+        deadline.cancel();
         Map<String, BatchOutcomes.Builder> byGateway = new LinkedHashMap<>();
-        waiting.forEach((batch, outcome) -> byGateway
-                .computeIfAbsent(batch.gateway, node -> BatchOutcomes.newBuilder())
-                .addOutcomes(outcome));
+        for (Batch batch : waiting) {
+            byGateway
+                    .computeIfAbsent(batch.gateway, node -> BatchOutcomes.newBuilder())
+                    .addOutcomes(Objects.requireNonNull(batch.untold));
+            batch.untold = null;
+        }
         waiting.clear();
         bytes = 0;
         byGateway.forEach((node, message) -> Mail.send(

@@ -24,7 +24,7 @@ final class Reads {
     private static final int MOST_WAITING_LOOKUPS = 10_000;
     private static final long LOOKUP_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** Each export holds a second copy of its tables in memory. */
+    /** Each export holds a copy of each record that changes while it runs. */
     private static final int MOST_EXPORTS = 2;
 
     private static final long EXPORT_ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -76,7 +76,11 @@ final class Reads {
     void tick() {
         long nowNanos = env.nanos();
         lookups.removeIf(waiting -> nowNanos - waiting.nanos() > LOOKUP_WAIT_NANOS);
-        exports.values().removeIf(export -> nowNanos - export.askedNanos > EXPORT_ABANDONED_NANOS);
+        for (Export export : List.copyOf(exports.values())) {
+            if (nowNanos - export.askedNanos > EXPORT_ABANDONED_NANOS) {
+                release(export.hold.getToken());
+            }
+        }
     }
 
     /** The copy's table will not change up to this snapshot, so it serves each export that waits for one by then. */
@@ -98,11 +102,18 @@ final class Reads {
             case HOLD -> hold(ask, result);
             case FETCH -> fetch(ask, result);
             default -> {
-                exports.remove(ask.getToken());
+                release(ask.getToken());
                 return;
             }
         }
         Mail.send(env, from, LedgerMessage.newBuilder().setExportResult(result));
+    }
+
+    private void release(long token) {
+        Export export = exports.remove(token);
+        if (export != null) {
+            export.images.values().forEach(TableImage::close);
+        }
     }
 
     private boolean answer(Address to, Lookup lookup) {

@@ -13,7 +13,6 @@ import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
-import io.starling.cluster.wire.Step;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -113,12 +112,11 @@ final class Recovery {
 
     private void advance(Copy copy) {
         while (!copy.stranded) {
-            Step step = backlog.step(copy.step + 1);
-            List<Batch> batches = step == null ? null : backlog.batchesOf(step, copy.shard);
-            if (step == null || batches == null) {
+            KnownStep step = backlog.ready(copy.step + 1, copy.shard);
+            if (step == null) {
                 return;
             }
-            copy.take(step, batches, applier, (batch, exceptions) -> {});
+            copy.take(step, applier, (batch, exceptions) -> {});
         }
     }
 }

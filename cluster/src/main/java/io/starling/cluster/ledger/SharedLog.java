@@ -49,6 +49,7 @@ final class SharedLog {
     private long segmentBytes;
     private long segmentStartNanos;
     private long loggedBytes;
+    private long syncs;
 
     /**
      * Goes on in a new segment, so that nothing is ever written behind a torn tail.
@@ -89,6 +90,15 @@ final class SharedLog {
         return waitingBytes > MOST_WAITING_BYTES;
     }
 
+    /** The number of the sync that will take what is added now. */
+    long nextSync() {
+        return syncs + 1;
+    }
+
+    boolean hasSynced(long number) {
+        return number <= syncs - (syncing ? 1 : 0);
+    }
+
     /** Since this process started. */
     long loggedBytes() {
         return loggedBytes;
@@ -117,9 +127,11 @@ final class SharedLog {
     private void sync() {
         Runnable onSynced = onSync.get();
         syncStartNanos = env.nanos();
-        loggedBytes += waitingBytes;
-        segmentBytes += waitingBytes;
-        bytesCounter.accept((double) waitingBytes);
+        long bytes = waitingBytes + Math.floorMod(-waitingBytes, env.disk().blockBytes());
+        loggedBytes += bytes;
+        segmentBytes += bytes;
+        bytesCounter.accept((double) bytes);
+        syncs++;
         Segment written = segment;
         LogRecord record = waiting.setFormat(LedgerFiles.FORMAT)
                 .setSegment(written.number)

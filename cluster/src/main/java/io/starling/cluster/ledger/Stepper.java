@@ -1,13 +1,15 @@
 package io.starling.cluster.ledger;
 
+import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Stage;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.table.Applier;
-import io.starling.cluster.wire.Step;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * Takes the copies through the steps that they have all batches for. It visits them in rounds, so that none starves on a
@@ -18,6 +20,9 @@ final class Stepper {
     /** A few milliseconds of one core, and enough to be worth waking one for. */
     private static final int SLICE_BYTES = 512 << 10;
 
+    /** A mark's expiry takes about as long as so many bytes of rows. */
+    private static final int BYTES_PER_EXPIRY = 256;
+
     private final Env env;
     private final Copies copies;
     private final Backlog backlog;
@@ -25,14 +30,22 @@ final class Stepper {
     private final Reads reads;
     private final Outcomes outcomes;
     private final DoubleConsumer appliedRows;
+    private final LongConsumer appliedStage;
     private final List<Worker> workers = new ArrayList<>();
 
     private final ArrayDeque<Copy> feeding = new ArrayDeque<>();
     private final ArrayDeque<Copy> others = new ArrayDeque<>();
     private boolean mayAdvance;
 
+    /** Whether somebody waits for what has been applied since the last flush. */
+    private boolean awaited;
+
+    private long newestSnapshot;
+
     /** The steps that one copy takes in one slice. */
-    private record Job(Copy copy, List<Step> steps, List<List<Batch>> batches) {}
+    private record Job(Copy copy, List<KnownStep> steps) {}
+
+    private record Applied(Batch batch, int shard, long snapshot, ByteString exceptions) {}
 
     Stepper(Env env, Copies copies, Backlog backlog, ShardWatcher watcher, Reads reads) {
         this.env = env;
@@ -41,6 +54,7 @@ final class Stepper {
         this.watcher = watcher;
         this.reads = reads;
         outcomes = new Outcomes(env);
+        appliedStage = Stage.APPLIED.meter(env);
         appliedRows = env.meters().counter("ledger_applied_rows_total", "Writes applied to this node's copies.");
     }
 
@@ -56,13 +70,26 @@ final class Stepper {
                 return true;
             }
             mayAdvance = false;
-            copies.forEach(copy -> (watcher.isFeeding(copy.shard) ? feeding : others).add(copy));
+            for (Copy copy : copies) {
+                if (!copy.stranded && backlog.ready(copy.step + 1, copy.shard) != null) {
+                    (watcher.isFeeding(copy.shard) ? feeding : others).add(copy);
+                }
+            }
+            if (feeding.isEmpty() && others.isEmpty()) {
+                return true;
+            }
+            awaited = true;
         }
         ArrayDeque<Copy> queue = feeding.isEmpty() ? others : feeding;
         applySlice(queue);
-        if (queue.isEmpty()) {
+        if (queue.isEmpty() && awaited) {
+            awaited = false;
             watcher.flush();
             outcomes.send();
+            appliedStage.accept(newestSnapshot);
+        }
+        if (queue.isEmpty()) {
+            outcomes.sendSoon();
             reads.flush();
         }
         boolean done = !mayAdvance && feeding.isEmpty() && others.isEmpty();
@@ -79,6 +106,7 @@ final class Stepper {
             Copy copy = queue.removeFirst();
             if (copies.get(copy.shard) == copy && !copy.stranded) {
                 bytes += plan(copy, jobs);
+                awaited |= watcher.isFeeding(copy.shard);
             }
         }
         int threads = (int) Math.max(1, Math.min(env.cores(), bytes / SLICE_BYTES));
@@ -92,22 +120,19 @@ final class Stepper {
 
     /** Adds the job that takes the copy as far as it can go in a slice, if that is anywhere. Returns its bytes. */
     private long plan(Copy copy, List<Job> jobs) {
-        var job = new Job(copy, new ArrayList<>(1), new ArrayList<>(1));
+        var job = new Job(copy, new ArrayList<>(1));
         long bytes = 0;
         while (true) {
-            Step step = backlog.step(copy.step + job.steps.size() + 1);
-            List<Batch> batches = step == null ? null : backlog.batchesOf(step, copy.shard);
-            if (step == null || batches == null) {
+            KnownStep next = backlog.ready(copy.step + job.steps.size() + 1, copy.shard);
+            if (next == null) {
                 break;
             } else if (bytes >= SLICE_BYTES) {
                 mayAdvance = true;
                 break;
             }
-            job.steps.add(step);
-            job.batches.add(batches);
-            for (Batch batch : batches) {
-                bytes += batch.entry(copy.shard).size();
-            }
+            job.steps.add(next);
+            bytes += next.bytes(copy.shard) + (long) BYTES_PER_EXPIRY * copy.table.expiring(next.step.getSnapshot());
+            newestSnapshot = Math.max(newestSnapshot, next.step.getSnapshot());
         }
         if (!job.steps.isEmpty()) {
             jobs.add(job);
@@ -119,7 +144,7 @@ final class Stepper {
     private final class Worker {
         private final int thread;
         private final Applier applier = new Applier(watcher);
-        private final List<Outcomes.Applied> applied = new ArrayList<>();
+        private final List<Applied> applied = new ArrayList<>();
         private long rows;
 
         Worker(int thread) {
@@ -129,15 +154,13 @@ final class Stepper {
         void run(Job job) {
             Copy copy = job.copy;
             watcher.onThread(copy.shard, thread);
-            for (int i = 0; i < job.steps.size(); i++) {
-                long snapshot = job.steps.get(i).getSnapshot();
+            for (KnownStep next : job.steps) {
+                long snapshot = next.step.getSnapshot();
                 reads.onUnchangedThrough(copy, snapshot - 1);
                 rows += copy.take(
-                        job.steps.get(i),
-                        job.batches.get(i),
+                        next,
                         applier,
-                        (batch, exceptions) ->
-                                applied.add(new Outcomes.Applied(batch, copy.shard, snapshot, exceptions)));
+                        (batch, exceptions) -> applied.add(new Applied(batch, copy.shard, snapshot, exceptions)));
                 copy.table.reach(snapshot, watcher);
                 copy.table.followed.onStepTaken(snapshot);
                 watcher.reached(copy.shard, snapshot);
@@ -145,7 +168,7 @@ final class Stepper {
         }
 
         void finish() {
-            applied.forEach(outcomes::add);
+            applied.forEach(each -> outcomes.add(each.batch, each.shard, each.snapshot, each.exceptions));
             applied.clear();
             appliedRows.accept((double) rows);
             rows = 0;

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.files.Format1Files;
+import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.Format1End;
 import io.starling.cluster.wire.View;
 import org.slf4j.LoggerFactory;
@@ -45,7 +46,7 @@ final class Upgrade {
                                 table,
                                 end.getStep(),
                                 end.getSnapshot(),
-                                () -> table.image().parts(),
+                                () -> TableImage.partsOf(table),
                                 () -> {}));
             }
         }

@@ -20,6 +20,7 @@ public final class Writes {
     private final int length;
     private long number;
     private int count;
+    private boolean briefReply;
     private boolean startsWithAdminOp;
     private boolean restricted;
 
@@ -36,6 +37,9 @@ public final class Writes {
             } else if (field.number() == WriteRequest.NUMBER_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 number = field.value();
+            } else if (field.number() == WriteRequest.BRIEF_REPLY_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                briefReply = field.value() != 0;
             }
         }
     }
@@ -47,6 +51,10 @@ public final class Writes {
     /** The request's number, which its reply echoes. */
     public long number() {
         return number;
+    }
+
+    public boolean wantsBriefReply() {
+        return briefReply;
     }
 
     public int count() {

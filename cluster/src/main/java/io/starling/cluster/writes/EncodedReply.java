@@ -15,42 +15,56 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link WriteReply} whose outcomes and snapshots are written in place, in any order. */
+/** A {@link WriteReply} whose outcomes and snapshots are written in place, in any order, once they differ. */
 final class EncodedReply {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MOST_HEADER_BYTES = 6;
+
     /** Room for the request's number, which is all that a usual reply has besides. */
     private static final int USUAL_REST_BYTES = 11;
 
+    private final int count;
+    private final boolean brief;
     private final WriteReply.Builder rest;
-    private final byte[] bytes;
-    private final int outcomesAt;
-    private final int snapshotsAt;
-    private final int restAt;
     private final List<WriteDetail> details = new ArrayList<>(0);
 
+    // What every write has, until the lists are laid out.
+    private int commonOutcome;
+    private long commonSnapshot;
+
+    private byte @Nullable [] lists;
+    private int outcomesAt;
+    private int snapshotsAt;
+
     EncodedReply(Writes request) {
-        int count = request.count();
+        count = request.count();
+        brief = request.wantsBriefReply();
         rest = WriteReply.newBuilder().setNumber(request.number());
-        bytes = new byte[2 * MOST_HEADER_BYTES + count * (1 + Long.BYTES) + USUAL_REST_BYTES];
-        outcomesAt = beginPacked(0, WriteReply.OUTCOMES_FIELD_NUMBER, count);
-        snapshotsAt = beginPacked(outcomesAt + count, WriteReply.SNAPSHOTS_FIELD_NUMBER, count * Long.BYTES);
-        restAt = snapshotsAt + count * Long.BYTES;
     }
 
     /** The reply to a request that was not let in. Its writes are not looked at, so that a refusal costs little. */
     static ByteString refusal(Writes request, String reason, int retryAfterMs) {
         var refusal = new EncodedReply(request);
-        for (int index = 0; index < request.count(); index++) {
-            refusal.set(index, Outcome.REFUSED_VALUE, 0);
-        }
+        refusal.setAll(Outcome.REFUSED_VALUE, 0);
         refusal.setFailure(reason, retryAfterMs);
         return refusal.finish();
     }
 
+    int count() {
+        return count;
+    }
+
+    void setAll(int outcome, long snapshot) {
+        commonOutcome = outcome;
+        commonSnapshot = snapshot;
+        lists = null;
+    }
+
     /** Every outcome's number takes one byte. */
     void set(int index, int outcome, long snapshot) {
+        byte[] bytes = lists();
         bytes[outcomesAt + index] = (byte) outcome;
         LONG.set(bytes, snapshotsAt + index * Long.BYTES, snapshot);
     }
@@ -64,15 +78,34 @@ final class EncodedReply {
     }
 
     ByteString finish() {
+        if (brief && lists == null && commonOutcome == Outcome.APPLIED_VALUE) {
+            return rest.setAllAppliedAt(commonSnapshot).build().toByteString();
+        }
         details.sort(Comparator.comparingInt(WriteDetail::getIndex));
         byte[] encoded = rest.addAllDetails(details).build().toByteArray();
+        byte[] bytes = lists();
+        int restAt = snapshotsAt + count * Long.BYTES;
         int length = restAt + encoded.length;
         byte[] whole = length <= bytes.length ? bytes : Arrays.copyOf(bytes, length);
         System.arraycopy(encoded, 0, whole, restAt, encoded.length);
         return UnsafeByteOperations.unsafeWrap(whole, 0, length);
     }
 
-    private int beginPacked(int at, int field, int length) {
+    private byte[] lists() {
+        if (lists == null) {
+            byte[] bytes = new byte[2 * MOST_HEADER_BYTES + count * (1 + Long.BYTES) + USUAL_REST_BYTES];
+            outcomesAt = beginPacked(bytes, 0, WriteReply.OUTCOMES_FIELD_NUMBER, count);
+            snapshotsAt = beginPacked(bytes, outcomesAt + count, WriteReply.SNAPSHOTS_FIELD_NUMBER, count * Long.BYTES);
+            Arrays.fill(bytes, outcomesAt, outcomesAt + count, (byte) commonOutcome);
+            for (int index = 0; index < count; index++) {
+                LONG.set(bytes, snapshotsAt + index * Long.BYTES, commonSnapshot);
+            }
+            lists = bytes;
+        }
+        return lists;
+    }
+
+    private static int beginPacked(byte[] bytes, int at, int field, int length) {
         bytes[at] = (byte) (field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED);
         return Varints.put(bytes, at + 1, length);
     }

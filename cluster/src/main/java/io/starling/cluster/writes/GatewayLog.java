@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ final class GatewayLog {
     private final Env env;
     private final ShardMap shardMap;
     private final SnapshotTimes times;
+    private final Rhythm rhythm;
+    private final DoubleConsumer gatherSeconds;
     private final ArrayDeque<PackedRequest> waiting = new ArrayDeque<>();
     private final ArrayDeque<OpenBatch> open = new ArrayDeque<>();
 
@@ -37,12 +41,16 @@ final class GatewayLog {
     private @Nullable WriterRecord log;
 
     private int limit = GrowthLimit.ANY;
+    private byte[] scratch = {};
     private long ended;
     private long sent;
     /** Results have been called fresh without waiting for what reached this machine before this time. */
     private long floorNanos;
 
-    GatewayLog(Env env, ShardMap shardMap, SnapshotTimes times) {
+    GatewayLog(Env env, ShardMap shardMap, SnapshotTimes times, Rhythm rhythm) {
+        this.rhythm = rhythm;
+        gatherSeconds = env.meters()
+                .histogram("stage_gather_seconds", "Time from a request's arrival until its batch was sent.");
         this.env = env;
         this.shardMap = shardMap;
         this.times = times;
@@ -102,7 +110,8 @@ final class GatewayLog {
                             Outcome.REFUSED, "The writes waited while this node was out of touch. Send them again.");
                 } else {
                     requests.add(request);
-                    bytes += request.bytes();
+                    gatherSeconds.accept((env.nanos() - request.admittedNanos) / 1e9);
+                    bytes += request.rows.bytes();
                 }
             }
             if (!requests.isEmpty()) {
@@ -178,11 +187,15 @@ final class GatewayLog {
     private void post(OpenBatch batch) {
         batch.sentNanos = env.nanos();
         batch.sends++;
-        shardMap.shardsByNode()
-                .forEach((node, shards) -> Mail.toLedger(
-                        env,
-                        node,
-                        LedgerMessage.newBuilder()
-                                .setBatches(WriteBatches.newBuilder().addBatches(batch.part(shards)))));
+        byte[] rows = scratch.length >= batch.bytes ? scratch : new byte[batch.bytes + batch.bytes / 4];
+        scratch = rows.length <= 2 * Mail.ENOUGH_BYTES ? rows : scratch;
+        ByteString[] entries = batch.layOut(rows);
+        long nextInNanos = rhythm.followingRoundNanos() - batch.sentNanos;
+        shardMap.shardsByNode().forEach((node, shards) -> {
+            var message = WriteBatches.newBuilder()
+                    .addBatches(batch.part(entries, shards))
+                    .setNextInNanos(nextInNanos);
+            Mail.toLedger(env, node, LedgerMessage.newBuilder().setBatches(message));
+        });
     }
 }

@@ -24,30 +24,38 @@ final class OpenBatch {
     long sentNanos;
     int sends;
 
-    private final ByteString[] entries = new ByteString[Shards.COUNT];
+    final int bytes;
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
-    private long unanswered;
+    private long withRows;
+    private long answered;
 
     OpenBatch(WriterRecord writer, long number, int limit, List<PackedRequest> requests, int bytes) {
         this.writer = writer;
         this.number = number;
         this.limit = limit;
         this.requests = requests;
-        byte[] rows = new byte[bytes];
+        this.bytes = bytes;
+    }
+
+    /** Lays the rows out by shard, in an array of at least {@link #bytes}, and returns a view for each shard. */
+    ByteString[] layOut(byte[] rows) {
+        var entries = new ByteString[Shards.COUNT];
         int end = 0;
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             int start = end;
-            for (PackedRequest request : requests) {
-                end = request.copyTo(shard, rows, end);
+            for (int i = 0; i < requests.size(); i++) {
+                end = requests.get(i).rows.copyTo(shard, rows, end);
             }
-            entries[shard] = UnsafeByteOperations.unsafeWrap(rows, start, end - start);
-            unanswered |= end > start ? Masks.of(shard) : 0;
+            entries[shard] =
+                    end == start ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(rows, start, end - start);
+            withRows |= end > start ? Masks.of(shard) : 0;
         }
+        return entries;
     }
 
     /** What the node that keeps these shards gets. */
-    WriteBatch part(long shards) {
+    WriteBatch part(ByteString[] entries, long shards) {
         var part = WriteBatch.newBuilder()
                 .setWriter(writer.getId())
                 .setOpened(writer.getOpened())
@@ -63,12 +71,12 @@ final class OpenBatch {
     /** Returns whether that was the last word needed, and the requests have had their replies. */
     boolean onOutcome(BatchOutcome outcome) {
         for (ShardExceptions ofShard : outcome.getExceptionsList()) {
-            if (Shards.isValid(ofShard.getShard()) && Masks.has(unanswered, ofShard.getShard())) {
+            if (Shards.isValid(ofShard.getShard()) && !Masks.has(answered, ofShard.getShard())) {
                 exceptions.add(ofShard);
             }
         }
-        unanswered &= ~outcome.getShards();
-        if (unanswered != 0) {
+        answered |= outcome.getShards();
+        if ((withRows & ~answered) != 0) {
             return false;
         }
         requests.forEach(request -> request.applied(outcome.getSnapshot()));
@@ -90,7 +98,7 @@ final class OpenBatch {
         boolean more = result.read(in);
         int first = 0;
         for (PackedRequest request : requests) {
-            int end = first + request.rows(shard);
+            int end = first + request.rows.count(shard);
             for (; more && result.row < end; more = result.read(in)) {
                 if (result.row >= first) {
                     request.except(shard, result.row - first, result);

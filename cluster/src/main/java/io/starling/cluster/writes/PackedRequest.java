@@ -2,77 +2,45 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.RowResult;
-import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Arrival;
-import io.starling.cluster.port.Writes;
+import io.starling.model.Invariant;
 import java.util.function.Consumer;
 
-/** An admitted request, with its rows in the order of their shards. They all go into one batch, and share its fate. */
+/** An admitted request. Its rows all go into one batch, and share its fate. */
 final class PackedRequest {
     static final int RETRY_AFTER_MS = 100;
 
     final Arrival arrival;
     final long admittedNanos;
 
-    private final EncodedReply outcomes;
-    private final Consumer<ByteString> reply;
-    private final Listener listener;
-    private final byte[] rows;
-    /** Shard {@code s} has the rows, and the bytes, from element {@code s} up to the next. */
-    private final int[] firstRows = new int[Shards.COUNT + 1];
+    /** Valid until the reply. */
+    final SortedRows rows;
 
-    private final int[] firstBytes = new int[Shards.COUNT + 1];
-    /** For each row, the index of its write. */
-    private final int[] writeOfRow;
+    private final EncodedReply outcomes;
+    private final Listener listener;
+    private final Consumer<ByteString> reply;
+    private boolean answered;
 
     interface Listener {
         /** Comes just before the reply. The snapshot is 0 unless the ledger gave the outcomes. */
         void onAnswered(PackedRequest request, long snapshot);
     }
 
-    /** Checks and packs the writes. */
     PackedRequest(
-            Writes request,
             Arrival arrival,
             long nowNanos,
-            Packer packer,
+            SortedRows rows,
+            EncodedReply outcomes,
             Listener listener,
             Consumer<ByteString> reply) {
         this.arrival = arrival;
+        this.admittedNanos = nowNanos;
+        this.rows = rows;
+        this.outcomes = outcomes;
         this.listener = listener;
         this.reply = reply;
-        admittedNanos = nowNanos;
-        int count = request.count();
-        outcomes = new EncodedReply(request);
-        packer.pack(request, isLive(), outcomes);
-        RowWriter writer = packer.rows;
-        byte[] shards = packer.shards;
-        int[] ends = packer.ends;
-        for (int i = 0; i < count; i++) {
-            if (shards[i] != Packer.INVALID) {
-                firstRows[shards[i] + 1]++;
-                firstBytes[shards[i] + 1] += ends[i + 1] - ends[i];
-            }
-        }
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            firstRows[shard + 1] += firstRows[shard];
-            firstBytes[shard + 1] += firstBytes[shard];
-        }
-        int[] nextRow = firstRows.clone();
-        int[] nextByte = firstBytes.clone();
-        rows = new byte[writer.size()];
-        writeOfRow = new int[count];
-        for (int i = 0; i < count; i++) {
-            if (shards[i] != Packer.INVALID) {
-                int length = ends[i + 1] - ends[i];
-                System.arraycopy(writer.bytes(), ends[i], rows, nextByte[shards[i]], length);
-                nextByte[shards[i]] += length;
-                writeOfRow[nextRow[shards[i]]++] = i;
-            }
-        }
     }
 
     boolean isLive() {
@@ -81,22 +49,7 @@ final class PackedRequest {
 
     /** The invalid ones too. */
     int writes() {
-        return writeOfRow.length;
-    }
-
-    int bytes() {
-        return rows.length;
-    }
-
-    int rows(int shard) {
-        return firstRows[shard + 1] - firstRows[shard];
-    }
-
-    /** Copies one shard's rows, and returns the offset after them. */
-    int copyTo(int shard, byte[] into, int offset) {
-        int length = firstBytes[shard + 1] - firstBytes[shard];
-        System.arraycopy(rows, firstBytes[shard], into, offset, length);
-        return offset + length;
+        return outcomes.count();
     }
 
     /** Gives all rows the usual outcome. */
@@ -106,7 +59,7 @@ final class PackedRequest {
 
     /** Gives another to one of the shard's rows. */
     void except(int shard, int row, RowResult result) {
-        int index = writeOfRow[firstRows[shard] + row];
+        int index = rows.write(shard, row);
         outcomes.set(index, result.outcome.getNumber(), result.snapshot);
         if (result.hasDetail()) {
             outcomes.add(result.detail().setIndex(index));
@@ -116,6 +69,8 @@ final class PackedRequest {
     }
 
     void reply(long snapshot) {
+        Invariant.check(!answered, "A request of %d writes is answered twice", writes());
+        answered = true;
         listener.onAnswered(this, snapshot);
         reply.accept(outcomes.finish());
     }
@@ -128,9 +83,12 @@ final class PackedRequest {
     }
 
     private void fill(Outcome outcome, long snapshot) {
-        int value = outcome.getNumber();
-        for (int row = 0; row < firstRows[Shards.COUNT]; row++) {
-            outcomes.set(writeOfRow[row], value, snapshot);
+        if (rows.count() == writes()) {
+            outcomes.setAll(outcome.getNumber(), snapshot);
+            return;
+        }
+        for (int row = 0; row < rows.count(); row++) {
+            outcomes.set(rows.write(row), outcome.getNumber(), snapshot);
         }
     }
 }

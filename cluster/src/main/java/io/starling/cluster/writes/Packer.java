@@ -7,53 +7,32 @@ import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
-import java.util.Objects;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 
-/** Checks one request's writes after another's, and turns them into rows in the order of the request. */
+/** Checks one request's writes after another's, and turns them into rows. */
 final class Packer {
-    static final byte INVALID = -1;
-
+    private static final byte INVALID = -1;
     private static final int USUAL_ROWS = 1000;
-    private static final int KEPT_BYTES = 1 << 20;
-    private static final int KEPT_PACKERS = 8;
 
-    /** Lends packers to callers' threads. A kept one's arrays are still in the cache, and make no garbage. */
-    static final class Pool {
-        private final BlockingDeque<Packer> idle = new LinkedBlockingDeque<>(KEPT_PACKERS);
+    private final RowWriter rows = new RowWriter(USUAL_ROWS);
+    private final WriteFields write = new WriteFields();
 
-        private volatile long snapshot;
+    /** For each write, its shard or {@link #INVALID}. */
+    private byte[] shards = new byte[0];
 
-        void onCut(long newSnapshot) {
-            snapshot = newSnapshot;
-        }
+    /** Write {@code i} has the bytes from {@code ends[i]} to {@code ends[i + 1]}. */
+    private int[] ends = new int[1];
 
-        Packer take() {
-            Packer packer = Objects.requireNonNullElseGet(idle.pollFirst(), Packer::new);
-
-            packer.snapshot = snapshot;
-            return packer;
-        }
-
-        void give(Packer packer) {
-            if (packer.rows.bytes().length <= KEPT_BYTES && packer.write.bytes().length <= KEPT_BYTES) {
-                boolean unused = idle.offerFirst(packer);
-            }
-        }
+    /** What it keeps alive, which includes the last request. */
+    int capacity() {
+        return rows.bytes().length + write.bytes().length;
     }
 
-    final RowWriter rows = new RowWriter(USUAL_ROWS);
-    /** For each write, its shard or {@link #INVALID}. */
-    byte[] shards = new byte[0];
-    /** Write {@code i} has the bytes from {@code ends[i]} to {@code ends[i + 1]}. */
-    int[] ends = new int[1];
-
-    private final WriteFields write = new WriteFields();
-    private long snapshot;
-
-    /** Notes the invalid writes in the reply. */
-    void pack(Writes request, boolean live, EncodedReply reply) {
+    /**
+     * Notes the invalid writes in the reply.
+     *
+     * @param snapshot the newest, by which the fix times of live writes are judged
+     */
+    void pack(Writes request, boolean live, long snapshot, SortedRows into, EncodedReply reply) {
         if (shards.length < request.count()) {
             shards = new byte[request.count()];
             ends = new int[request.count() + 1];
@@ -74,5 +53,6 @@ final class Packer {
             }
             ends[index + 1] = rows.size();
         });
+        into.fill(rows.bytes(), shards, ends, request.count());
     }
 }

@@ -20,16 +20,24 @@ import java.util.function.DoubleConsumer;
 final class RequestQueue implements PackedRequest.Listener {
     private static final int UNAVAILABLE_RETRY_MS = 250;
 
+    private static final int SPARE_BYTES = 4 << 20;
+
+    /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
+    private static final int LEAST_WRITES_FOR_SPARES = 32;
+
     private final Env env;
     private final Lease lease;
     private final Runnable onArrivals;
     private final Admission admission;
     private final Refusals refusals = new Refusals();
-    private final Packer.Pool packers = new Packer.Pool();
+    private final Spares<Packer> packers = new Spares<>(Packer::new, Packer::capacity, SPARE_BYTES);
+    private final Spares<SortedRows> spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, SPARE_BYTES);
     private final Queue<PackedRequest> arrived = new ConcurrentLinkedQueue<>();
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicBoolean announced = new AtomicBoolean();
     private final LongAdder offered = new LongAdder();
+
+    private volatile long newestSnapshot;
 
     /** Whether it has refused for want of a lease. */
     private volatile boolean unavailable;
@@ -81,17 +89,21 @@ final class RequestQueue implements PackedRequest.Listener {
                     outage.isPresent() ? UNAVAILABLE_RETRY_MS : PackedRequest.RETRY_AFTER_MS));
             return;
         }
+        var outcomes = new EncodedReply(request);
+        SortedRows rows = count < LEAST_WRITES_FOR_SPARES ? new SortedRows() : spareRows.take();
         Packer packer = packers.take();
-        var packed = new PackedRequest(request, arrival, now, packer, this, reply);
+        packer.pack(request, arrival.kind() == Arrival.Kind.LIVE, newestSnapshot, rows, outcomes);
         packers.give(packer);
-        admission.onPacked(packed.bytes());
-        if (packed.bytes() == 0) {
+        var packed = new PackedRequest(arrival, now, rows, outcomes, this, reply);
+        int size = rows.bytes();
+        admission.onPacked(size);
+        if (size == 0) {
             packed.reply(0); // None of its writes is valid.
             return;
         }
         arrived.add(packed);
-        long waiting = bytes.addAndGet(packed.bytes());
-        if (waiting >= Mail.ENOUGH_BYTES && waiting - packed.bytes() < Mail.ENOUGH_BYTES) {
+        long waiting = bytes.addAndGet(size);
+        if (waiting >= Mail.ENOUGH_BYTES && waiting - size < Mail.ENOUGH_BYTES) {
             announced.set(false);
         }
         announce();
@@ -114,14 +126,14 @@ final class RequestQueue implements PackedRequest.Listener {
     void drainTo(GatewayLog writer) {
         announced.set(false);
         for (PackedRequest request = arrived.poll(); request != null; request = arrived.poll()) {
-            bytes.addAndGet(-request.bytes());
+            bytes.addAndGet(-request.rows.bytes());
             writer.add(request);
         }
     }
 
     /** Comes before the lease has had the cut, and so before any request is let in. */
     void prepare(Turn turn) {
-        packers.onCut(turn.getSnapshot());
+        newestSnapshot = turn.getSnapshot();
     }
 
     /** Comes after the lease has had the cut. */
@@ -137,16 +149,19 @@ final class RequestQueue implements PackedRequest.Listener {
     @Override
     public void onAnswered(PackedRequest request, long snapshot) {
         long now = env.nanos();
-        admission.onReplied(request.writes(), request.bytes(), request.admittedNanos, snapshot);
+        admission.onReplied(request.writes(), request.rows.bytes(), request.admittedNanos, snapshot);
         answered.accept(request.writes());
         ackSeconds.accept((now - request.admittedNanos) / 1e9);
         if (snapshot != 0) {
             refusals.onApplied();
-        } else if (request.bytes() > 0) {
+        } else if (request.rows.bytes() > 0) {
             failed.accept(request.writes());
             if (request.isLive()) {
                 refusals.onRefused(now);
             }
+        }
+        if (request.writes() >= LEAST_WRITES_FOR_SPARES) {
+            spareRows.give(request.rows);
         }
     }
 

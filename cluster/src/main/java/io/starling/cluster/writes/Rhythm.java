@@ -49,8 +49,7 @@ final class Rhythm {
 
     /** @param continues whether the beat has promised another in the next round */
     void onBeat(boolean continues) {
-        // The estimate may have moved since this beat was timed, which must not give its round a second one.
-        nextRoundNanos = roundAfter(env.nanos() + roundNanos / 8);
+        nextRoundNanos = followingRoundNanos();
         if (continues) {
             timer.setAt(nextRoundNanos);
         }
@@ -59,6 +58,11 @@ final class Rhythm {
     /** When the next beat is due, if anything waits by then. */
     long nextRoundNanos() {
         return nextRoundNanos;
+    }
+
+    /** When the next round begins. The estimate may have moved since a beat was timed, which must not give its round a second. */
+    long followingRoundNanos() {
+        return roundAfter(env.nanos() + roundNanos / 8);
     }
 
     private long roundAfter(long nanos) {

@@ -58,8 +58,8 @@ public final class WriteRouter implements Actor, WritePort {
         intake = env::nanos;
         tickNanos = env.nanos();
         inbox = new RequestQueue(env, lease, this::onArrivals);
-        writer = new GatewayLog(env, shardMap, times);
         rhythm = new Rhythm(env, this::beat);
+        writer = new GatewayLog(env, shardMap, times, rhythm);
         reads = new LedgerReads(env, shardMap, lease);
     }
 

@@ -38,7 +38,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Four ledger nodes, of which three vote, and a gateway under a steady load, with a record of all that was sent, answered and applied. */
 final class LedgerCluster {
@@ -114,18 +113,13 @@ final class LedgerCluster {
     }
 
     ClusterStatus awaitHealth() {
-        return awaitHealthBut(problem -> false);
-    }
 
-    ClusterStatus awaitHealthBut(Predicate<String> expected) {
         for (int i = 0; ; i++) {
             run(500); // What the leader says may rest on reports this old.
             ClusterStatus status = this.<ClusterStatus>ask(admin::status)
                     .exceptionally(failure -> null)
                     .join();
-            if (status != null
-                    && status.getNodesCount() == 5
-                    && status.getProblemsList().stream().allMatch(expected)) {
+            if (status != null && status.getNodesCount() == 5 && status.getProblemsCount() == 0) {
                 return status;
             }
             assertThat(i)

@@ -56,7 +56,7 @@ class LedgerTest {
             cluster.run(random.nextInt(3) == 0 ? 2500 : random.nextInt(200));
             cluster.world.network().heal();
             node.resume();
-            LEDGERS.stream().filter(name -> !cluster.world.node(name).up()).forEach(cluster::boot);
+            LEDGERS.stream().filter(name -> !cluster.world.node(name).up()).forEach(name -> bootAsTold(cluster, name));
             cluster.run(random.nextInt(20, 300));
         }
         cluster.world.network().loss(0);
@@ -64,6 +64,17 @@ class LedgerTest {
         LEDGERS.forEach(node -> cluster.drain(node, true));
         cluster.finish();
         assertThat(cluster.outcomes.get(Outcome.APPLIED)).isPositive();
+    }
+
+    /** Damage to the first record of a voter's log keeps its node from starting, and the error says what to do. */
+    private static void bootAsTold(LedgerCluster cluster, String name) {
+        try {
+            cluster.boot(name);
+        } catch (IllegalStateException refusal) {
+            assertThat(refusal).hasMessageContaining("corrupt in its first record. Empty this node's data folder");
+            cluster.world.node(name).wipe();
+            cluster.boot(name);
+        }
     }
 
     private static void inject(LedgerCluster cluster, SimNode node, SplittableRandom random) {
@@ -78,7 +89,7 @@ class LedgerTest {
             default -> {
                 // Only one disk at a time may forget.
                 Runnable rollBack = node.backUp();
-                cluster.awaitHealthBut(problem -> problem.startsWith("The link")); // Messages are still being lost.
+                cluster.awaitHealth();
                 List.<Runnable>of(rollBack, node::wipe, node::corrupt)
                         .get(random.nextInt(3))
                         .run();
@@ -111,7 +122,7 @@ class LedgerTest {
         ClusterStatus status = cluster.call(cluster.admin::status);
         assertThat(status.getShardsList()).allMatch(shard -> shard.getCopies() == 3);
         assertThat(status.getProblemsList())
-                .anyMatch(problem -> problem.matches("The link .*ledger node " + node + " .*"));
+                .anyMatch(problem -> problem.startsWith("The link between " + node + " and gateway "));
         cluster.world.network().heal();
         cluster.finish();
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
@@ -250,6 +261,27 @@ class LedgerTest {
 
         assertThat(cluster.write(late).getDetailsCount()).isEqualTo(149_000);
         assertThat(largest.get()).isBetween(Mail.ENOUGH_BYTES / 2, Mail.ENOUGH_BYTES * 5 / 4);
+    }
+
+    @Test
+    void aBriefReplyStandsOnlyForWritesThatAllApplied() {
+        var cluster = new LedgerCluster(3);
+        Write update =
+                Write.newBuilder().setId("car").setSeq(1).setLon(1).setLat(2).build();
+        List<WriteReply> replies = new ArrayList<>();
+        for (int i = 0; i < 2; i++) {
+            cluster.router.write(
+                    WriteRequest.newBuilder()
+                            .addWrites(update)
+                            .setBriefReply(true)
+                            .build(),
+                    replies::add);
+            cluster.run(100);
+        }
+        assertThat(replies.get(0).getOutcomesList()).isEmpty();
+        assertThat(replies.get(1).getOutcomesList()).containsExactly(Outcome.DUPLICATE);
+        assertThat(replies.get(1).getSnapshots(0)).isEqualTo(replies.get(0).getAllAppliedAt());
+        assertThat(replies.get(1).getAllAppliedAt()).isZero();
     }
 
     @Test

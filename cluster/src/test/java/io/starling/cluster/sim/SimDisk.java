@@ -1,6 +1,7 @@
 package io.starling.cluster.sim;
 
 import io.starling.cluster.env.Disk;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -40,6 +41,11 @@ public final class SimDisk implements Disk {
     @Override
     public File open(String name) {
         return files.computeIfAbsent(name, unused -> new SimFile());
+    }
+
+    @Override
+    public int blockBytes() {
+        return 32;
     }
 
     @Override

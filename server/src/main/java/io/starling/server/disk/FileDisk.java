@@ -4,7 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.starling.cluster.env.Disk;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,6 +22,8 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk {
     /** The JDK copies a heap buffer through a direct one of the same size, which the thread then keeps for good. */
     private static final int PIECE_BYTES = 256 << 10;
+
+    private static final int BLOCK_BYTES = 4096;
 
     private final Path folder;
 
@@ -58,6 +62,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public File open(String name) {
+
         Path path = folder.resolve(name);
         return get("open", path, () -> {
             FileChannel channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), OwnerOnly.FILE);
@@ -67,6 +72,33 @@ public final class FileDisk implements Disk {
             }
             return new OpenFile(path, channel);
         });
+    }
+
+    /** Not every file system can do without its cache, and some only for far larger blocks. */
+    @Override
+    public File openUncached(String name) {
+        File cached = open(name);
+        try {
+            if (BLOCK_BYTES % Files.getFileStore(folder).getBlockSize() != 0) {
+                return cached;
+            }
+            Path path = folder.resolve(name);
+            var direct = new OpenFile(path, FileChannel.open(path, WRITE, ExtendedOpenOption.DIRECT));
+            cached.close();
+            return direct;
+        } catch (IOException | UnsupportedOperationException unsupported) {
+            return cached;
+        }
+    }
+
+    @Override
+    public int blockBytes() {
+        return BLOCK_BYTES;
+    }
+
+    @Override
+    public ByteBuffer newBuffer(int bytes) {
+        return ByteBuffer.allocateDirect(bytes + 2 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
     }
 
     @Override
@@ -132,7 +164,9 @@ public final class FileDisk implements Disk {
     private static void transfer(long offset, ByteBuffer buffer, Transfer transfer) throws IOException {
         long position = offset;
         while (buffer.hasRemaining()) {
-            ByteBuffer piece = buffer.slice(buffer.position(), Math.min(buffer.remaining(), PIECE_BYTES));
+            ByteBuffer piece = buffer.slice(
+                    buffer.position(),
+                    buffer.isDirect() ? buffer.remaining() : Math.min(buffer.remaining(), PIECE_BYTES));
             int count = transfer.move(piece, position);
             if (count < 0) {
                 return;

@@ -1,42 +1,55 @@
 package io.starling.cluster.ledger.files;
 
+import com.google.protobuf.MessageLite;
 import io.starling.cluster.env.Disk;
-import io.starling.cluster.wire.CheckpointHead;
-import io.starling.cluster.wire.ImagePart;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Replaces checkpoints, each in one step. It belongs to one lane. */
+/** Writes one checkpoint after another, slice by slice. Only {@link #add} does not block, and no two calls may overlap. */
 public final class CheckpointWriter {
-    private static final int WRITE_BYTES = 128 << 10;
+    private static final int SLICE_BYTES = 1 << 20;
 
     private final Disk disk;
-    private final RecordBuffer buffer = new RecordBuffer();
+    private final String draft;
+    private final RecordBuffer buffer;
+    private Disk.@Nullable File file;
+    private long offset;
 
-    public CheckpointWriter(Disk disk) {
+    /** Takes the name of the file until it is whole. */
+    public CheckpointWriter(Disk disk, String draft) {
         this.disk = disk;
+        this.draft = draft;
+        buffer = new RecordBuffer(disk);
     }
 
-    public void write(CheckpointHead head, List<ImagePart> parts) {
-        try (Disk.File file = disk.open(LedgerFiles.UNFINISHED_CHECKPOINT)) {
-            file.truncate(0);
-            long offset = 0;
-            buffer.add(head);
-            for (ImagePart part : parts) {
-                if (buffer.size() >= WRITE_BYTES) {
-                    offset = buffer.drainTo(file, offset);
-                }
-                buffer.add(part);
-            }
-            buffer.drainTo(file, offset);
-            file.sync();
-        }
-        disk.rename(LedgerFiles.UNFINISHED_CHECKPOINT, LedgerFiles.checkpoint(head.getShard()));
+    /** Copies the head, or after it the next part. Returns whether the slice has room for more. */
+    public boolean add(MessageLite record) {
+        buffer.add(record);
+        return buffer.size() < SLICE_BYTES;
     }
 
-    public void delete(int shard) {
-        String name = LedgerFiles.checkpoint(shard);
-        if (disk.list().contains(name)) {
-            disk.delete(name);
+    public Disk.File writeSlice() {
+        Disk.File open = file != null ? file : disk.openUncached(draft);
+        if (file == null) {
+            open.truncate(0);
         }
+        file = open;
+        offset = buffer.drainTo(open, offset);
+        return open;
+    }
+
+    /** Writes the last slice, and replaces the shard's checkpoint in one step. */
+    public void finish(int shard) {
+        writeSlice().sync();
+        abandon();
+        disk.rename(draft, LedgerFiles.checkpoint(shard));
+    }
+
+    /** Follows a slice that has been written. */
+    public void abandon() {
+        if (file != null) {
+            file.close();
+        }
+        file = null;
+        offset = 0;
     }
 }

@@ -11,6 +11,7 @@ public final class LedgerFiles {
     private static final int EARLIEST_FORMAT = 2;
 
     public static final String UNFINISHED_CHECKPOINT = "checkpoint.new";
+    public static final String UNFINISHED_IMAGE = "image.new";
 
     private static final String SEGMENT_PREFIX = "batches-";
 

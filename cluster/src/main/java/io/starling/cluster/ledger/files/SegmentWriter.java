@@ -7,12 +7,13 @@ import org.jspecify.annotations.Nullable;
 /** Writes and syncs the records of the shared log. It runs on the log's lane. */
 public final class SegmentWriter {
     private final Disk disk;
-    private final RecordBuffer buffer = new RecordBuffer();
+    private final RecordBuffer buffer;
     private Disk.@Nullable File file;
     private long offset;
 
     public SegmentWriter(Disk disk) {
         this.disk = disk;
+        buffer = new RecordBuffer(disk);
     }
 
     /** A segment's first record may come with a spare segment, whose file it then takes over. */
@@ -20,7 +21,7 @@ public final class SegmentWriter {
         if (spare != null) {
             disk.rename(LedgerFiles.segment(spare), LedgerFiles.segment(record.getSegment()));
         }
-        Disk.File open = file != null ? file : disk.open(LedgerFiles.segment(record.getSegment()));
+        Disk.File open = file != null ? file : disk.openUncached(LedgerFiles.segment(record.getSegment()));
         buffer.add(record);
         long end = buffer.drainTo(open, offset);
         open.sync();

@@ -45,7 +45,12 @@ public final class Applier {
     private static final int BREAKS_OFF = 2;
 
     private final int[] numbers = new int[GROUP_ROWS];
+
     private int applied;
+    private int entryRows;
+
+    /** As it was when the slots were guessed. */
+    private int shrinks;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
     private int touched;
@@ -125,6 +130,7 @@ public final class Applier {
     }
 
     private void applyGroup(Table table, Entries entries, byte[] bytes) {
+        shrinks = table.pages.shrinks();
         fetch(table, rowCount);
         for (int run = 0; run < runCount; run++) {
             row.limit = entries.limit(runEntries[run]);
@@ -133,7 +139,7 @@ public final class Applier {
                 endEntry(table, entries, runEntries[run], runEndings[run] == ENDS);
             }
         }
-        applied += rowCount;
+
         rowCount = 0;
         ladenCount = 0;
         runCount = 0;
@@ -142,12 +148,11 @@ public final class Applier {
     /** Each loop is short and has no branch that waits for memory, so that many of its reads are under way at once. */
     private void fetch(Table table, int count) {
         int sum = table.index.touch(hashes, count);
+        table.index.guess(hashes, count, guesses, numbers);
         int known = 0;
         for (int i = 0; i < count; i++) {
-            int guess = table.index.guess(hashes[i]);
-            guesses[i] = guess;
-            numbers[known] = guess;
-            known += ~guess >>> 31;
+            numbers[known] = guesses[i];
+            known += ~guesses[i] >>> 31;
         }
         sum += table.pages.touch(numbers, known);
         int sets = 0;
@@ -162,12 +167,13 @@ public final class Applier {
     private void applyRows(Table table, byte[] bytes, int from, int to) {
         for (int i = from; i < to; i++) {
             row.read(bytes, starts[i]);
-            int slot = guesses[i];
-            if (slot == IdIndex.ABSENT || !table.pages.record(slot).hasId(bytes, row.idOffset, row.idLength)) {
-                slot = table.index.find(hashes[i], bytes, row.idOffset, row.idLength);
+            if (guesses[i] == IdIndex.ABSENT
+                    || table.pages.shrinks() != shrinks
+                    || !effects.applyUsual(table, guesses[i], row, bytes)) {
+                effects.apply(table, entryRows + i - from, row, bytes);
             }
-            effects.apply(table, slot, row, bytes);
         }
+        entryRows += to - from;
     }
 
     private void applyEarlier(Table table, Entries entries, int entry) {
@@ -175,9 +181,9 @@ public final class Applier {
         var earlier = new Row();
         boolean whole = true;
         try {
-            for (Cursor in = new Cursor().open(bytes, 0, bytes.length); in.hasMore(); applied++) {
+            for (Cursor in = new Cursor().open(bytes, 0, bytes.length); in.hasMore(); entryRows++) {
                 EarlierRows.read(in, earlier);
-                effects.apply(table, table.index.find(bytes, earlier.idOffset, earlier.idLength), earlier, bytes);
+                effects.apply(table, entryRows, earlier, bytes);
             }
         } catch (Cursor.Broken broken) {
             whole = false;
@@ -187,8 +193,11 @@ public final class Applier {
 
     private void endEntry(Table table, Entries entries, int entry, boolean whole) {
         if (!whole) {
+            effects.exceptions.beginRow(entryRows);
             effects.exceptions.invalid(RowResult.Fault.UNREADABLE);
         }
+        applied += entryRows;
+        entryRows = 0;
         table.endEntry();
         entries.onApplied(entry, effects.exceptions.take());
     }

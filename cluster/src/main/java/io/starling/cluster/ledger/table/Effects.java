@@ -24,15 +24,15 @@ final class Effects {
         restores = new Restores(exceptions, reports, watcher);
     }
 
-    /** Applies the entry's next row, which lies in these bytes, and whose id has this slot or is {@link IdIndex#ABSENT}. */
-    void apply(Table table, int slot, Row row, byte[] bytes) {
-        if (row.op != Write.Op.UPDATE_VALUE || !row.isInRange() || !reports.move(table, slot, row, bytes)) {
-            applyUnusual(table, slot, row, bytes);
-        }
-        exceptions.nextRow();
+    /** Applies a row if it is the usual update of the object in this slot, and returns whether it was. */
+    boolean applyUsual(Table table, int slot, Row row, byte[] bytes) {
+        return row.op == Write.Op.UPDATE_VALUE && row.isInRange() && reports.move(table, slot, row, bytes);
     }
 
-    private void applyUnusual(Table table, int slot, Row row, byte[] bytes) {
+    /** Applies the entry's row with this number, which lies in these bytes. */
+    void apply(Table table, int number, Row row, byte[] bytes) {
+        int slot = table.index.find(bytes, row.idOffset, row.idLength);
+        exceptions.beginRow(number);
         try {
             Malformed.unless(row.isInRange(), "a field is out of range");
             switch (row.op) {

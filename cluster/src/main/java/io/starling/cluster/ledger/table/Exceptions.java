@@ -15,13 +15,14 @@ final class Exceptions {
     private byte[] bytes = new byte[KEPT_BYTES];
     private int size;
 
-    void nextRow() {
-        result.row++;
+    /** Takes its number in the entry. */
+    void beginRow(int number) {
+        result.row = number;
     }
 
     /** Returns the entry's encoded {@link RowResult}s, and starts the next entry. */
     ByteString take() {
-        result.row = 0;
+
         if (size == 0) {
             return ByteString.EMPTY;
         }

@@ -10,6 +10,7 @@ import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.wire.ImagePage;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
@@ -51,7 +52,9 @@ public final class Format1Table {
             ObjectRecord record = page.record(slot);
             System.arraycopy(records, from, record.page, record.at, ID);
         }
-        return ImagePart.newBuilder().setPage(page.image(0)).build();
+        return ImagePart.newBuilder()
+                .setPage(ImagePage.newBuilder().setRecords(page.page(0)))
+                .build();
     }
 
     /** Applies the next entries of the log. */

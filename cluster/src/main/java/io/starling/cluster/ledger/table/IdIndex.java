@@ -48,15 +48,34 @@ final class IdIndex {
         return sum;
     }
 
-    /** The first slot with this hash, which is nearly always the id's, without a look at its record. */
-    int guess(int hash) {
-        long[] cells = parts[part(hash)];
-        int mask = cells.length - 1;
-        int at = hash & mask;
-        while (cells[at] != 0 && hashIn(cells[at]) != hash) {
-            at = (at + 1) & mask;
+    /**
+     * Gives for each hash the first slot with it, which is nearly always the name's, without a look at its record. All
+     * searches take a step together and without a branch, so those that reach into another cache line wait together.
+     */
+    void guess(int[] hashes, int count, int[] slots, int[] scratch) {
+        int open = 0;
+        for (int i = 0; i < count; i++) {
+            scratch[open] = i;
+            open += probe(hashes[i], 0, slots, i);
         }
-        return slotIn(cells[at]);
+        for (int distance = 1; open > 0; distance++) {
+            int still = 0;
+            for (int next = 0; next < open; next++) {
+                int i = scratch[next];
+                scratch[still] = i;
+                still += probe(hashes[i], distance, slots, i);
+            }
+            open = still;
+        }
+    }
+
+    /** Notes the slot in one cell, and returns 1 if the search goes on, or else 0. */
+    private int probe(int hash, int distance, int[] slots, int index) {
+        long[] cells = parts[part(hash)];
+        long cell = cells[(hash + distance) & (cells.length - 1)];
+        slots[index] = slotIn(cell);
+        int other = hashIn(cell) ^ hash;
+        return ((other | -other) & -(int) cell) >>> (Integer.SIZE - 1);
     }
 
     int find(byte[] id, int offset, int length) {

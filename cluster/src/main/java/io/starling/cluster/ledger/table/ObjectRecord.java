@@ -32,7 +32,7 @@ final class ObjectRecord {
     private static final int LABELS = 48;
 
     // A byte each. The six bytes that follow hold the fix time plus one, or 0.
-    private static final int STATE = 52;
+    static final int STATE = 52;
     static final int ID_LENGTH = 53;
 
     static final int ID = 60;
@@ -54,6 +54,14 @@ final class ObjectRecord {
 
     int idLength() {
         return page[at + ID_LENGTH];
+    }
+
+    int size() {
+        return ID + idLength();
+    }
+
+    void copyTo(byte[] bytes, int offset) {
+        System.arraycopy(page, at, bytes, offset, size());
     }
 
     boolean hasId(byte[] id, int offset, int length) {
@@ -133,10 +141,8 @@ final class ObjectRecord {
     void place(Row row, long applied, long expires) {
         setOrder(row, applied, PLACED, row.fixTime * 1000 < applied ? row.fixTime + 1 : 0);
         LONG.set(page, at + EXPIRES, expires);
-        INT.set(page, at + LON, row.lonE7);
-        INT.set(page, at + LAT, row.latE7);
-        INT.set(page, at + SPEED, row.speedMicros);
-        INT.set(page, at + HEADING, row.headingE7);
+        LONG.set(page, at + LON, pair(row.lonE7, row.latE7));
+        LONG.set(page, at + SPEED, pair(row.speedMicros, row.headingE7));
     }
 
     void unplace(Row row, long applied) {
@@ -190,6 +196,10 @@ final class ObjectRecord {
         LONG.set(page, at + EPOCH, row.epoch);
         LONG.set(page, at + APPLIED, applied);
         LONG.set(page, at + STATE, fixTimeField << 16 | idLength() << 8 | state);
+    }
+
+    private static long pair(int first, int second) {
+        return (long) second << Integer.SIZE | Integer.toUnsignedLong(first);
     }
 
     private long getLong(int field) {

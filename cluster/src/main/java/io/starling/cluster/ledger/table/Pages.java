@@ -1,35 +1,40 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.ledger.rows.Malformed;
-import io.starling.cluster.wire.ImagePage;
 import io.starling.model.Limits;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 
 /**
- * One {@link ObjectRecord} for each slot, in small pages so that growth copies little. A page spaces its records by its
- * longest id, so that a record and its id are one fetch from memory.
+ * One {@link ObjectRecord} for each slot. They lie in chunks that are small enough to be copied as they grow, and so few
+ * that their own heads stay in the cache. A chunk spaces its records by its longest id, so that a record and its id are
+ * one fetch from memory. Images take them in smaller pages.
  */
 final class Pages implements IdIndex.Names {
     static final int PAGE_SLOTS = 256;
+    static final int MOST_RECORD_BYTES = ObjectRecord.ID + Limits.ID_BYTES;
 
-    private static final int MOST_RECORD_BYTES = ObjectRecord.ID + Limits.ID_BYTES;
-    private static final int PAGE_BITS = 8;
+    private static final int CHUNK_BITS = 12;
+    private static final int CHUNK_SLOTS = 1 << CHUNK_BITS;
 
-    /** Stands for a page of free slots, all at its start. Nothing writes to it. */
+    /** Stands for any free slot that takes no memory. Nothing writes to it. */
     private final byte[] blank = new byte[MOST_RECORD_BYTES];
 
-    private byte[][] pages = {};
+    /** A chunk ends with its last page that is in use. */
+    private byte[][] chunks = {};
 
-    /** Apart from the pages, so that a record's fetch need not wait for its page's length. */
     private int[] strides = {};
-
+    private int[] capacities = {};
     private long bytes;
-    private long heldPages;
+    private long heldSlots;
+    private int shrinks;
 
-    int pageCount() {
-        return pages.length;
-    }
+    private final List<KeptRecords> images = new ArrayList<>();
+    private boolean imaged;
 
     long bytes() {
         return bytes;
@@ -37,84 +42,110 @@ final class Pages implements IdIndex.Names {
 
     /** The slots that take memory, free or not. */
     long heldSlots() {
-        return heldPages * PAGE_SLOTS;
+        return heldSlots;
     }
 
+    /** Changes whenever slots cease to take memory. */
+    int shrinks() {
+        return shrinks;
+    }
+
+    /** For a slot that takes memory, as any does that is in use. */
     ObjectRecord record(int slot) {
         return new ObjectRecord(idBytes(slot), at(slot));
+    }
+
+    ObjectRecord recordOrBlank(int slot) {
+        return (slot & (CHUNK_SLOTS - 1)) < capacity(slot >>> CHUNK_BITS) ? record(slot) : new ObjectRecord(blank, 0);
+    }
+
+    /** Comes before every change of a record. */
+    void beforeChange(int slot) {
+        if (imaged) {
+            images.forEach(image -> image.keep(slot));
+        }
+    }
+
+    /** Keeps these first slots as they are now, until {@link #drop}. */
+    KeptRecords keep(int slots) {
+        var image = new KeptRecords(this, slots);
+        images.add(image);
+        imaged = true;
+        return image;
+    }
+
+    void drop(KeptRecords image) {
+        images.remove(image);
+        imaged = !images.isEmpty();
     }
 
     /** Reads from each cache line of these slots' records, which are in use. */
     int touch(int[] slots, int count) {
         int sum = 0;
         for (int i = 0; i < count; i++) {
-            byte[] page = idBytes(slots[i]);
-            int stride = strides[slots[i] >>> PAGE_BITS];
-            int at = (slots[i] & (PAGE_SLOTS - 1)) * stride;
-            sum += page[at] + page[at + ObjectRecord.ID] + page[at + stride - 1];
+            byte[] chunk = idBytes(slots[i]);
+            int stride = strides[slots[i] >>> CHUNK_BITS];
+            int at = (slots[i] & (CHUNK_SLOTS - 1)) * stride;
+            sum += chunk[at] + chunk[at + ObjectRecord.ID] + chunk[at + stride - 1];
         }
         return sum;
     }
 
     /** Takes a free slot, or the first that was never used. */
     void occupy(int slot, byte[] id, int offset, int length) {
-        int page = slot >>> PAGE_BITS;
-        if (page == pages.length) {
-            addPage();
-        }
-        if (strides[page] < ObjectRecord.ID + length) {
-            widen(page, (ObjectRecord.ID + length + 3) & ~3);
-        }
+        beforeChange(slot);
+        makeRoom(slot, (ObjectRecord.ID + length + 3) & ~3);
         record(slot).occupy(id, offset, length);
     }
 
     void free(int slot) {
+        beforeChange(slot);
         Arrays.fill(idBytes(slot), at(slot), idOffset(slot) + idLength(slot), (byte) 0);
     }
 
-    /** Lets go of a page whose slots are all free. */
-    void release(int page) {
-        set(page, blank);
-    }
-
-    /** Makes a copy, in the arrays of {@code spare} as far as they fit. */
-    Pages copy(Pages spare) {
-        Pages copy = new Pages();
-        copy.pages = new byte[pages.length][];
-        copy.strides = strides.clone();
-        for (int page = 0; page < pages.length; page++) {
-            int length = pages[page].length;
-            boolean fits = page < spare.pages.length && spare.pages[page].length == length;
-            copy.pages[page] = fits ? spare.pages[page] : new byte[length];
-            System.arraycopy(pages[page], 0, copy.pages[page], 0, length);
-        }
-        return copy;
-    }
-
-    ImagePage image(int page) {
-        return ImagePage.newBuilder()
-                .setRecords(UnsafeByteOperations.unsafeWrap(pages[page], 0, strides[page] * PAGE_SLOTS))
-                .build();
-    }
-
-    /** Adds the next page of an image. */
-    void load(ImagePage image) {
-        int page = pages.length;
-        addPage();
-        int size = image.getRecords().size();
-        if (size > 0) {
-            Malformed.unless(
-                    size % PAGE_SLOTS == 0
-                            && size / PAGE_SLOTS >= ObjectRecord.ID
-                            && size / PAGE_SLOTS <= MOST_RECORD_BYTES,
-                    "a page has a wrong size");
-            set(page, image.getRecords().toByteArray());
+    /** Lets go of the free pages at the end of this slot's chunk, once they are half of it. */
+    void shrink(int slot, BitSet freeSlots, int slots) {
+        int chunk = slot >>> CHUNK_BITS;
+        int first = chunk << CHUNK_BITS;
+        int used = Math.max(0, freeSlots.previousClearBit(Math.min(slots, first + CHUNK_SLOTS) - 1) + 1 - first);
+        if (wholePages(used) <= capacity(chunk) / 2) {
+            resize(chunk, wholePages(used), used == 0 ? 0 : strides[chunk]);
+            shrinks++;
         }
     }
 
-    /** Whether the slot's id has a length that its page has room for. */
-    boolean isSound(int slot) {
-        return idLength(slot) >= 1 && ObjectRecord.ID + idLength(slot) <= strides[slot >>> PAGE_BITS];
+    /** The bytes from one record of this page to the next, or 0 if it takes no memory. */
+    int stride(int page) {
+        int slot = page * PAGE_SLOTS;
+        return (slot & (CHUNK_SLOTS - 1)) < capacity(slot >>> CHUNK_BITS) ? strides[slot >>> CHUNK_BITS] : 0;
+    }
+
+    /** A view of the page's records. */
+    ByteString page(int page) {
+        int slot = page * PAGE_SLOTS;
+        return stride(page) == 0
+                ? ByteString.EMPTY
+                : UnsafeByteOperations.unsafeWrap(idBytes(slot), at(slot), stride(page) * PAGE_SLOTS);
+    }
+
+    /** Takes the next page of an image. Throws {@link Malformed} if a record does not fit it. */
+    void load(int page, ByteString records) {
+        int stride = records.size() / PAGE_SLOTS;
+        Malformed.unless(
+                records.size() % PAGE_SLOTS == 0
+                        && (stride == 0 || stride >= ObjectRecord.ID)
+                        && stride <= MOST_RECORD_BYTES,
+                "a page has a wrong size");
+        for (int i = 0; i < PAGE_SLOTS && stride > 0; i++) {
+            if (records.byteAt(i * stride + ObjectRecord.STATE) != ObjectRecord.FREE) {
+                int slot = page * PAGE_SLOTS + i;
+                int length = records.byteAt(i * stride + ObjectRecord.ID_LENGTH);
+                Malformed.unless(length >= 1 && ObjectRecord.ID + length <= stride, "an id is out of range");
+                makeRoom(slot, (ObjectRecord.ID + length + 3) & ~3);
+                records.substring(i * stride, i * stride + ObjectRecord.ID + length)
+                        .copyTo(idBytes(slot), at(slot));
+            }
+        }
     }
 
     @Override
@@ -124,7 +155,7 @@ final class Pages implements IdIndex.Names {
 
     @Override
     public byte[] idBytes(int slot) {
-        return pages[slot >>> PAGE_BITS];
+        return chunks[slot >>> CHUNK_BITS];
     }
 
     @Override
@@ -133,28 +164,43 @@ final class Pages implements IdIndex.Names {
     }
 
     private int at(int slot) {
-        return (slot & (PAGE_SLOTS - 1)) * strides[slot >>> PAGE_BITS];
+        return (slot & (CHUNK_SLOTS - 1)) * strides[slot >>> CHUNK_BITS];
     }
 
-    private void addPage() {
-        pages = Arrays.copyOf(pages, pages.length + 1);
-        strides = Arrays.copyOf(strides, pages.length);
-        pages[pages.length - 1] = blank;
+    private int capacity(int chunk) {
+        return chunk < capacities.length ? capacities[chunk] : 0;
     }
 
-    private void widen(int page, int stride) {
-        byte[] wider = new byte[stride * PAGE_SLOTS];
-        for (int i = 0; i < PAGE_SLOTS; i++) {
-            System.arraycopy(pages[page], i * strides[page], wider, i * stride, strides[page]);
+    private void makeRoom(int slot, int stride) {
+        int chunk = slot >>> CHUNK_BITS;
+        if (chunk >= chunks.length) {
+            int before = chunks.length;
+            chunks = Arrays.copyOf(chunks, chunk + 1);
+            strides = Arrays.copyOf(strides, chunk + 1);
+            capacities = Arrays.copyOf(capacities, chunk + 1);
+            Arrays.fill(chunks, before, chunk + 1, blank);
         }
-        set(page, wider);
+        int needed = (slot & (CHUNK_SLOTS - 1)) + 1;
+        if (needed > capacities[chunk] || stride > strides[chunk]) {
+            int slots =
+                    needed > capacities[chunk] ? Math.min(CHUNK_SLOTS, wholePages(needed * 3 / 2)) : capacities[chunk];
+            resize(chunk, slots, Math.max(stride, strides[chunk]));
+        }
     }
 
-    private void set(int page, byte[] records) {
-        int stride = records.length / PAGE_SLOTS;
-        bytes += (long) (stride - strides[page]) * PAGE_SLOTS;
-        heldPages += Integer.signum(stride) - Integer.signum(strides[page]);
-        pages[page] = records;
-        strides[page] = stride;
+    private void resize(int chunk, int slots, int stride) {
+        byte[] records = slots == 0 ? blank : new byte[slots * stride];
+        for (int i = Math.min(slots, capacities[chunk]) - 1; i >= 0; i--) {
+            System.arraycopy(chunks[chunk], i * strides[chunk], records, i * stride, strides[chunk]);
+        }
+        bytes += (long) slots * stride - (long) capacities[chunk] * strides[chunk];
+        heldSlots += slots - capacities[chunk];
+        chunks[chunk] = records;
+        strides[chunk] = stride;
+        capacities[chunk] = slots;
+    }
+
+    private static int wholePages(int slots) {
+        return (slots + PAGE_SLOTS - 1) / PAGE_SLOTS * PAGE_SLOTS;
     }
 }

@@ -23,18 +23,29 @@ final class Reports {
         this.watcher = watcher;
     }
 
-    /** Applies the usual update, a newer one of a present object with the tags that it has. Returns false for any other. */
-    boolean move(Table table, int found, Row row, byte[] bytes) {
-        if (found == IdIndex.ABSENT) {
-            return false;
-        }
-        ObjectRecord record = table.pages.record(found);
-        if (!record.isPresent(table.snapshot)
+    /**
+     * Applies the usual update: a newer one of the present object in this slot, with the tags that it has. Returns false
+     * for any other. It is {@link #update} with one look at the record.
+     */
+    boolean move(Table table, int slot, Row row, byte[] bytes) {
+        ObjectRecord record = table.pages.record(slot);
+        long snapshot = table.snapshot;
+        long expires = expiry(row, snapshot);
+        if (!record.hasId(bytes, row.idOffset, row.idLength)
+                || !record.isPresent(snapshot)
                 || record.compareTo(row.epoch, row.seq) <= 0
-                || changesTags(table, found, row, bytes)) {
+                || expires <= snapshot
+                || changesTags(table, slot, row, bytes)) {
             return false;
         }
-        report(table, found, row, false);
+        deriveSpeed(table, slot, row);
+        int oldLonE7 = record.lonE7();
+        int oldLatE7 = record.latE7();
+        table.beforeChange(slot);
+        record.place(row, snapshot, expires);
+        if (watcher != null) {
+            watcher.placed(table.key(slot), false, true, oldLonE7, oldLatE7);
+        }
         return true;
     }
 
@@ -49,7 +60,8 @@ final class Reports {
         if (slot == IdIndex.ABSENT) {
             exceptions.refuse();
         } else {
-            report(table, slot, row, retags && row.hasPayload);
+            deriveSpeed(table, slot, row);
+            place(table, slot, row, table.snapshot, expiry(row, table.snapshot), retags && row.hasPayload);
         }
     }
 
@@ -71,8 +83,8 @@ final class Reports {
         boolean wasPresent = record.isPresent(table.snapshot);
         int oldLonE7 = record.lonE7();
         int oldLatE7 = record.latE7();
+        table.beforeChange(slot);
         record.place(row, applied, expires);
-        table.followed.onWritten(slot);
         if (watcher == null) {
             return;
         }
@@ -86,20 +98,25 @@ final class Reports {
     void unplace(Table table, int slot, Row row, long applied) {
         ObjectRecord record = table.pages.record(slot);
         boolean wasPlaced = record.state() == ObjectRecord.PLACED;
+        table.beforeChange(slot);
         record.unplace(row, applied);
-        table.followed.onWritten(slot);
         if (wasPlaced && watcher != null) {
             watcher.removed(table.key(slot), record.lonE7(), record.latE7());
         }
     }
 
-    private void report(Table table, int slot, Row row, boolean labelsChanged) {
-        long taken = Math.min(row.fixTime * 1000, table.snapshot);
+    private static long taken(Row row, long snapshot) {
+        return Math.min(row.fixTime * 1000, snapshot);
+    }
+
+    private static long expiry(Row row, long snapshot) {
+        return row.ttlMicros == 0 ? ObjectState.NEVER : taken(row, snapshot) + row.ttlMicros;
+    }
+
+    private static void deriveSpeed(Table table, int slot, Row row) {
         if (row.speedMicros == ObjectState.NO_SPEED) {
-            row.speedMicros = ~derivedSpeed(table, slot, row, taken);
+            row.speedMicros = ~derivedSpeed(table, slot, row, taken(row, table.snapshot));
         }
-        long expires = row.ttlMicros == 0 ? ObjectState.NEVER : taken + row.ttlMicros;
-        place(table, slot, row, table.snapshot, expires, labelsChanged);
     }
 
     private static boolean changesTags(Table table, int slot, Row row, byte[] bytes) {

@@ -108,14 +108,9 @@ public final class Table implements ShardWatcher.Contents {
         return markExpiry.countDue(committed);
     }
 
-    /** Copies the table, at about the speed of memory. */
+    /** The caller closes it. */
     public TableImage image() {
-        return image(null);
-    }
-
-    /** The same, in the memory of an image that nothing reads any more. */
-    public TableImage image(@Nullable TableImage spent) {
-        return new TableImage(this, spent);
+        return new TableImage(this);
     }
 
     @Override
@@ -125,13 +120,13 @@ public final class Table implements ShardWatcher.Contents {
 
     @Override
     public int lonE7(int slot, long atSnapshot) {
-        ObjectRecord record = pages.record(slot);
+        ObjectRecord record = pages.recordOrBlank(slot);
         return record.isPresent(atSnapshot) ? record.lonE7() : ABSENT;
     }
 
     @Override
     public int latE7(int slot) {
-        return pages.record(slot).latE7();
+        return pages.recordOrBlank(slot).latE7();
     }
 
     @Override
@@ -187,13 +182,14 @@ public final class Table implements ShardWatcher.Contents {
 
     /** Returns whether that changed the tags or the marks. */
     boolean setLabels(int slot, LabelSet after) {
+        beforeChange(slot);
         ObjectRecord record = pages.record(slot);
         int number = record.labels();
         LabelSet before = labelSets.get(number);
         record.setLabels(labelSets.hold(after));
         labelSets.release(number);
         markExpiry.onChange(slot, after);
-        followed.onWritten(slot);
+
         return !after.showsTheSameAs(before);
     }
 
@@ -203,6 +199,12 @@ public final class Table implements ShardWatcher.Contents {
         if (setLabels(slot, after) && watcher != null && record.isPresent(micros)) {
             watcher.placed(key(slot), true, true, record.lonE7(), record.latE7());
         }
+    }
+
+    /** Comes before every change of a record that is in use. */
+    void beforeChange(int slot) {
+        pages.beforeChange(slot);
+        followed.onWritten(slot);
     }
 
     void beginEntries(long committed, @Nullable ShardWatcher watcher) {
@@ -240,7 +242,7 @@ public final class Table implements ShardWatcher.Contents {
 
     /** An id with marks stays, since they are another service's data. */
     private void freeIfGone(int slot, long goneBefore) {
-        ObjectRecord record = pages.record(slot);
+        ObjectRecord record = pages.recordOrBlank(slot);
         if (record.goneSince() >= goneBefore
                 || labels(slot).hasMarks()
                 || labels(slot).keptFrom() >= goneBefore) {
@@ -251,10 +253,6 @@ public final class Table implements ShardWatcher.Contents {
         pages.free(slot);
         freeSlots.set(slot);
         ids--;
-        int first = slot - slot % Pages.PAGE_SLOTS;
-        int end = Math.min(slots, first + Pages.PAGE_SLOTS);
-        if (freeSlots.nextClearBit(first) >= end) {
-            pages.release(slot / Pages.PAGE_SLOTS);
-        }
+        pages.shrink(slot, freeSlots, slots);
     }
 }

@@ -4,32 +4,50 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageHead;
-import io.starling.cluster.wire.ImageLabels;
 import io.starling.cluster.wire.ImagePart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** A table as it was at one moment, for a checkpoint, a new copy or an export. Any thread may read it. */
-public final class TableImage {
+/**
+ * A table as it was at one moment, for a checkpoint, a new copy or an export. It reads the table, so it belongs to that
+ * one's thread, and costs memory for each change until it is closed.
+ */
+public final class TableImage implements AutoCloseable {
+    /** What {@link #part} may need. */
+    public static final int SCRATCH_BYTES = Pages.PAGE_SLOTS * Pages.MOST_RECORD_BYTES;
+
     private static final int LABELS_PER_PART = 64;
 
     private final ImageHead head;
     private final Pages pages;
+    private final KeptRecords records;
     private final byte[][] labels;
     private final List<ByteString> keys;
+    private final int labelParts;
+    private final int pageParts;
 
-    TableImage(Table table, @Nullable TableImage spent) {
+    TableImage(Table table) {
+        pages = table.pages;
+        records = pages.keep(table.slots);
+        labels = table.labelSets.all();
+        keys = table.keys.runs();
+        labelParts = (labels.length + LABELS_PER_PART - 1) / LABELS_PER_PART;
+        pageParts = (table.slots + Pages.PAGE_SLOTS - 1) / Pages.PAGE_SLOTS;
         head = ImageHead.newBuilder()
                 .setApplied(table.applied)
                 .setSnapshot(table.snapshot)
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
+                .setParts(labelParts + pageParts + keys.size())
                 .build();
-        pages = table.pages.copy(spent == null ? new Pages() : spent.pages);
-        labels = table.labelSets.all();
-        keys = table.keys.runs();
+    }
+
+    @Override
+    public void close() {
+        pages.drop(records);
     }
 
     public int slots() {
@@ -38,7 +56,7 @@ public final class TableImage {
 
     /** All that is held of the slot's id at this snapshot, up to which no entry applied, unless the slot is free. */
     public Optional<StoredObject> stored(int slot, long snapshot) {
-        ObjectRecord record = pages.record(slot);
+        ObjectRecord record = records.record(slot);
         return record.state() == ObjectRecord.FREE
                 ? Optional.empty()
                 : Optional.of(
@@ -54,26 +72,40 @@ public final class TableImage {
         return MarkKeys.export(keys.get(run), snapshot);
     }
 
-    public List<ImagePart> parts() {
-        List<ImagePart> parts = new ArrayList<>();
-        for (int from = 0; from < labels.length; from += LABELS_PER_PART) {
-            var run = ImageLabels.newBuilder();
-            for (int number = from; number < Math.min(labels.length, from + LABELS_PER_PART); number++) {
-                run.addSets(new LabelSet(labels[number]).encoded());
+    public int partCount() {
+        return 1 + head.getParts();
+    }
+
+    /** The part may be a view of the table or of the scratch, and is valid until either next changes. */
+    public ImagePart part(int number, Supplier<byte[]> scratch) {
+        var part = ImagePart.newBuilder();
+        int page = number - 1 - labelParts;
+        if (number == 0) {
+            part.setHead(head);
+        } else if (page < 0) {
+            for (int set = (number - 1) * LABELS_PER_PART;
+                    set < Math.min(labels.length, number * LABELS_PER_PART);
+                    set++) {
+                part.getLabelsBuilder().addSets(new LabelSet(labels[set]).encoded());
             }
-            parts.add(ImagePart.newBuilder().setLabels(run).build());
+        } else if (page < pageParts) {
+            part.getPageBuilder().setRecords(records.page(page, scratch));
+        } else {
+            part.setClaims(MarkKeys.decode(keys.get(page - pageParts)));
         }
-        for (int page = 0; page < pages.pageCount(); page++) {
-            parts.add(ImagePart.newBuilder().setPage(pages.image(page)).build());
+        return part.build();
+    }
+
+    /** All parts of a table that does not change while they are in use. */
+    public static List<ImagePart> partsOf(Table table) {
+        try (TableImage image = table.image()) {
+            return IntStream.range(0, image.partCount()).mapToObj(image::part).toList();
         }
-        keys.forEach(run ->
-                parts.add(ImagePart.newBuilder().setClaims(MarkKeys.decode(run)).build()));
-        parts.add(
-                0,
-                ImagePart.newBuilder()
-                        .setHead(head.toBuilder().setParts(parts.size()))
-                        .build());
-        return parts;
+    }
+
+    /** A part with a scratch of its own. */
+    public ImagePart part(int number) {
+        return part(number, () -> new byte[SCRATCH_BYTES]);
     }
 
     /**
@@ -87,10 +119,11 @@ public final class TableImage {
         Malformed.unless(head.getParts() == parts.size() - 1, "the image is not whole");
         Table table = new Table(shard, hashSeed);
         List<LabelSet> labels = new ArrayList<>();
+        int pages = 0;
         for (ImagePart part : parts) {
             part.getLabels().getSetsList().forEach(set -> labels.add(LabelSet.of(set)));
             if (part.hasPage()) {
-                table.pages.load(part.getPage());
+                table.pages.load(pages++, part.getPage().getRecords());
             }
             part.getClaims().getClaimsList().forEach(table.keys::load);
         }
@@ -100,26 +133,28 @@ public final class TableImage {
         table.sweepSlot = head.getSweepSlot();
         Malformed.unless(table.applied >= 0 && table.slots >= 0 && table.sweepSlot >= 0, "the head is out of range");
         Malformed.unless(
-                table.pages.pageCount() == (table.slots + Pages.PAGE_SLOTS - 1L) / Pages.PAGE_SLOTS
-                        && table.sweepSlot <= table.slots,
+                pages == (table.slots + Pages.PAGE_SLOTS - 1L) / Pages.PAGE_SLOTS && table.sweepSlot <= table.slots,
                 "the head does not match the pages");
-        for (int slot = 0; slot < table.slots; slot++) {
-            loadSlot(table, slot, labels);
+        for (int slot = 0; slot < pages * Pages.PAGE_SLOTS; slot++) {
+            if (slot < table.slots) {
+                loadSlot(table, slot, labels);
+            } else if (table.pages.recordOrBlank(slot).state() != ObjectRecord.FREE) {
+                throw new Malformed("a record lies beyond the last slot");
+            }
         }
         return table;
     }
 
     private static void loadSlot(Table table, int slot, List<LabelSet> labels) {
-        ObjectRecord record = table.pages.record(slot);
+        ObjectRecord record = table.pages.recordOrBlank(slot);
         int number = record.labels();
-        if (record.state() == ObjectRecord.FREE && number == LabelSets.EMPTY) {
+        if (record.state() == ObjectRecord.FREE) {
             table.freeSlots.set(slot);
             return;
         }
         Malformed.unless(
                 record.state() > ObjectRecord.FREE
                         && record.state() <= ObjectRecord.PLACED
-                        && table.pages.isSound(slot)
                         && number >= 0
                         && number < labels.size(),
                 "a record is out of range");

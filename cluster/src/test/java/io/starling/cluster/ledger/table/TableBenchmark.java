@@ -18,16 +18,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Times packing and applying at the full load: 64 tables of 62,500 ids, and a cut of 20 ms from five writers. The
+ * Times packing and applying at the full load: 64 tables of 62,500 ids, and a cut of 8 ms from five writers. The
  * caches are emptied before each cut, as a node's other threads would. Run by hand, with the names of some fleets.
  */
 final class TableBenchmark {
     private static final int TABLES = 64;
     private static final int IDS = 62_500;
     private static final int WRITERS = 5;
-    private static final int ENTRY_ROWS = 125;
+    private static final int ENTRY_ROWS = 50;
     private static final int CUT_ROWS = TABLES * WRITERS * ENTRY_ROWS;
-    private static final int CUTS = 200;
+    private static final int CUTS = 400;
 
     private static final Map<String, Fleet> FLEETS = new TreeMap<>(Map.of(
             "rush",
@@ -56,7 +56,7 @@ final class TableBenchmark {
     private final Applier applier = new Applier(new Changes());
     private final List<Table> tables =
             IntStream.range(0, TABLES).mapToObj(i -> new Table(i, i)).toList();
-    private final long[] otherWork = new long[12 << 20];
+    private final long[] otherWork = new long[6 << 20];
     private long snapshot = 1_800_000_000_000_000L;
     private long seq;
     private long packNanos;
@@ -87,23 +87,20 @@ final class TableBenchmark {
             apply[cut] = timeCut();
             pack[cut] = packNanos;
         }
-        long start = System.nanoTime();
-        tables.forEach(Table::image);
-        long imageMicros = (System.nanoTime() - start) / TABLES / 1000;
+
         Arrays.sort(pack);
         Arrays.sort(apply);
-        return "pack %d, apply %d ns a row (quartiles %d and %d); %d bytes an id; image %d us a table"
+        return "pack %d, apply %d ns a row (quartiles %d and %d); %d bytes an id"
                 .formatted(
                         pack[CUTS / 2] / CUT_ROWS,
                         apply[CUTS / 2] / CUT_ROWS,
                         apply[CUTS / 4] / CUT_ROWS,
                         apply[CUTS * 3 / 4] / CUT_ROWS,
-                        heap / TABLES / IDS,
-                        imageMicros);
+                        heap / TABLES / IDS);
     }
 
     private long timeCut() {
-        snapshot += 20_000;
+        snapshot += 8_000;
         List<List<ByteString>> steps = new ArrayList<>();
         for (int shard = 0; shard < TABLES; shard++) {
             int own = shard;

@@ -11,6 +11,8 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.port.Encodings;
+import io.starling.cluster.wire.ImagePart;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import java.nio.charset.StandardCharsets;
@@ -164,6 +166,35 @@ class TableTest {
                             .flatMap(entry -> exceptionsOf(twin, List.of(entry)).stream())
                             .toList());
             assertThat(one.slots()).isEqualTo(twin.slots());
+        }
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void anImageStaysAsItWasWhileItsTableGrowsWidensAndEmpties(long seed) {
+        var random = new SplittableRandom(seed);
+        var inputs = new RandomWrites(random);
+        String trip = "id:'trip-%d' seq:1 lon:1 lat:2 ttl_seconds:1";
+        one.write(IntStream.range(0, random.nextInt(4000, 9000))
+                .mapToObj(trip::formatted)
+                .toArray(String[]::new));
+        for (int step = 0; step < 12; step++) {
+            twin.snapshot = one.snapshot;
+            List<Optional<StoredObject>> before = one.slots();
+            try (TableImage image = one.table.image()) {
+                List<ImagePart> parts = new ArrayList<>();
+                for (int part = 0; part < image.partCount(); part++) {
+                    one.snapshot += random.nextLong(10 * SECOND);
+                    one.apply(inputs.entry(step * 30 + part, one.snapshot));
+                    one.write("op:FORGET forget{gone_seconds:60 part:%d}".formatted(random.nextInt(20)));
+                    parts.add(
+                            Encodings.parse(ImagePart.parser(), image.part(part).toByteString()));
+                }
+                twin.table = TableImage.load(0, 1, parts);
+                assertThat(twin.slots()).isEqualTo(before);
+                assertThat(IntStream.range(0, image.slots()).mapToObj(slot -> image.stored(slot, twin.snapshot)))
+                        .isEqualTo(before);
+            }
         }
     }
 

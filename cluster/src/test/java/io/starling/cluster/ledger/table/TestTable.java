@@ -85,14 +85,15 @@ final class TestTable implements ShardWatcher {
     }
 
     void reload() {
-        table = TableImage.load(0, snapshot, table.image().parts());
+        table = TableImage.load(0, snapshot, TableImage.partsOf(table));
     }
 
     List<Optional<StoredObject>> slots() {
-        TableImage image = table.image();
-        return IntStream.range(0, image.slots())
-                .mapToObj(slot -> image.stored(slot, snapshot))
-                .toList();
+        try (TableImage image = table.image()) {
+            return IntStream.range(0, image.slots())
+                    .mapToObj(slot -> image.stored(slot, snapshot))
+                    .toList();
+        }
     }
 
     /** But for the ids that hold nothing. */
