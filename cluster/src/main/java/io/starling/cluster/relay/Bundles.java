@@ -1,50 +1,109 @@
 package io.starling.cluster.relay;
 
+import static com.google.protobuf.CodedOutputStream.computeBytesSizeNoTag;
+import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.Parcel;
-import java.util.LinkedHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
-/** Parcels that wait to be sent, by their next stop. A bundle that is full leaves at once. */
+/** {@link Parcels} that wait to be sent, by their next stop, in arrays that are used again. A full bundle leaves at once. */
 final class Bundles {
     private static final int FULL_BYTES = 1 << 20;
 
+    /** After so many sendings the arrays are dropped, so that a burst or a node that has gone holds no memory. */
+    private static final int SENDS_PER_ARRAY = 500;
+
     private final Env env;
-    private final Map<Address, Load> loads = new LinkedHashMap<>();
+    private final Map<Address, Load> loads = new HashMap<>();
+    private final List<Load> waiting = new ArrayList<>();
+    private int sends;
+
+    private interface Contents {
+        void writeTo(CodedOutputStream out) throws IOException;
+    }
 
     Bundles(Env env) {
         this.env = env;
     }
 
     boolean isEmpty() {
-        return loads.isEmpty();
+        return waiting.isEmpty();
     }
 
     /** Takes the snapshot that the parcel brings its receiver to, or 0. */
-    void add(Address next, Parcel parcel, long snapshot) {
-        Load load = loads.computeIfAbsent(next, unused -> new Load());
-        load.bundle.addParcels(parcel).setSnapshot(Math.max(snapshot, load.bundle.getSnapshot()));
-        load.bytes += parcel.getEnvelope().size();
-        if (load.bytes > FULL_BYTES) {
-            loads.remove(next);
-            send(next, load);
-        }
+    void add(Address next, ByteString from, ByteString to, Envelope message, long snapshot) {
+        add(next, from, to, message.getSerializedSize(), message::writeTo, snapshot);
+    }
+
+    void add(Address next, ByteString from, ByteString to, ByteString envelope) {
+        add(next, from, to, envelope.size(), out -> out.writeRawBytes(envelope), 0);
     }
 
     void send() {
-        loads.forEach(this::send);
-        loads.clear();
+        if (!waiting.isEmpty()) {
+            waiting.forEach(this::send);
+            waiting.clear();
+            if (++sends % SENDS_PER_ARRAY == 0) {
+                loads.clear();
+            }
+        }
     }
 
-    private void send(Address next, Load load) {
-        env.send(next, Envelope.newBuilder().setBundle(load.bundle).build());
+    private void add(Address next, ByteString from, ByteString to, int size, Contents envelope, long snapshot) {
+        Load load = loads.computeIfAbsent(next, Load::new);
+        if (load.length == 0) {
+            waiting.add(load);
+        }
+        int bytes = computeBytesSizeNoTag(from) + computeBytesSizeNoTag(to) + computeUInt32SizeNoTag(size) + size;
+        if (load.length + bytes > load.bytes.length) {
+            load.bytes = Arrays.copyOf(load.bytes, Math.max(load.length + bytes, 2 * load.length));
+        }
+        CodedOutputStream out = CodedOutputStream.newInstance(load.bytes, load.length, bytes);
+        try {
+            out.writeBytesNoTag(from);
+            out.writeBytesNoTag(to);
+            out.writeUInt32NoTag(size);
+            envelope.writeTo(out);
+        } catch (IOException e) {
+            throw new IllegalStateException("A parcel is larger than it said", e);
+        }
+        load.length += bytes;
+        load.snapshot = Math.max(load.snapshot, snapshot);
+        if (load.length > FULL_BYTES) {
+            send(load);
+        }
+    }
+
+    private void send(Load load) {
+        if (load.length > 0) {
+            var bundle = Bundle.newBuilder()
+                    .setParcels(UnsafeByteOperations.unsafeWrap(load.bytes, 0, load.length))
+                    .setSnapshot(load.snapshot);
+            env.send(load.next, Envelope.newBuilder().setBundle(bundle).build());
+            load.length = 0;
+            load.snapshot = 0;
+        }
     }
 
     private static final class Load {
-        final Bundle.Builder bundle = Bundle.newBuilder();
-        int bytes;
+        final Address next;
+        byte[] bytes = {};
+        int length;
+        long snapshot;
+
+        Load(Address next) {
+            this.next = next;
+        }
     }
 }

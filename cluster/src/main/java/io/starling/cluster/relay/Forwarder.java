@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.Parcel;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,6 +26,7 @@ public final class Forwarder implements Actor {
     private static final long FORGET_MICROS = 500_000;
 
     private final Env env;
+    private final Parcels parcels = new Parcels();
     private final Round toHosts;
     private final Round fromHosts;
 
@@ -39,6 +40,7 @@ public final class Forwarder implements Actor {
     public void onMessage(Address from, Envelope message) {
         if (message.hasBundle()) {
             (from.slot() >= Address.FIRST_HOST ? fromHosts : toHosts).add(from, message.getBundle());
+            env.recycle(message);
         }
     }
 
@@ -51,17 +53,16 @@ public final class Forwarder implements Actor {
     /** The parcels that are being gathered in one direction. */
     private final class Round {
         private final Bundles bundles = new Bundles(env);
+        private final Timer patience = new Timer(env, this::send);
         private final Map<Address, Long> reached = new LinkedHashMap<>();
         private long common;
-        private long number;
         private long waitMicros = LEAST_WAIT_MICROS;
         private boolean moved;
-        private boolean timed;
 
         void add(Address from, Bundle bundle) {
-            for (Parcel parcel : bundle.getParcelsList()) {
-                bundles.add(new Address(parcel.getToNode(), parcel.getToSlot()), parcel, 0);
-            }
+            Parcels.read(
+                    bundle.getParcels(),
+                    (sender, to, envelope) -> bundles.add(parcels.addressOf(to), sender, to, envelope));
             if (bundle.getSnapshot() != 0) {
                 reached.merge(from, bundle.getSnapshot(), Math::max);
                 moved = true;
@@ -81,20 +82,13 @@ public final class Forwarder implements Actor {
                 }
                 common = least;
             }
-            if (!timed && !bundles.isEmpty()) {
-                timed = true;
-                long own = number;
-                env.schedule(MICROSECONDS.toNanos(waitMicros), () -> {
-                    if (number == own) {
-                        send();
-                    }
-                });
+            if (!bundles.isEmpty()) {
+                patience.setBy(env.nanos() + MICROSECONDS.toNanos(waitMicros));
             }
         }
 
         private void send() {
-            number++;
-            timed = false;
+            patience.cancel();
             bundles.send();
         }
     }

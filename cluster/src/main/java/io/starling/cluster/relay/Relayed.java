@@ -1,37 +1,49 @@
 package io.starling.cluster.relay;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Envelopes;
+import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedProgress;
-import io.starling.cluster.wire.Parcel;
 import io.starling.cluster.wire.Relay;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps a ledger, a query gateway or a region host, so that what it sends for each cut goes through the host's relay. A
  * relay that fails is like a broken link: messages are lost, and none arrives twice or out of order.
  */
 public final class Relayed<A extends Actor> implements Actor {
+    /** A smaller parcel is copied, so that it does not keep its bundle's array from being used again. */
+    private static final int LEAST_SHARED_BYTES = 1024;
+
     private final Env env;
     private final A actor;
     private final Bundles bundles;
+    private final Parcels parcels = new Parcels();
     private final Arrivals arrivals = new Arrivals();
     private final Map<String, Address> relayByNode = new HashMap<>();
 
     private List<Relay> groups = List.of();
     private long sent;
 
+    /** The parcel that the actor is reading, until it gives that back. */
+    private @Nullable Envelope lent;
+
+    private boolean bundleInUse;
+
     private Relayed(Env env, Function<Env, A> constructor) {
         this.env = env;
         bundles = new Bundles(env);
-        actor = constructor.apply(new DivertedEnv(env, this::send));
+        actor = constructor.apply(new Diverted());
     }
 
     public static <A extends Actor> A spawn(Platform platform, int slot, Function<Env, A> constructor) {
@@ -41,9 +53,10 @@ public final class Relayed<A extends Actor> implements Actor {
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.hasBundle()) {
-            for (Parcel parcel : message.getBundle().getParcelsList()) {
-                onMessage(
-                        new Address(parcel.getFromNode(), parcel.getFromSlot()), Envelopes.parse(parcel.getEnvelope()));
+            bundleInUse = false;
+            Parcels.read(message.getBundle().getParcels(), this::onParcel);
+            if (!bundleInUse) {
+                env.recycle(message);
             }
         } else if (arrivals.isInOrder(from, message, env.nanos())) {
             if (message.hasView()) {
@@ -59,6 +72,15 @@ public final class Relayed<A extends Actor> implements Actor {
         bundles.send();
     }
 
+    private void onParcel(ByteString from, ByteString to, ByteString envelope) {
+        boolean shared = envelope.size() >= LEAST_SHARED_BYTES;
+        Envelope message = Envelopes.parse(shared ? envelope : UnsafeByteOperations.unsafeWrap(envelope.toByteArray()));
+        lent = message;
+        onMessage(parcels.addressOf(from), message);
+        bundleInUse |= shared && lent != null;
+        lent = null;
+    }
+
     private void onGroups(List<Relay> next) {
         if (!next.equals(groups)) {
             groups = next;
@@ -71,7 +93,7 @@ public final class Relayed<A extends Actor> implements Actor {
         arrivals.forgetSilent(env.nanos());
     }
 
-    private void send(Address to, Envelope plain) {
+    private void route(Address to, Envelope plain) {
         boolean fromHost = env.self().slot() >= Address.FIRST_HOST;
         if (!(plain.hasRegion() || plain.hasFeed()) || fromHost == to.slot() >= Address.FIRST_HOST) {
             env.send(to, plain);
@@ -87,14 +109,7 @@ public final class Relayed<A extends Actor> implements Actor {
             env.send(to, message);
             return;
         }
-        Parcel parcel = Parcel.newBuilder()
-                .setFromNode(env.self().node())
-                .setFromSlot(env.self().slot())
-                .setToNode(to.node())
-                .setToSlot(to.slot())
-                .setEnvelope(message.toByteString())
-                .build();
-        bundles.add(relay, parcel, snapshotOf(message));
+        bundles.add(relay, parcels.labelOf(env.self()), parcels.labelOf(to), message, snapshotOf(message));
     }
 
     private static long snapshotOf(Envelope message) {
@@ -103,5 +118,27 @@ public final class Relayed<A extends Actor> implements Actor {
             snapshot = Math.max(snapshot, progress.getSnapshot());
         }
         return snapshot;
+    }
+
+    /** The actor's world, in which its messages pass through this wrapper. */
+    private final class Diverted extends ForwardingEnv {
+        Diverted() {
+            super(Relayed.this.env);
+        }
+
+        @Override
+        public void send(Address to, Envelope message) {
+            route(to, message);
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality") // Equal messages have arrays of their own.
+        public void recycle(Envelope message) {
+            if (message == lent) {
+                lent = null;
+            } else {
+                super.recycle(message);
+            }
+        }
     }
 }

@@ -5,12 +5,12 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.queries.Installs;
+import io.starling.cluster.relay.Parcels;
 import io.starling.cluster.simulation.Moment.Kind;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedRows;
-import io.starling.cluster.wire.Parcel;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RaftEntry;
 import io.starling.cluster.wire.RaftPacket;
@@ -112,10 +112,10 @@ final class Wire {
     }
 
     private static void weigh(Bundle bundle, Scales scales) {
-        for (Parcel parcel : bundle.getParcelsList()) {
+        Parcels.read(bundle.getParcels(), (from, to, envelope) -> {
             scales.add(Cargo.PARCELS, 1);
-            weigh(open(Envelope.parser(), parcel.getEnvelope()), scales);
-        }
+            weigh(open(Envelope.parser(), envelope), scales);
+        });
     }
 
     private static <T> T open(Parser<T> parser, ByteString bytes) {

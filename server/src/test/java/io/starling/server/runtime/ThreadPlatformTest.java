@@ -11,7 +11,6 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.Parcel;
 import io.starling.server.net.HostPort;
 import io.starling.server.runtime.TestNode.Probe;
 import java.io.IOException;
@@ -70,7 +69,7 @@ class ThreadPlatformTest {
         byte[] bytes = new byte[5000];
         Arrays.fill(bytes, (byte) value);
         return Envelope.newBuilder()
-                .setBundle(Bundle.newBuilder().addParcels(Parcel.newBuilder().setEnvelope(ByteString.copyFrom(bytes))))
+                .setBundle(Bundle.newBuilder().setParcels(ByteString.copyFrom(bytes)))
                 .build();
     }
 
