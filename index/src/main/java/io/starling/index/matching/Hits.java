@@ -76,7 +76,6 @@ public final class Hits {
         if (awake.length <= most) {
             awake = new int[most + most / 2 + 1];
         }
-        tickets.fetch(hits, 0, size);
         int count = 0;
         for (int hit = 0; hit < size; hit++) {
             int ticket = Packed.low(hits[hit]);
@@ -90,10 +89,6 @@ public final class Hits {
             count += tickets.swapNewest(floodedTickets.getInt(i), END) >>> 31;
         }
         awakeCount = count;
-    }
-
-    public void fetchTickets(int from, int to) {
-        tickets.fetch(hits, from, to);
     }
 
     public int awakeCount() {

@@ -1,6 +1,5 @@
 package io.starling.index.matching;
 
-import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
 import java.util.Arrays;
 
@@ -32,6 +31,13 @@ public final class Tickets {
         return words[2 * ticket];
     }
 
+    /** Brings it into the cache, if this many hits would meet a good part of its lines anyway. */
+    public void fetchFor(int hits) {
+        if (words.length <= 3 * Prefetch.INTS_PER_LINE * hits) {
+            Prefetch.all(words, words.length);
+        }
+    }
+
     int limit() {
         return words.length / 2;
     }
@@ -42,11 +48,4 @@ public final class Tickets {
         return before;
     }
 
-    void fetch(long[] hits, int from, int to) {
-        long sum = 0;
-        for (int hit = from; hit < to; hit++) {
-            sum += words[2 * Packed.low(hits[hit])];
-        }
-        Prefetch.keep(sum);
-    }
 }

@@ -6,11 +6,13 @@ import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Motion;
 import io.starling.index.store.Bits;
+import io.starling.index.store.Blocks;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Projection;
+import io.starling.model.geo.Sectors;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
@@ -43,6 +45,8 @@ final class AreaQuery extends StandingQuery {
     private final int sampleOneIn;
 
     private final boolean hasRing;
+    private boolean prepared;
+    private int sectorsBlock = Blocks.EMPTY;
 
     private @Nullable Unjudged unjudged;
 
@@ -80,12 +84,31 @@ final class AreaQuery extends StandingQuery {
                     Degrees.toE7(query.getCircle().getLat()));
             outerMeters = query.getCircle().getMeters();
             innerMeters = outerMeters;
+            table.areas.setCircle(row, place(), cosLat, outerMeters + 0.0);
         } else {
             Polygons.Circles circles = polygons.circles();
             setCentre(circles.lonE7(), circles.latE7());
             outerMeters = circles.outerMeters();
             innerMeters = circles.innerMeters();
         }
+    }
+
+    /** Sorts the edges of long rings into sectors, once. Returns how many corners that has read. */
+    int prepare() {
+        if (prepared || polygons == null || hasRing || !isPlain()) {
+            return 0;
+        }
+        prepared = true;
+        long[] sectors = polygons.sectors();
+        sectorsBlock = sectors == null ? Blocks.EMPTY : table.areas.setSectors(row, sectors);
+        setFlags();
+        return sectors == null ? 0 : polygons.corners();
+    }
+
+    @Override
+    void release() {
+        super.release();
+        table.rows.remove(sectorsBlock);
     }
 
     int members() {
@@ -130,6 +153,7 @@ final class AreaQuery extends StandingQuery {
     public long bytes() {
         return 400L
                 + 2L * Math.max(0, members())
+                + (long) Long.BYTES * Blocks.LONGS_PER_LINE * Blocks.lines(sectorsBlock)
                 + exclusionBytes()
                 + (polygons == null ? 0 : polygons.bytes())
                 + (unjudged == null ? 0 : 2L * unjudged.slots.bytes());
@@ -166,7 +190,7 @@ final class AreaQuery extends StandingQuery {
     /** Judges two states of an object. Adds 1 if the first is inside, and 2 if the second is. */
     int containsEach(long place, long motion, long otherPlace, long otherMotion, Projection projection, Effort effort) {
         if (hasRing) {
-            return table.areas.holdsEach(
+            return table.areas.ringHoldsEach(
                     row, judgedPlace(place, motion, projection), judgedPlace(otherPlace, otherMotion, projection));
         }
         return (contains(place, motion, projection, effort) ? 1 : 0)
@@ -177,10 +201,18 @@ final class AreaQuery extends StandingQuery {
         if (polygons == null) {
             return meters(place, motion, projection) <= outerMeters;
         }
-        long judged = judgedPlace(place, motion, projection);
-        return hasRing
-                ? table.areas.holdsEach(row, judged, judged) != 0
-                : polygons.contains(Place.lon(judged), Place.lat(judged), effort);
+        return holds(judgedPlace(place, motion, projection), effort);
+    }
+
+    /** It is no circle. */
+    boolean holds(long place, Effort effort) {
+        if (hasRing) {
+            return table.areas.ringHoldsEach(row, place, place) != 0;
+        }
+        int inside = sectorsBlock == Blocks.EMPTY ? Sectors.DOUBTFUL : Sectors.judge(table.rows.words, Blocks.firstLong(sectorsBlock), place);
+        return inside == Sectors.DOUBTFUL
+                ? Objects.requireNonNull(polygons).contains(Place.lon(place), Place.lat(place), effort)
+                : inside == Sectors.INSIDE;
     }
 
     /** Only a circle's members have a distance. */
@@ -188,9 +220,16 @@ final class AreaQuery extends StandingQuery {
         return polygons == null ? meters(place, motion, projection) : 0;
     }
 
+    private boolean isPlain() {
+        return exclusions == null && sampleOneIn <= 1 && aheadSeconds == 0;
+    }
+
     private void setFlags() {
-        boolean plain = exclusions == null && sampleOneIn <= 1 && !countOnly && aheadSeconds == 0 && unjudged == null;
-        table.rows.set(row, QueryRows.SELF_CONTAINED, hasRing && plain);
+        boolean sifted = isPlain() && unjudged == null;
+        table.rows.set(row, QueryRows.BY_RING, sifted && hasRing);
+        table.rows.set(row, QueryRows.BY_RADIUS, sifted && polygons == null);
+        table.rows.set(row, QueryRows.BY_SECTORS, sifted && sectorsBlock != Blocks.EMPTY);
+        table.rows.set(row, QueryRows.COUNTS, countOnly);
         table.rows.set(row, QueryRows.MOVES, reportsMoves());
     }
 

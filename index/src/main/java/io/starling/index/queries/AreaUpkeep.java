@@ -6,8 +6,6 @@ import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Fleet;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.results.PartialSink;
-import io.starling.index.store.Blocks;
-import io.starling.index.store.Prefetch;
 
 /** Keeps circles and areas current, by judging the old and the new state of each object that changed. */
 final class AreaUpkeep {
@@ -18,7 +16,6 @@ final class AreaUpkeep {
     /** Far more than judging one change takes, unless the edges lie in thousands of layers. */
     private static final int USUAL_EFFORT_NANOS = 20_000;
 
-    private static final int BATCH = 256;
 
     private final Settling settling;
     private final Fleet fleet;
@@ -29,7 +26,6 @@ final class AreaUpkeep {
     private final AreaRows areas;
     private final ChangeLog log;
 
-    private int[] hitRows = {};
 
     AreaUpkeep(Settling settling, Plans plans) {
         this.settling = settling;
@@ -42,24 +38,13 @@ final class AreaUpkeep {
         log = fleet.log;
     }
 
-    /** Judges the hits of the areas whose rows can, notes what it finds, and drops those that change nothing. */
-    void sift(Hits hits) {
-        int kept = 0;
-        for (int from = 0; from < hits.size(); from += BATCH) {
-            int to = Math.min(hits.size(), from + BATCH);
-            fetchRows(hits, from, to);
-            kept = sift(hits, from, to, kept);
-        }
-        hits.setSize(kept);
-    }
-
     /** Applies the changes that hit it. Returns false if they are too long or its polygons too slow, and has said so. */
     boolean follow(int row, int ticket, Hits hits) {
-        if (!rows.is(row, QueryRows.SELF_CONTAINED)) {
+        if (!rows.is(row, QueryRows.SIFTED)) {
             return follow((AreaQuery) table.at(row), hits);
         }
         int gain = 0;
-        int plainness = rows.flags(row, QueryRows.EXACT | QueryRows.MOVES) ^ QueryRows.EXACT;
+        int plainness = rows.flags(row, QueryRows.EXACT | QueryRows.MOVES | QueryRows.BY_RADIUS) ^ QueryRows.EXACT;
         for (int hit = hits.first(ticket); hit != Hits.END; hit = hits.next(hit)) {
             int change = hits.take(hit, ticket);
             if (change == Hits.REPEATED) {
@@ -74,46 +59,18 @@ final class AreaUpkeep {
             }
         }
         settling.countHits(1 + writer.events());
+        if (rows.is(row, QueryRows.COUNTS)) {
+            writer.cancel();
+        }
         if (writer.bytes() > PartialSink.CHANGE_BYTES || settling.isOverlong(row)) {
             settling.sendPutOff(row, areas.members(row));
             return false;
         }
-        if (writer.events() > 0) {
+        if (writer.events() > 0 || gain != 0) {
             areas.addMembers(row, gain);
             settling.send(row, areas.members(row), 0);
         }
         return true;
-    }
-
-    private void fetchRows(Hits hits, int from, int to) {
-        if (hitRows.length < 2 * (to - from)) {
-            hitRows = new int[2 * (to - from)];
-        }
-        hits.fetchTickets(from, to);
-        for (int hit = from; hit < to; hit++) {
-            int row = plans.tickets.row(hits.ticket(hit));
-            hitRows[2 * (hit - from)] = row;
-            hitRows[2 * (hit - from) + 1] = row + Blocks.LONGS_PER_LINE;
-        }
-        Prefetch.at(rows.words, hitRows, 2 * (to - from));
-    }
-
-    private int sift(Hits hits, int from, int to, int keptSoFar) {
-        int kept = keptSoFar;
-        for (int hit = from; hit < to; hit++) {
-            int row = hitRows[2 * (hit - from)];
-            int inside = 0;
-            int matters = 1;
-            if (rows.is(row, QueryRows.SELF_CONTAINED)) {
-                int change = hits.change(hit);
-                inside = areas.holdsEach(row, log.oldPlace(change), log.place(change));
-                int always = log.relabeled(change) | -rows.flags(row, QueryRows.MOVES) >>> 31;
-                matters = ((inside ^ inside >> 1) | (inside & always)) & 1;
-            }
-            hits.keep(hit, kept, inside);
-            kept += matters;
-        }
-        return kept;
     }
 
     /** Returns the gain in members. */
@@ -124,10 +81,13 @@ final class AreaUpkeep {
         if (moves && member >= IS) {
             fleet.table.hold(slot);
         }
-        if (member == WAS || member == IS) {
-            writer.crossed(slot, member >> 1);
+        double meters = member >= IS && rows.is(row, QueryRows.BY_RADIUS) ? areas.meters(row, log.place(change)) : 0;
+        if (member == WAS) {
+            writer.left(slot);
+        } else if (member == IS) {
+            writer.entered(slot, meters);
         } else if (moves && member != 0) {
-            writer.moved(slot, 0);
+            writer.moved(slot, meters);
         }
         return (member >> 1) - (member & WAS);
     }

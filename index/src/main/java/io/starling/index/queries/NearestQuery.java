@@ -30,6 +30,7 @@ final class NearestQuery extends StandingQuery {
         this.k = k;
         this.maxMeters = maxMeters;
         wanted = wanted(k);
+        table.rows.set(row, QueryRows.CHOOSY, exclusions != null);
     }
 
     static int wanted(int k) {

@@ -20,7 +20,7 @@ import java.util.Arrays;
 /** Keeps each query listed in the right grids, and the grids up to date. */
 final class Plans {
     /** One in this many hits that fail a filter is looked into. */
-    private static final int MISMATCHES_PER_LOOK = 8;
+    private static final int MISMATCHES_PER_LOOK = 64;
 
     /** A hit costs as much as this many objects read by a search. */
     private static final int WASTE_PER_HIT = 4;

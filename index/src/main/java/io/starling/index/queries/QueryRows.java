@@ -12,20 +12,26 @@ final class QueryRows {
     /** Every object in its plan's grids matches its filter. */
     static final int EXACT = 1;
 
-    /** It leaves out some objects that match its filter. */
+    /** It is a nearest query that leaves out some ids. */
     static final int CHOOSY = 2;
+
+    /** It is an area that reports only its count. */
+    static final int COUNTS = CHOOSY;
 
     /** It has several subscribers. */
     static final int SHARED = 4;
 
-    /** It is an area that its row can judge alone. */
-    static final int SELF_CONTAINED = 8;
+    // It is an area that can be judged without a look at its object, by one of these.
+    static final int BY_RING = 8;
+    static final int BY_RADIUS = 16;
+    static final int BY_SECTORS = 32;
+    static final int SIFTED = BY_RING | BY_RADIUS | BY_SECTORS;
 
     /** It is an area that reports its members' moves. */
-    static final int MOVES = 16;
+    static final int MOVES = 64;
 
     /** It is a nearest query that keeps its candidates current, in silence, until it starts again at another place. */
-    static final int LEAVING = 32;
+    static final int LEAVING = 128;
 
     static final int HEAD_WORDS = 3;
 
@@ -44,13 +50,19 @@ final class QueryRows {
 
     /** Returns the block of a new row, which has room for this many words. */
     int add(int length, int number, int filter) {
+        int block = take(length);
+        int row = Blocks.firstLong(block);
+        words[row + COST_AND_PERIOD] = 0;
+        words[row + NUMBER_FILTER_AND_FLAGS] = Packed.of(number, filter << FLAG_BITS | EXACT);
+        return block;
+    }
+
+    /** Returns a block for words that are no row. */
+    int take(int length) {
         int block = blocks.take((length + Blocks.LONGS_PER_LINE - 1) / Blocks.LONGS_PER_LINE);
         if (!blocks.fit(words)) {
             words = blocks.grown(words);
         }
-        int row = Blocks.firstLong(block);
-        words[row + COST_AND_PERIOD] = 0;
-        words[row + NUMBER_FILTER_AND_FLAGS] = Packed.of(number, filter << FLAG_BITS | EXACT);
         return block;
     }
 

@@ -103,7 +103,7 @@ public final class QueryTable {
     void remove(StandingQuery query) {
         byNumber[query.number] = null;
         numbers.giveBack(query.number);
-        rows.remove(query.block);
+        query.release();
         filters.release(query.filter);
     }
 

@@ -31,6 +31,9 @@ final class Ranking implements ChangeWriter.Ruler {
     private static final int GUARD_AND_ROOM = SECONDS + 1;
     private static final int FIRST = GUARD_AND_ROOM + 1;
 
+    /** Up to this many candidates are read one by one, without a branch. */
+    private static final int FEW = 20;
+
     private final QueryRows rows;
     private final ObjectTable table;
     private final Ids ids;
@@ -151,6 +154,14 @@ final class Ranking implements ChangeWriter.Ruler {
     /** Returns the object's rank, or {@link #NONE}. */
     int find(int row, int slot) {
         long[] words = rows.words;
+        if (size(row) > FEW) {
+            for (int at = row + FIRST, end = end(row); at < end; at++) {
+                if (Packed.low(words[at]) == slot) {
+                    return at - row - FIRST;
+                }
+            }
+            return NONE;
+        }
         int found = 0;
         for (int at = row + FIRST, end = end(row); at != end; at++) {
             found |= at & ((Packed.low(words[at]) ^ slot) - 1) >> 31;
@@ -160,9 +171,8 @@ final class Ranking implements ChangeWriter.Ruler {
 
     void remove(int row, int rank) {
         long[] words = rows.words;
-        for (int at = row + FIRST + rank + 1, end = end(row); at != end; at++) {
-            words[at - 1] = words[at];
-        }
+        int at = row + FIRST + rank;
+        System.arraycopy(words, at + 1, words, at, end(row) - at - 1);
         words[row + K_AND_SIZE]--;
     }
 
@@ -175,8 +185,8 @@ final class Ranking implements ChangeWriter.Ruler {
         long least = Packed.of(Float.floatToRawIntBits((float) meters), 0);
         int at = row + FIRST;
         int end = end(row);
-        for (int each = at; each != end; each++) {
-            at += (int) ((words[each] - least) >>> 63);
+        for (int left = end - at; left > 0; left >>= 1) {
+            at += (left + 1) >> 1 & (int) ((words[at + ((left - 1) >> 1)] - least) >> 63);
         }
         if (Packed.high(words[at]) == Packed.high(least) && at < end) {
             at = amongEquals(row, at, slot, meters);
@@ -189,9 +199,7 @@ final class Ranking implements ChangeWriter.Ruler {
     void insert(int row, int rank, int slot, double meters) {
         long[] words = rows.words;
         int place = row + FIRST + rank;
-        for (int at = end(row); at != place; at--) {
-            words[at] = words[at - 1];
-        }
+        System.arraycopy(words, place, words, place + 1, end(row) - place);
         words[place] = Packed.of(Float.floatToRawIntBits((float) meters), slot);
         words[row + K_AND_SIZE]++;
     }

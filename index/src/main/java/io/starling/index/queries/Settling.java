@@ -14,6 +14,7 @@ final class Settling {
     static final int MEMBER_NANOS = 80;
     static final int BYTES_PER_NANO = 4;
     static final int OBJECT_NANOS = 25;
+    static final int CORNER_NANOS = 50;
     static final int SEARCH_NANOS = 2_000;
 
     /** No query spends much longer than this on its polygons without a look at the budget. */

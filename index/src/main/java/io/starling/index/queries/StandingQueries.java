@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends a region's standing queries, and orders their work in a settle. */
 public final class StandingQueries {
+    /** Buffers that large results have grown are kept this long, since more are likely to come. */
+    private static final long TRIM_MICROS = 10_000_000;
+
     public final QueryTable table;
 
     private final Fleet fleet;
@@ -32,6 +35,7 @@ public final class StandingQueries {
     private final IntArrayList handled = new IntArrayList();
 
     private int guests;
+    private long trimmedAt;
 
     public StandingQueries(Fleet fleet) {
         this.fleet = fleet;
@@ -135,6 +139,9 @@ public final class StandingQueries {
         fleet.logChanges(plans.hasGrids());
         if (!hasWork()) {
             catchUp.dropForgotten();
+        }
+        if (!hasWork() && snapshot - trimmedAt > TRIM_MICROS) {
+            trimmedAt = snapshot;
             settling.writer.trim();
             areaSearch.trim();
         }
@@ -201,6 +208,7 @@ public final class StandingQueries {
         if (!plans.replan(query)) {
             return false;
         }
+        settling.budget.spend((long) Settling.CORNER_NANOS * query.prepare());
         query.live = true;
         plans.relist(query);
         long since = query.since;

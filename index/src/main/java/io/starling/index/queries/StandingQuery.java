@@ -24,7 +24,7 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** Its place in the table. Its subscribers know it by their handles. */
     final int number;
 
-    final int block;
+    private final int block;
     final int row;
     final double aheadSeconds;
     final LabelFilter filter;
@@ -58,7 +58,6 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         number = table.newNumber();
         block = table.rows.add(words, number, filter.number);
         row = Blocks.firstLong(block);
-        table.rows.set(row, QueryRows.CHOOSY, exclusions != null);
     }
 
     public final int lonE7() {
@@ -113,6 +112,11 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     /** Whether it is partway through a first result. It then keeps its plan, since it relies on the hits from there. */
     boolean isGathering() {
         return false;
+    }
+
+    /** Gives back what it has in the array of rows. */
+    void release() {
+        table.rows.remove(block);
     }
 
     /** Describes where objects matter to it, once it is listed. */

@@ -19,6 +19,7 @@ final class Turns {
     private final QueryRows rows;
     private final Plans plans;
     private final NearestUpkeep nearest;
+    private final AreaSieve sieve;
     private final AreaUpkeep areas;
     private final Consumer<StandingQuery> putOff;
 
@@ -34,10 +35,12 @@ final class Turns {
         this.putOff = putOff;
         table = settling.table;
         rows = table.rows;
+        sieve = new AreaSieve(settling, plans.tickets);
     }
 
     void takeAll(PartialSink sink) {
-        areas.sift(plans.areaHits);
+        plans.tickets.fetchFor(plans.areaHits.size() + plans.nearestHits.size());
+        sieve.sift(plans.areaHits);
         takeAll(plans.areaHits, sink);
         takeAll(plans.nearestHits, sink);
     }
@@ -60,7 +63,7 @@ final class Turns {
 
     private void takeAreas(Hits hits, int from, int count, PartialSink sink) {
         Prefetch.at(rows.words, batchRows, count);
-        fetchUnusual(count, QueryRows.SELF_CONTAINED, 0);
+        fetchUnusual(count, QueryRows.SIFTED, 0);
         for (int i = 0; i < count; i++) {
             long before = spentNanos();
             endTurn(batchRows[i], areas.follow(batchRows[i], hits.awake(from + i), hits), before, sink);

@@ -82,6 +82,10 @@ final class EdgeTree {
         return polygons;
     }
 
+    List<List<long[]>> polygons() {
+        return simplifiedFor(List.of(Box.GLOBE));
+    }
+
     private int locate(int node, long place, Effort effort) {
         effort.steps++;
         if (!mayHold(node, place)) {

@@ -91,13 +91,20 @@ public final class Edges {
             double y = (double) Place.lat(corners[corner]) - Place.lat(place);
             double dx = ((double) Place.lon(corners[corner - 1]) - Place.lon(corners[corner])) * lonLength;
             double dy = (double) Place.lat(corners[corner - 1]) - Place.lat(corners[corner]);
-            double along =
-                    Math.max(0, Math.min(1, -(x * dx + y * dy) / Math.max(dx * dx + dy * dy, Double.MIN_NORMAL)));
-            x += along * dx;
-            y += along * dy;
-            least = Math.min(least, x * x + y * y);
+            least = Math.min(least, leastSquare(x, y, dx, dy));
         }
         return Math.sqrt(least);
+    }
+
+    /** Returns the flat distance from 0, 0 to an edge between small coordinates. */
+    static double nearest(long from, long to) {
+        return Math.sqrt(leastSquare(
+                Place.lon(from), Place.lat(from), Place.lon(to) - Place.lon(from), Place.lat(to) - Place.lat(from)));
+    }
+
+    private static double leastSquare(double x, double y, double dx, double dy) {
+        double along = Math.max(0, Math.min(1, -(x * dx + y * dy) / Math.max(dx * dx + dy * dy, Double.MIN_NORMAL)));
+        return (x + along * dx) * (x + along * dx) + (y + along * dy) * (y + along * dy);
     }
 
     private static int holds(long[] ring, int start, int end, long place) {

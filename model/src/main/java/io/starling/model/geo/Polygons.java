@@ -33,6 +33,7 @@ public final class Polygons {
     private static final int NORTH_POLE = 1;
     private static final int SOUTH_POLE = 2;
     private static final int MOST_CORNERS_FOR_CIRCLES = 1_024;
+    private static final int MOST_CORNERS_FOR_SECTORS = 10_000;
     private static final double ROUNDING_METERS = 0.02;
     private static final Box NOWHERE = new Box(0, 0, 0, 0);
 
@@ -140,9 +141,16 @@ public final class Polygons {
      * {@link Edges#holdsEach} can judge it. Else null.
      */
     public long @Nullable [] shortRing() {
-        Box globe = Box.GLOBE;
-        Box inland = new Box(globe.west() + 1, globe.south() + 1, globe.east() - 1, globe.north() - 1);
-        return edges.isOneRun() && poles == 0 && inland.contains(bounds()) ? edges.corners.clone() : null;
+        return edges.isOneRun() && isInland() ? edges.corners.clone() : null;
+    }
+
+    /** Returns the words of its {@link Sectors}, or null if it has too many corners or rings, or too tangled edges. */
+    public long @Nullable [] sectors() {
+        return corners() <= MOST_CORNERS_FOR_SECTORS && isInland() ? SectorsBuilder.build(edges.polygons()) : null;
+    }
+
+    public int corners() {
+        return edges.corners.length;
     }
 
     /** With many corners it goes by their box alone, so it is always quick. */
@@ -167,6 +175,12 @@ public final class Polygons {
                 lat,
                 Math.max(0, innerE7 * Sphere.METERS_PER_E7 - ROUNDING_METERS),
                 poles != 0 ? Double.POSITIVE_INFINITY : outerE7 * Sphere.METERS_PER_E7 + ROUNDING_METERS);
+    }
+
+    private boolean isInland() {
+        Box globe = Box.GLOBE;
+        return poles == 0
+                && new Box(globe.west() + 1, globe.south() + 1, globe.east() - 1, globe.north() - 1).contains(bounds());
     }
 
     private boolean hasEdgeOn(int lonE7, Box box, Effort effort) {

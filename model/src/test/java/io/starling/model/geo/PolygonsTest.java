@@ -62,6 +62,31 @@ class PolygonsTest {
         }
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void sectorsAreRightUnlessTheyAreInDoubtWhichTheySeldomAre(long seed) {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        long step = new long[] {3, 1_000, 4_000_000}[random.nextInt(3)];
+        double jag = random.nextDouble(0.5);
+        Area area = seed % 2 == 0
+                ? randomArea(random, SPOTS[1], step)
+                : area(circular(1 << random.nextInt(3, 11), corner -> 1_000_000 * (1 - jag * random.nextDouble())));
+        long[] sectors = Polygons.of(area).sectors();
+        int doubts = 0;
+        for (int i = 0; i < 1_000 && (sectors != null || seed % 2 == 1); i++) {
+            Polygon polygon = area.getPolygons(random.nextInt(area.getPolygonsCount()));
+            Ring ring = polygon.getRings(random.nextInt(polygon.getRingsCount()));
+            int corner = 2 * random.nextInt(ring.getLonLatCount() / 2);
+            int spread = 1 << random.nextInt(i % 2 == 0 ? 0 : 16, 22);
+            int lon = Degrees.toE7(ring.getLonLat(corner)) + random.nextInt(-spread, spread);
+            int lat = Degrees.toE7(ring.getLonLat(corner + 1)) + random.nextInt(-spread, spread);
+            int verdict = Sectors.judge(sectors, 0, Place.of(lon, lat));
+            assertThat(verdict).isIn(Sectors.DOUBTFUL, holds(area, lon, lat) ? Sectors.INSIDE : Sectors.OUTSIDE);
+            doubts += verdict == Sectors.DOUBTFUL ? i % 2 : 0;
+        }
+        assertThat(doubts).isLessThan(seed % 2 == 0 ? 500 : 150);
+    }
+
     @Test
     void thePiecesOfAnOutlineTogetherAreHardlyLargerThanTheWhole() {
         Polygons outline = Polygons.of(area(circular(100_000, corner -> 1_000_000.0)));

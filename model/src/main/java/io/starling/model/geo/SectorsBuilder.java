@@ -1,0 +1,180 @@
+package io.starling.model.geo;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lays out {@link Sectors}. */
+final class SectorsBuilder {
+    /** Past these, it would be little quicker than the tree, or much larger. */
+    private static final int MOST_EDGES_IN_A_SECTOR = 96;
+
+    private static final int MOST_COPIES_OF_AN_EDGE = 4;
+
+    /** Rounding moves a place and a corner by less than this together. */
+    private static final double ROUNDING = 3;
+
+    /** A ring thinner than this part of its length is stretched no further. */
+    private static final double THINNEST = 1e-3;
+
+    private final List<long[]> rings;
+    private final int outerRings;
+    private final long[] head = new long[Sectors.INDEX];
+    private final long[] edges;
+
+    // By edge: the least and the most turns of the directions that pass near it.
+    private final float[] from;
+    private final float[] to;
+
+    private SectorsBuilder(List<long[]> rings, int outerRings) {
+        this.rings = rings;
+        this.outerRings = outerRings;
+        edges = new long[rings.stream().mapToInt(ring -> ring.length - 1).sum()];
+        from = new float[edges.length];
+        to = new float[edges.length];
+    }
+
+    /** Each polygon is its outer ring and then its holes. Returns null if they do not lend themselves to sectors. */
+    static long @Nullable [] build(List<List<long[]>> polygons) {
+        List<long[]> rings = polygons.stream().flatMap(List::stream).toList();
+        if (rings.isEmpty() || rings.size() > Sectors.MOST_RINGS) {
+            return null;
+        }
+        int outerRings = 0;
+        int ring = 0;
+        for (List<long[]> polygon : polygons) {
+            outerRings |= 1 << ring;
+            ring += polygon.size();
+        }
+        return new SectorsBuilder(rings, outerRings | 1 << ring).build();
+    }
+
+    private long @Nullable [] build() {
+        if (edges.length == 0) {
+            return null;
+        }
+        stretch();
+        int edge = 0;
+        for (int ring = 0; ring < rings.size(); ring++) {
+            long[] corners = rings.get(ring);
+            long start = Sectors.locate(head, 0, corners[0]);
+            for (int corner = 1; corner < corners.length; corner++) {
+                long end = Sectors.locate(head, 0, corners[corner]);
+                describe(edge++, start, end, ring);
+                start = end;
+            }
+        }
+        int sectors = Integer.highestOneBit(Math.max(2, 2 * edges.length / 3));
+        while (sectors > 2 && copies(sectors) > (long) MOST_COPIES_OF_AN_EDGE * edges.length) {
+            sectors /= 2;
+        }
+        return layOut(sectors);
+    }
+
+    /** Maps the main axes of the corners' spread to x and y, each with the same extent. */
+    private void stretch() {
+        double lon = 0;
+        double lat = 0;
+        for (long[] ring : rings) {
+            for (int corner = 1; corner < ring.length; corner++) {
+                lon += (double) Place.lon(ring[corner]) / edges.length;
+                lat += (double) Place.lat(ring[corner]) / edges.length;
+            }
+        }
+        long origin = Place.of((int) lon, (int) lat);
+        double along = 0;
+        double across = 0;
+        for (long[] ring : rings) {
+            for (long corner : ring) {
+                double east = Place.lon(corner) - lon;
+                double north = Place.lat(corner) - lat;
+                along += east * east - north * north;
+                across += 2 * east * north;
+            }
+        }
+        double angle = StrictMath.atan2(across, along) / 2;
+        double cos = StrictMath.cos(angle);
+        double sin = StrictMath.sin(angle);
+        double length = extent(origin, cos, sin);
+        double width = Math.max(THINNEST * length, extent(origin, -sin, cos));
+        head[Sectors.ORIGIN] = origin;
+        head[Sectors.X_FACTORS] = factors(cos / length, sin / length);
+        head[Sectors.Y_FACTORS] = factors(-sin / width, cos / width);
+    }
+
+    private double extent(long origin, double byEast, double byNorth) {
+        double most = 1;
+        for (long[] ring : rings) {
+            for (long corner : ring) {
+                double east = (double) Place.lon(corner) - Place.lon(origin);
+                double north = (double) Place.lat(corner) - Place.lat(origin);
+                most = Math.max(most, Math.abs(byEast * east + byNorth * north));
+            }
+        }
+        return most;
+    }
+
+    private void describe(int edge, long start, long end, int ring) {
+        long x = Place.lon(start);
+        long y = Place.lat(start);
+        long toX = Place.lon(end);
+        long toY = Place.lat(end);
+        long mask = (1L << Sectors.BITS) - 1;
+        edges[edge] = (x & mask)
+                | (y & mask) << Sectors.BITS
+                | (toX & mask) << (2 * Sectors.BITS)
+                | (toY & mask) << (3 * Sectors.BITS)
+                | (long) ring << (4 * Sectors.BITS);
+        double distance = Edges.nearest(start, end);
+        boolean leftwards = x * toY - y * toX >= 0;
+        float first = leftwards ? Sectors.turns((int) x, (int) y) : Sectors.turns((int) toX, (int) toY);
+        float last = leftwards ? Sectors.turns((int) toX, (int) toY) : Sectors.turns((int) x, (int) y);
+        // The turns rise by at most a quarter for each radian.
+        float margin = distance > 2 * ROUNDING ? (float) (0.3 * ROUNDING / distance + 1e-6) : 1;
+        from[edge] = 1 + first - margin;
+        to[edge] = 1 + (last < first - 0.25f ? last + 1 : last) + margin;
+    }
+
+    private long copies(int sectors) {
+        long copies = 0;
+        for (int edge = 0; edge < edges.length; edge++) {
+            copies += span(edge, sectors);
+        }
+        return copies;
+    }
+
+    private int span(int edge, int sectors) {
+        return Math.min(sectors, 1 + (int) (to[edge] * (float) sectors) - (int) (from[edge] * (float) sectors));
+    }
+
+    private long @Nullable [] layOut(int sectors) {
+        int[] counts = new int[sectors];
+        for (int edge = 0; edge < edges.length; edge++) {
+            for (int i = span(edge, sectors), first = Sectors.sector(from[edge], sectors); --i >= 0; ) {
+                if (++counts[(first + i) & (sectors - 1)] > MOST_EDGES_IN_A_SECTOR) {
+                    return null;
+                }
+            }
+        }
+        int next = Sectors.INDEX + sectors / 2;
+        long[] words = new long[next + (int) copies(sectors)];
+        System.arraycopy(head, 0, words, 0, head.length);
+        words[Sectors.SECTORS_AND_OUTER_RINGS] = Place.of(sectors, outerRings);
+        for (int sector = 0; sector < sectors; sector++) {
+            words[Sectors.indexWord(0, sector)] |= (long) (next << Sectors.COUNT_BITS | counts[sector]) << (Integer.SIZE * sector);
+            next += counts[sector];
+            counts[sector] = next;
+        }
+        for (int edge = 0; edge < edges.length; edge++) {
+            for (int i = span(edge, sectors), first = Sectors.sector(from[edge], sectors); --i >= 0; ) {
+                words[--counts[(first + i) & (sectors - 1)]] = edges[edge];
+            }
+        }
+        return words;
+    }
+
+    private static long factors(double byEast, double byNorth) {
+        return Place.of(
+                Float.floatToRawIntBits((float) (Sectors.EXTENT * byEast)),
+                Float.floatToRawIntBits((float) (Sectors.EXTENT * byNorth)));
+    }
+}
