@@ -3,25 +3,23 @@ package io.starling.index.cells;
 /** Where a cell is: in which grid, in which of its groups, and with what south-west corner and size as a power of 2. */
 record CellPosition(Grid grid, int cell, int group, long west, long south, int bits) {
     static CellPosition of(Cells cells, int cell) {
-        int parent = cells.parent(cell);
-        if (parent == Cells.NO_PARENT) {
-            Grid grid = cells.gridAt(cell);
-            return new CellPosition(
-                    grid, cell, Grid.ALL_SPEEDS, grid.frame.west(), grid.frame.south(), grid.frame.bits());
+        long column = 0;
+        long row = 0;
+        int depth = 0;
+        int group = Grid.ALL_SPEEDS;
+        int root = cell;
+        for (; cells.parent(root) != Cells.NO_PARENT; root = cells.parent(root)) {
+            if (cells.parent(cells.parent(root)) == Cells.NO_PARENT) {
+                group = root % 4;
+            } else {
+                column |= (long) (root & 1) << depth;
+                row |= (long) (root >> 1 & 1) << depth++;
+            }
         }
-        CellPosition above = of(cells, parent);
-        int which = cell % 4;
-        if (above.isRoot()) {
-            return new CellPosition(above.grid, cell, which, above.west, above.south, above.bits);
-        }
-        int bits = above.bits - 1;
+        Grid grid = cells.gridAt(root);
+        int bits = grid.frame.bits() - depth;
         return new CellPosition(
-                above.grid,
-                cell,
-                above.group,
-                above.west + ((long) (which & 1) << bits),
-                above.south + ((long) (which >> 1) << bits),
-                bits);
+                grid, cell, group, grid.frame.west() + (column << bits), grid.frame.south() + (row << bits), bits);
     }
 
     boolean isRoot() {

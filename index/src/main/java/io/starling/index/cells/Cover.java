@@ -81,6 +81,24 @@ public final class Cover {
                 Place.lat(place) + (int) ((latRate * seconds) >> TRACK_SHIFT) - Place.lat(centre));
     }
 
+    static double lonLength(long shape) {
+        return (double) (shape & LENGTH_MASK) / (1 << LENGTH_BITS);
+    }
+
+    /** For a query that looks ahead. */
+    static double seconds(long shape) {
+        return (double) (char) (shape >>> CORE_OR_SECONDS) / SECONDS_SCALE;
+    }
+
+    /** Whether any place of a cell is within this distance of the centre, as the shape measures it. */
+    static boolean comesWithin(long centre, long shape, double radiusE7, long west, long south, long side) {
+        long lonGap = Math.max(west - Place.lon(centre), Place.lon(centre) - west - side);
+        long otherWay = 2 * (long) Trig.HALF_TURN_E7 - lonGap - side;
+        double x = lonLength(shape) * (double) Math.max(0, Math.min(lonGap, otherWay));
+        double y = (double) Math.max(0, Math.max(south - Place.lat(centre), Place.lat(centre) - south - side));
+        return x * x + y * y <= radiusE7 * radiusE7 || rim(shape) >= EVERYWHERE;
+    }
+
     private static long squared(long shape, int lonGap, int latGap) {
         long x = (lonGap * (shape & LENGTH_MASK)) >> LENGTH_BITS;
         return x * x + (long) latGap * latGap;

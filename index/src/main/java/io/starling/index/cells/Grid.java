@@ -68,6 +68,18 @@ public final class Grid {
         return topSpeed(group) * Math.abs(aheadSeconds - seconds) + strayMeters(group, centre, meters, seconds);
     }
 
+    /** The same beyond the rim of a cover, as its shape measures distances. */
+    double marginE7(int group, long shape) {
+        double speed = topSpeed(group);
+        if (speed == 0) {
+            return 0;
+        }
+        // Near a pole, or for a disc too large to have a length of longitude, the shape's measure says too little.
+        double leastCos = Cover.lonLength(shape) - 2 * speed * Limits.AHEAD_SECONDS / Sphere.RADIUS_METERS;
+        double meters = speed * (Math.abs(Cover.seconds(shape) - seconds) + 0.01) + Track.strayMeters(leastCos, speed * seconds);
+        return leastCos < 0.1 ? Double.POSITIVE_INFINITY : 1.05 * meters / Sphere.METERS_PER_E7;
+    }
+
     /** Returns how far the {@link Track} of such an object may be off after that long. */
     double strayMeters(int group, Centre centre, double meters, double afterSeconds) {
         double speed = topSpeed(group);

@@ -38,7 +38,10 @@ public final class Listings {
     private double roundsDue;
     private long sweptAt;
 
-    private final IntLinkedOpenHashSet affected = new IntLinkedOpenHashSet(0);
+    // From the leaves that are being replaced: all tickets, those to list afresh, and the covers of the others.
+    private final Bits noted = new Bits();
+    private final IntArrayList relisted = new IntArrayList();
+    private final LongArrayList handedOn = new LongArrayList();
 
     public Listings(Cells cells, Zone.Source zones) {
         this.cells = cells;
@@ -97,24 +100,59 @@ public final class Listings {
         }
     }
 
-    /** Notes the listings in a leaf that is about to divide or to be joined. */
-    void noteListingsOf(int leaf) {
+    /**
+     * Notes the listings in a leaf that is about to divide or to be joined. A nearest query's cover holds for all the
+     * leaves of a group, so it can be handed on as it is. Other queries are listed afresh.
+     */
+    void noteListingsOf(int leaf, boolean acrossGroups) {
         long[] words = cells.covers.words();
         for (int at = cells.covers.start(leaf); at < cells.covers.end(leaf); at += Cover.WORDS) {
-            if (!cancelled.has(Cover.ticket(words[at + 1]))) {
-                affected.add(Cover.ticket(words[at + 1]));
+            int ticket = Cover.ticket(words[at + 1]);
+            if (cancelled.has(ticket) || !noted.add(ticket)) {
+                continue;
+            }
+            if (acrossGroups || at < cells.covers.areasEnd(leaf)) {
+                relisted.add(ticket);
+            } else {
+                handedOn.add(words[at]);
+                handedOn.add(words[at + 1]);
             }
         }
     }
 
     /** Puts the noted listings in the leaves that have taken the place of the old ones. */
     void relistAt(CellPosition position) {
-        while (!affected.isEmpty()) {
-            zones.describe(affected.removeFirstInt(), walk.zone);
+        for (int at = 0; at < handedOn.size(); at += Cover.WORDS) {
+            noted.remove(Cover.ticket(handedOn.getLong(at + 1)));
+            handOn(position, handedOn.getLong(at), handedOn.getLong(at + 1));
+        }
+        handedOn.clear();
+        while (!relisted.isEmpty()) {
+            noted.remove(relisted.topInt());
+            zones.describe(relisted.popInt(), walk.zone);
             walk.walk(position);
             flushIfFull();
         }
         flush();
+    }
+
+    private void handOn(CellPosition top, long centre, long shape) {
+        double radiusE7 = Math.sqrt((double) Cover.rim(shape)) + top.grid().marginE7(top.group(), shape);
+        handOn(top.cell(), top.west(), top.south(), top.bits(), centre, shape, radiusE7);
+    }
+
+    private void handOn(int cell, long west, long south, int bits, long centre, long shape, double radiusE7) {
+        if (!Cover.comesWithin(centre, shape, radiusE7, west, south, 1L << bits)) {
+            return;
+        }
+        int link = cells.link(cell);
+        if (link <= 0) {
+            cells.covers.add(cell, centre, shape, false, cancelled);
+        }
+        for (int quarter = 0; link > 0 && quarter < 4; quarter++) {
+            long x = west + ((long) (quarter & 1) << (bits - 1));
+            handOn(link + quarter, x, south + ((long) (quarter >> 1) << (bits - 1)), bits - 1, centre, shape, radiusE7);
+        }
     }
 
     private void flushIfFull() {

@@ -9,6 +9,8 @@ public final class Reshaper {
     private static final long EAST_BIT = 1L << 63;
     private static final long NORTH_BIT = 1L << 31;
 
+    private static final int KEPT_OBJECTS = 1 << 12;
+
     private final Cells cells;
     private final ObjectTable table;
     private final Listings listings;
@@ -65,15 +67,15 @@ public final class Reshaper {
         for (int cell = leaf; cells.isChild(cell) && areFewInLeaves(cell & -4); ) {
             int first = cell & -4;
             cell = cells.parent(cell);
-            int[] objects = new int[Cells.JOINED_OBJECTS];
+            CellPosition position = CellPosition.of(cells, cell);
+            int[] objects = makeRoom(Cells.JOINED_OBJECTS);
             int count = 0;
             for (int child = first; child < first + 4; child++) {
                 count = cells.copyMarked(child, objects, count);
-                listings.noteListingsOf(child);
+                listings.noteListingsOf(child, position.isRoot());
             }
             cells.join(cell);
             cells.setSlots(cell, objects, 0, count);
-            CellPosition position = CellPosition.of(cells, cell);
             if (position.isRoot()) {
                 retile(position.grid());
             } else {
@@ -98,14 +100,12 @@ public final class Reshaper {
         CellPosition position = CellPosition.of(cells, leaf);
         Grid grid = position.grid();
         int count = cells.count(leaf);
-        slots = new int[count];
-        cells.copyMarked(leaf, slots, 0);
+        cells.copyMarked(leaf, makeRoom(count), 0);
         if (position.bits() == 0) {
             cells.setSlots(leaf, slots, 0, count);
             return;
         }
-        paths = new long[count];
-        listings.noteListingsOf(leaf);
+        listings.noteListingsOf(leaf, position.isRoot());
         if (position.isRoot()) {
             divideBySpeed(grid, count);
         } else {
@@ -113,8 +113,15 @@ public final class Reshaper {
             place(leaf, 0, count, grid.frame.bits() - position.bits(), grid.frame.bits());
         }
         listings.relistAt(position);
-        slots = new int[0];
-        paths = new long[0];
+    }
+
+    /** Returns {@link #slots}. */
+    private int[] makeRoom(int count) {
+        if (slots.length < count || slots.length > KEPT_OBJECTS + 4 * count) {
+            slots = new int[Math.max(count, 2 * Cells.MOST_OBJECTS)];
+            paths = new long[slots.length];
+        }
+        return slots;
     }
 
     private void divideBySpeed(Grid grid, int count) {
@@ -131,6 +138,11 @@ public final class Reshaper {
     }
 
     private void findPaths(Grid grid, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += table.place(SlotLists.slot(slots[i]));
+        }
+        Prefetch.keep(sum);
         for (int i = from; i < to; i++) {
             int slot = SlotLists.slot(slots[i]);
             paths[i] = grid.path(table.place(slot), table.motion(slot), track);
