@@ -4,6 +4,7 @@ import io.starling.index.objects.Ids;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Prefetch;
+import io.starling.index.store.Slab;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ public final class Cells {
 
     static final int NO_PARENT = -1;
 
-    public final CoverLists covers = new CoverLists();
+    public final CoverLists covers;
 
     private final Ids ids;
     private final Numbers quads = new Numbers();
@@ -47,7 +48,8 @@ public final class Cells {
     final IntArrayList overfull = new IntArrayList();
     final IntArrayList sparse = new IntArrayList();
 
-    public Cells(Ids ids) {
+    public Cells(Ids ids, Slab slab) {
+        covers = new CoverLists(slab);
         this.ids = ids;
         allocate(NO_PARENT); // No link may be 0.
     }

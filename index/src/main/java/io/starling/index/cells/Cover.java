@@ -1,6 +1,7 @@
 package io.starling.index.cells;
 
 import io.starling.model.geo.Place;
+import io.starling.model.geo.Trig;
 
 /**
  * What a cell keeps of a query, in two longs: a centre, and the <i>shape</i> of an ellipse in longitude and latitude that

@@ -3,6 +3,7 @@ package io.starling.index.cells;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Prefetch;
+import io.starling.index.store.Slab;
 import java.util.Arrays;
 
 /** The {@link Cover}s of each leaf, all in one array: first those of circles and areas, then those of nearest queries. */
@@ -17,14 +18,17 @@ public final class CoverLists {
     /** The processor follows a longer list by itself. */
     private static final int FETCHED_LINES = 6;
 
-    private final Blocks blocks = new Blocks();
-    private long[] words = blocks.grown(new long[0]);
+    private final Slab slab;
     private int[] bounds = {};
     private int[] lines = {};
 
+    CoverLists(Slab slab) {
+        this.slab = slab;
+    }
+
     /** The array is valid until a cover is added. */
     public long[] words() {
-        return words;
+        return slab.words;
     }
 
     public int start(int leaf) {
@@ -58,7 +62,7 @@ public final class CoverLists {
             int spare = FETCHED_LINES - linesOf(end(leaves[i]) - start);
             size += FETCHED_LINES - (spare & ~(spare >> 31));
         }
-        Prefetch.at(words, at, size);
+        Prefetch.at(slab.words, at, size);
     }
 
     void growTo(int cells) {
@@ -80,8 +84,8 @@ public final class CoverLists {
             at = areasEnd(leaf);
             bounds[leaf * INTS + AREAS_END] += Cover.WORDS;
         }
-        words[at] = centre;
-        words[at + 1] = shape;
+        slab.words[at] = centre;
+        slab.words[at + 1] = shape;
     }
 
     /** Removes the covers with these tickets. */
@@ -96,7 +100,7 @@ public final class CoverLists {
     }
 
     void clear(int leaf) {
-        blocks.giveBack(bounds[leaf * INTS + BLOCK]);
+        slab.giveBack(bounds[leaf * INTS + BLOCK]);
         Arrays.fill(bounds, leaf * INTS, (leaf + 1) * INTS, 0);
     }
 
@@ -104,7 +108,7 @@ public final class CoverLists {
         int end = target;
         for (int at = from; at != to; at += Cover.WORDS) {
             copy(at, end);
-            end += Cover.WORDS * (1 - dropped.count(Cover.ticket(words[at + 1])));
+            end += Cover.WORDS * (1 - dropped.count(Cover.ticket(slab.words[at + 1])));
         }
         return end;
     }
@@ -116,13 +120,10 @@ public final class CoverLists {
     private void resize(int leaf) {
         int start = start(leaf);
         int length = end(leaf) - start;
-        int block = blocks.take(linesOf(length + length / 3 + Cover.WORDS));
-        if (!blocks.fit(words)) {
-            words = blocks.grown(words);
-        }
+        int block = slab.take(length + length / 3 + Cover.WORDS);
         int shift = Blocks.firstLong(block) - start;
-        System.arraycopy(words, start, words, start + shift, length);
-        blocks.giveBack(bounds[leaf * INTS + BLOCK]);
+        System.arraycopy(slab.words, start, slab.words, start + shift, length);
+        slab.giveBack(bounds[leaf * INTS + BLOCK]);
         bounds[leaf * INTS + BLOCK] = block;
         bounds[leaf * INTS + START] += shift;
         bounds[leaf * INTS + AREAS_END] += shift;
@@ -130,8 +131,8 @@ public final class CoverLists {
     }
 
     private void copy(int from, int to) {
-        words[to] = words[from];
-        words[to + 1] = words[from + 1];
+        slab.words[to] = slab.words[from];
+        slab.words[to + 1] = slab.words[from + 1];
     }
 
     private static int linesOf(int length) {

@@ -5,7 +5,7 @@ import io.starling.index.store.Numbers;
 import io.starling.model.Invariant;
 import io.starling.model.geo.Effort;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Puts queries' covers in the leaves that matter to them. All the covers of one listing bear its <i>ticket</i>. To take a

@@ -2,6 +2,7 @@ package io.starling.index.cells;
 
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
+import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Divides the leaves that are too full, and joins those that are nearly empty. The cells must agree with the table. */

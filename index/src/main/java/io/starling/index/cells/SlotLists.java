@@ -16,7 +16,7 @@ final class SlotLists {
     private static final int FETCHED_LINES = 4;
 
     private final Blocks blocks = new Blocks();
-    private int[] words = blocks.grown(new int[0]);
+    private int[] words = new int[2 * blocks.longs()];
     private int[] byLeaf = {};
     private int[] lines = {};
 
@@ -106,8 +106,8 @@ final class SlotLists {
 
     private void resize(int leaf, int count, int room) {
         int block = blocks.take((HEAD + room) / Blocks.INTS_PER_LINE + 1);
-        if (!blocks.fit(words)) {
-            words = blocks.grown(words);
+        if (2 * blocks.longs() > words.length) {
+            words = Arrays.copyOf(words, 3 * blocks.longs());
         }
         System.arraycopy(words, Blocks.firstInt(byLeaf[leaf]), words, Blocks.firstInt(block), HEAD + count);
         blocks.giveBack(byLeaf[leaf]);

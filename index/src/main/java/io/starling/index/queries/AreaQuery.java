@@ -108,7 +108,7 @@ final class AreaQuery extends StandingQuery {
     @Override
     void release() {
         super.release();
-        table.rows.remove(sectorsBlock);
+        table.rows.giveBack(sectorsBlock);
     }
 
     int members() {

@@ -56,7 +56,7 @@ final class Plans {
         this.settling = settling;
         this.table = table;
         Fleet fleet = settling.fleet;
-        cells = new Cells(fleet.ids);
+        cells = new Cells(fleet.ids, table.rows);
         listings = new Listings(
                 cells, (ticket, zone) -> table.at(tickets.row(ticket)).describe(zone));
         reshaper = new Reshaper(cells, fleet.table, listings);

@@ -2,13 +2,14 @@ package io.starling.index.queries;
 
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Packed;
+import io.starling.index.store.Slab;
 
 /**
  * What a query's usual turn reads and writes, in a row of a few cache lines. All rows are in one array, and a query is
  * known by where its row starts. This class has the words that every row starts with. {@link Ranking} and
  * {@link AreaRows} have the rest.
  */
-final class QueryRows {
+final class QueryRows extends Slab {
     /** Every object in its plan's grids matches its filter. */
     static final int EXACT = 1;
 
@@ -43,11 +44,6 @@ final class QueryRows {
     /** A cost loses half its weight in each such period of snapshot time, about half a second. */
     private static final int COST_PERIOD_BITS = 19;
 
-    private final Blocks blocks = new Blocks();
-
-    /** It is valid until a row is added. */
-    long[] words = blocks.grown(new long[0]);
-
     /** Returns the block of a new row, which has room for this many words. */
     int add(int length, int number, int filter) {
         int block = take(length);
@@ -55,19 +51,6 @@ final class QueryRows {
         words[row + COST_AND_PERIOD] = 0;
         words[row + NUMBER_FILTER_AND_FLAGS] = Packed.of(number, filter << FLAG_BITS | EXACT);
         return block;
-    }
-
-    /** Returns a block for words that are no row. */
-    int take(int length) {
-        int block = blocks.take((length + Blocks.LONGS_PER_LINE - 1) / Blocks.LONGS_PER_LINE);
-        if (!blocks.fit(words)) {
-            words = blocks.grown(words);
-        }
-        return block;
-    }
-
-    void remove(int block) {
-        blocks.giveBack(block);
     }
 
     long tag(int row) {

@@ -116,7 +116,7 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
 
     /** Gives back what it has in the array of rows. */
     void release() {
-        table.rows.remove(block);
+        table.rows.giveBack(block);
     }
 
     /** Describes where objects matter to it, once it is listed. */

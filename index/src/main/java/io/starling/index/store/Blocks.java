@@ -43,7 +43,7 @@ public final class Blocks {
         return ((2 + (sizeClass & 1)) << (sizeClass >> 1) >> 1) & -sizeClass >> 31;
     }
 
-    /** The caller then sees that its array still {@link #fit}s. */
+    /** The caller then sees that its array still has enough {@link #longs}. */
     public int take(int leastLines) {
         int sizeClass = 0;
         while (lines(sizeClass) < leastLines) {
@@ -76,23 +76,8 @@ public final class Blocks {
         }
     }
 
-    public boolean fit(long[] words) {
-        return longs() <= words.length;
-    }
-
-    public boolean fit(int[] words) {
-        return 2 * longs() <= words.length;
-    }
-
-    public long[] grown(long[] words) {
-        return Arrays.copyOf(words, longs() + longs() / 2);
-    }
-
-    public int[] grown(int[] words) {
-        return Arrays.copyOf(words, 3 * longs());
-    }
-
-    private int longs() {
+    /** The length that the array must have. */
+    public int longs() {
         return firstLong(EMPTY) + (lines + SPARE_LINES) * LONGS_PER_LINE;
     }
 }
