@@ -47,20 +47,29 @@ public final class IndexBenchmark implements Callable<Integer> {
         play(feed, askers, city.plan().warmupSeconds());
         measure(feed, askers, city.plan());
         if (takeOver) {
-            long since = snapshot();
-            feed.regions.forEach(Region::lose);
-            for (int i = 0; i < ROUNDS_TO_NOTICE_A_LOSS; i++) {
-                playRound(feed, null);
-            }
-            feed.regions.forEach(region -> region.takeOver(since));
-            askers.startAgain();
-            playRound(feed, null);
-            System.out.printf(
-                    "Taking over: %.1f us a part, longest step %.1f ms%n",
-                    sum(feed.regions, each -> each.settleNanos) / 1e3 / sum(feed.regions, each -> each.starts),
-                    longestMillis(feed.regions));
+            loseActiveTwins(feed, askers);
         }
         return 0;
+    }
+
+    private void loseActiveTwins(Feed feed, Askers askers) {
+        long since = snapshot();
+        feed.regions.forEach(Region::lose);
+        for (int i = 0; i < ROUNDS_TO_NOTICE_A_LOSS; i++) {
+            playRound(feed, null);
+        }
+        feed.regions.forEach(region -> region.takeOver(since));
+        takeOver(feed, askers);
+    }
+
+    private void takeOver(Feed feed, Askers askers) {
+        askers.startAgain();
+        playRound(feed, null);
+        playRound(feed, null);
+        System.out.printf(
+                "Taking over: %.1f us a part, longest step %.1f ms%n",
+                sum(feed.regions, each -> each.settleNanos) / 1e3 / sum(feed.regions, each -> each.starts),
+                longestMillis(feed.regions));
     }
 
     private void measure(Feed feed, Askers askers, Plan plan) {

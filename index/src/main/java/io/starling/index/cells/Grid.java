@@ -76,7 +76,8 @@ public final class Grid {
         }
         // Near a pole, or for a disc too large to have a length of longitude, the shape's measure says too little.
         double leastCos = Cover.lonLength(shape) - 2 * speed * Limits.AHEAD_SECONDS / Sphere.RADIUS_METERS;
-        double meters = speed * (Math.abs(Cover.seconds(shape) - seconds) + 0.01) + Track.strayMeters(leastCos, speed * seconds);
+        double meters = speed * (Math.abs(Cover.seconds(shape) - seconds) + 0.01)
+                + Track.strayMeters(leastCos, speed * seconds);
         return leastCos < 0.1 ? Double.POSITIVE_INFINITY : 1.05 * meters / Sphere.METERS_PER_E7;
     }
 

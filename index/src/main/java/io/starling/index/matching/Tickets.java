@@ -47,5 +47,4 @@ public final class Tickets {
         words[2 * ticket + 1] = hit;
         return before;
     }
-
 }

@@ -209,7 +209,9 @@ final class AreaQuery extends StandingQuery {
         if (hasRing) {
             return table.areas.ringHoldsEach(row, place, place) != 0;
         }
-        int inside = sectorsBlock == Blocks.EMPTY ? Sectors.DOUBTFUL : Sectors.judge(table.rows.words, Blocks.firstLong(sectorsBlock), place);
+        int inside = sectorsBlock == Blocks.EMPTY
+                ? Sectors.DOUBTFUL
+                : Sectors.judge(table.rows.words, Blocks.firstLong(sectorsBlock), place);
         return inside == Sectors.DOUBTFUL
                 ? Objects.requireNonNull(polygons).contains(Place.lon(place), Place.lat(place), effort)
                 : inside == Sectors.INSIDE;

@@ -16,7 +16,6 @@ final class AreaUpkeep {
     /** Far more than judging one change takes, unless the edges lie in thousands of layers. */
     private static final int USUAL_EFFORT_NANOS = 20_000;
 
-
     private final Settling settling;
     private final Fleet fleet;
     private final ChangeWriter writer;
@@ -25,7 +24,6 @@ final class AreaUpkeep {
     private final QueryRows rows;
     private final AreaRows areas;
     private final ChangeLog log;
-
 
     AreaUpkeep(Settling settling, Plans plans) {
         this.settling = settling;

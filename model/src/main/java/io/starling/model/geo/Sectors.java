@@ -101,7 +101,8 @@ public final class Sectors {
     }
 
     private static int coordinate(long factors, double east, double north) {
-        double exact = Float.intBitsToFloat(Place.lon(factors)) * east + Float.intBitsToFloat(Place.lat(factors)) * north;
+        double exact =
+                Float.intBitsToFloat(Place.lon(factors)) * east + Float.intBitsToFloat(Place.lat(factors)) * north;
         return Math.max(-2 * EXTENT, Math.min(2 * EXTENT, (int) exact));
     }
 

@@ -160,7 +160,8 @@ final class SectorsBuilder {
         System.arraycopy(head, 0, words, 0, head.length);
         words[Sectors.SECTORS_AND_OUTER_RINGS] = Place.of(sectors, outerRings);
         for (int sector = 0; sector < sectors; sector++) {
-            words[Sectors.indexWord(0, sector)] |= (long) (next << Sectors.COUNT_BITS | counts[sector]) << (Integer.SIZE * sector);
+            words[Sectors.indexWord(0, sector)] |=
+                    (long) (next << Sectors.COUNT_BITS | counts[sector]) << (Integer.SIZE * sector);
             next += counts[sector];
             counts[sector] = next;
         }
@@ -173,8 +174,7 @@ final class SectorsBuilder {
     }
 
     private static long factors(double byEast, double byNorth) {
-        return Place.of(
-                Float.floatToRawIntBits((float) (Sectors.EXTENT * byEast)),
-                Float.floatToRawIntBits((float) (Sectors.EXTENT * byNorth)));
+        return Place.of(Float.floatToRawIntBits((float) (Sectors.EXTENT * byEast)), Float.floatToRawIntBits((float)
+                (Sectors.EXTENT * byNorth)));
     }
 }
