@@ -314,6 +314,29 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void aNearestQueryOutwaitsAHostThatIsSecondsBehindWithoutANewPart() {
+        Rig rig = new Rig(28, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.watch("middle", nearest(Town.STEPS * Town.STEP_E7 / 2, OBJECTS), false, 0);
+        rig.world.runFor(millis(300));
+        List<Installs.Seen> installs = tapInstalls(rig);
+
+        rig.world.network().hold("h3", Rig.GATEWAY);
+        for (int millis = 0; millis < 1700; millis += 100) {
+            rig.world.node("h2").pause(); // So that entries for earlier snapshots follow those for later ones.
+            rig.world.runFor(millis(99));
+            rig.world.node("h2").resume();
+            rig.world.runFor(millis(1));
+        }
+        rig.world.network().heal();
+
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
+        rig.world.runFor(millis(500));
+        assertThat(subscriber.resets).isEqualTo(2);
+        assertThat(installs).isEmpty();
+    }
+
+    @Test
     void aLargePolygonGoesToEachRegionAsItsOwnPiece() {
         Rig rig = new Rig(19, OBJECTS);
         Query.Builder query = square(0, 0, Town.STEPS).toBuilder();

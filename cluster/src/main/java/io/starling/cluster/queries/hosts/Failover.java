@@ -47,8 +47,9 @@ final class Failover {
     boolean review(Collection<HostLink> links, RegionMap map, long nowNanos) {
         boolean changed = false;
         for (HostLink link : links) {
+            link.onReview(nowNanos);
             Conduct conduct = link.conduct;
-            boolean inDoubt = conduct.avoided || link.overdueNanos(nowNanos) > link.graceNanos();
+            boolean inDoubt = conduct.avoided || (link.isLagging() && link.overdueNanos(nowNanos) > link.graceNanos());
             HostLink twin = inDoubt ? quickestTwin(link, map, nowNanos) : null;
             boolean suspected = conduct.suspected;
             conduct.suspected = twin != null && twin.outruns(link, nowNanos);
@@ -92,7 +93,7 @@ final class Failover {
                     if (link.isWanted(nowNanos)) {
                         twin.link.compare();
                     }
-                    if (quickest == null || twin.link.delayNanos(nowNanos) < quickest.delayNanos(nowNanos)) {
+                    if (quickest == null || twin.link.doubtNanos(nowNanos) < quickest.doubtNanos(nowNanos)) {
                         quickest = twin.link;
                     }
                 }

@@ -29,6 +29,9 @@ public final class HostLink {
     /** Well before the host takes silence for the session's end. An unused one is forgotten after two of these. */
     private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(1000);
 
+    /** In this time the memory of its lateness fades to about a third. */
+    private static final long MEMORY_NANOS = 2 * KEEP_ALIVE_NANOS;
+
     private static final int MESSAGE_BYTES = 1 << 20;
 
     /** A host keeps its frames until they are confirmed. */
@@ -72,6 +75,9 @@ public final class HostLink {
     private long expectedNanos;
 
     private boolean expected;
+    private boolean lagging;
+    private long recentLateNanos;
+    private long reviewedNanos;
     private float hostLoad;
     private double promised;
     private long promisedNanos;
@@ -88,6 +94,7 @@ public final class HostLink {
         interestNanos = sentNanos;
         wantedNanos = sentNanos;
         promisedNanos = sentNanos;
+        reviewedNanos = sentNanos;
     }
 
     /** If it is {@code replacing}, the part has another install here, which this one takes the place of. */
@@ -148,13 +155,34 @@ public final class HostLink {
         return Math.max(silentNanos(nowNanos), session.unheardNanos(nowNanos)) > graces * graceNanos();
     }
 
+    /** Notes how late it is, at each review of the hosts. */
+    void onReview(long nowNanos) {
+        long overdueNanos = overdueNanos(nowNanos);
+        lagging = overdueNanos > graceNanos() / 2;
+        long fadedNanos =
+                recentLateNanos - recentLateNanos * Math.min(MEMORY_NANOS, nowNanos - reviewedNanos) / MEMORY_NANOS;
+        recentLateNanos = Math.max(Math.min(MEMORY_NANOS, overdueNanos - graceNanos()), fadedNanos);
+        reviewedNanos = nowNanos;
+    }
+
+    /** Whether it had missed a cut or so at the last review. */
+    boolean isLagging() {
+        return lagging;
+    }
+
     /**
-     * The one test for taking parts off a host. The later this one is itself, the greater its lead must be, so that an
-     * overload does not slosh. A host that still speaks has longer, since its feed may be turning to another copy.
+     * The one test for taking parts off a host. The later this one is itself, or has lately been, the greater its lead
+     * must be. So hosts that pause or fall behind in turn keep their parts. A host that still speaks has longer, since its
+     * feed may be turning to another copy.
      */
     public boolean outruns(HostLink other, long nowNanos) {
         long otherNanos = Math.max(other.silentNanos(nowNanos), other.overdueNanos(nowNanos) - graceNanos());
-        return otherNanos > graceNanos() + MARGIN_NANOS + 2 * lateNanos(nowNanos);
+        return otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos);
+    }
+
+    /** How much of its lead over another host may be luck. */
+    long doubtNanos(long nowNanos) {
+        return 2 * Math.max(recentLateNanos, lateNanos(nowNanos));
     }
 
     public boolean isAvoided() {

@@ -156,16 +156,14 @@ public final class Hosts {
         }
     }
 
-    /** Whether some parts should leave a host that is avoided, and may go now. */
-    public boolean havePartsToRescue(long nowNanos) {
-        for (HostLink link : avoided) {
-            for (Route route : link.routes) {
-                if (route.parts > 0 && (!route.isServing() || hasRefuge(route, nowNanos))) {
-                    return true;
-                }
-            }
-        }
-        return false;
+    /** Returns the regions whose parts should leave a host that is avoided, and may go now. */
+    public List<Route> routesToFlee(long nowNanos) {
+        return avoided.isEmpty()
+                ? List.of()
+                : avoided.stream()
+                        .flatMap(link -> link.routes.stream())
+                        .filter(route -> route.parts > 0 && (!route.isServing() || hasRefuge(route, nowNanos)))
+                        .toList();
     }
 
     /** Whether every host with parts has reported the newest snapshot that any has. */

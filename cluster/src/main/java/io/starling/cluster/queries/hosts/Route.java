@@ -22,6 +22,9 @@ public final class Route {
     /** How many parts the gateway has in it. */
     public int parts;
 
+    /** Its parts should leave its host now. */
+    public boolean fleeing;
+
     State state = State.RETIRING;
     int share;
 

@@ -36,13 +36,12 @@ public record Twins(Box box, List<Route> routes) {
 
     /** For a query that is answered once: the region itself, or a twin that is known to be a cut or more ahead. */
     public Route quickerThan(Route route, long nowNanos) {
-        long overdueNanos = route.link.overdueNanos(nowNanos);
-        long aheadNanos = route.link.graceNanos() / 2;
-        if (overdueNanos <= aheadNanos) {
+        if (!route.link.isLagging()) {
             return route;
         }
+        long leadNanos = route.link.overdueNanos(nowNanos) - route.link.graceNanos() / 2;
         routes.forEach(twin -> twin.link.ask());
-        Route quicker = find(twin -> overdueNanos - twin.link.delayNanos(nowNanos) > aheadNanos);
+        Route quicker = find(twin -> leadNanos > twin.link.delayNanos(nowNanos) + twin.link.doubtNanos(nowNanos));
         return quicker == null ? route : quicker;
     }
 

@@ -29,7 +29,7 @@ public final class OneShots implements Audience {
     private static final int MOST_PENDING = 20_000;
 
     /** Only the oldest are looked at in each cut, so that lateness makes no more work. */
-    private static final int MOST_HURRIED = 200;
+    private static final int MOST_HURRIED = 32;
 
     private static final int HEAP_PARTS = 6;
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);

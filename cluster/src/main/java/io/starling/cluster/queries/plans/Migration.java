@@ -27,6 +27,8 @@ final class Migration {
     private static final int LEAST_PARTS_PER_TURN = 12;
     private static final int TURNS_TO_MOVE_ALL = 100;
 
+    private static final int LOOKS_PER_MOVE = 5;
+
     /** A few milliseconds' work. */
     private static final int MOST_RESCUES_PER_CUT = 4000;
 
@@ -55,8 +57,11 @@ final class Migration {
 
     void onCut(Publisher publisher) {
         long now = env.nanos();
-        if (hosts.havePartsToRescue(now)) {
+        List<Route> fleeing = hosts.routesToFlee(now);
+        if (!fleeing.isEmpty()) {
+            fleeing.forEach(route -> route.fleeing = true);
             rescue(publisher, now);
+            fleeing.forEach(route -> route.fleeing = false);
         }
         if (now - dueNanos >= 0) {
             dueNanos = now + TURN_NANOS;
@@ -79,15 +84,15 @@ final class Migration {
         for (int looks = table.slots(), left = MOST_RESCUES_PER_CUT; looks > 0 && left > 0; looks--) {
             rescueSlot = rescueSlot + 1 < table.slots() ? rescueSlot + 1 : 0;
             Route route = table.routeAt(rescueSlot);
-            if (route == null || !route.link.isAvoided()) {
+            if (route == null || !route.fleeing) {
                 continue;
             }
             Plan plan = table.plan(rescueSlot);
             Route refuge = homeOf(plan, route, nowNanos);
-            boolean goes = !route.isServing()
+            route.fleeing = !route.isServing()
                     || (refuge != null && refuge.link.hasRoom() && refuge.link.outruns(route.link, nowNanos));
-            if (goes && plan.isPlaced()) {
-                left -= move(plan, refuge, publisher);
+            if (route.fleeing && plan.isPlaced()) {
+                left -= move(plan, refuge, Upset.RESCUED, publisher);
             }
         }
     }
@@ -96,26 +101,41 @@ final class Migration {
         wantsPass &= slot != 0;
         Set<Route> settled = new HashSet<>();
         for (Twins twins : hosts.map().all()) {
-            twins.routes().stream().filter(twins::alwaysChooses).forEach(settled::add);
+            twins.routes().stream()
+                    .filter(route -> isSettled(twins, route, nowNanos))
+                    .forEach(settled::add);
         }
-        for (int waits = budget; slot < table.slots() && budget > 0 && waits > 0; slot++) {
+        for (int looks = 0, most = LOOKS_PER_MOVE * budget;
+                slot < table.slots() && budget > 0 && looks < most;
+                slot++) {
             Route route = table.routeAt(slot);
             if (route == null || settled.contains(route) || table.plan(slot).once) {
                 continue;
             }
             Plan plan = table.plan(slot);
             Route home = homeOf(plan, route, nowNanos);
-            if (route.equals(home) || (route.isServing() && route.link.isAvoided())) {
+            looks++;
+            if (route.equals(home)) {
                 continue;
             }
             if (plan.isLive() && canLeave(plan, route, home, nowNanos)) {
-                budget -= move(plan, home, publisher);
+                budget -= move(plan, home, Upset.MOVED, publisher);
             } else {
                 wantsPass = true;
-                waits--;
+                looks += LOOKS_PER_MOVE;
             }
         }
         slot = slot < table.slots() ? slot : 0;
+    }
+
+    /** Whether its parts need no look in this pass: they belong there, are being rescued, or have no way home yet. */
+    private boolean isSettled(Twins twins, Route route, long nowNanos) {
+        if (twins.alwaysChooses(route) || route.link.isAvoided()) {
+            return true;
+        }
+        boolean barred = twins.find(twin -> !twin.equals(route) && twin.link.isTrusted(nowNanos)) == null;
+        wantsPass |= barred;
+        return barred;
     }
 
     /** Null if the map no longer has the box. */
@@ -154,8 +174,8 @@ final class Migration {
     }
 
     /** Returns about how much work it was. */
-    private static int move(Plan plan, @Nullable Route to, Publisher publisher) {
-        publisher.relocate(plan, to);
+    private static int move(Plan plan, @Nullable Route to, Upset upset, Publisher publisher) {
+        publisher.relocate(plan, to, upset);
         return 1 + plan.parts / 4;
     }
 }

@@ -10,8 +10,11 @@ import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.hosts.Twins;
 import io.starling.cluster.region.PartIds;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,6 +35,7 @@ final class Placer {
     private final Hosts hosts;
     private final Timeline timeline;
     private final DoubleConsumer replans;
+    private final Map<Upset, DoubleConsumer> upsets = new EnumMap<>(Upset.class);
     private final Parts.Router router = this::routeFor;
     private final ArrayDeque<Plan> waiting = new ArrayDeque<>();
     private final Set<Plan> awaitingMap = new LinkedHashSet<>();
@@ -43,6 +47,9 @@ final class Placer {
         this.timeline = timeline;
         parts = new Parts(env, table);
         replans = env.meters().counter("replans_total", "Plans placed again: to widen, narrow, move or recover them.");
+        for (Upset upset : Upset.values()) {
+            upsets.put(upset, upset.counter(env.meters()));
+        }
     }
 
     /** Stops a plan's results. Its reader has had all its changes before the snapshot. */
@@ -66,10 +73,11 @@ final class Placer {
     }
 
     /** Pauses the plan, and sees to it that it is placed again. */
-    void interrupt(Plan plan, long snapshot) {
+    void interrupt(Plan plan, long snapshot, Upset upset) {
         pause(plan, snapshot);
         if (plan.isPlaced()) {
             replans.accept(1);
+            Objects.requireNonNull(upsets.get(upset)).accept(1);
         }
         enqueue(plan);
     }

@@ -135,7 +135,7 @@ public final class Plans implements Hosts.Listener {
             Twins twins = route.isServing() ? hosts.map().twinsOf(route.box) : null;
             Route quicker = twins == null ? route : twins.quickerThan(route, env.nanos());
             if (!quicker.equals(route)) {
-                publisher.relocate(plan, quicker);
+                publisher.relocate(plan, quicker, Upset.RESCUED);
                 return;
             }
         }
@@ -162,7 +162,7 @@ public final class Plans implements Hosts.Listener {
     public void onPartsLost(Predicate<Route> lost) {
         for (int slot = 0; slot < table.slots(); slot++) {
             Route route = table.routeAt(slot);
-            if (route != null && lost.test(route) && publisher.interrupt(table.plan(slot))) {
+            if (route != null && lost.test(route) && publisher.interrupt(table.plan(slot), Upset.LOST)) {
                 placer.parts.end(slot);
             }
         }

@@ -61,7 +61,7 @@ final class Publisher {
         if (!plan.search.isNearest()) {
             if (!passes && entry.isReset() && (begun || plan.exactAt != 0)) {
                 // The region cannot go on from what the reader holds, and nobody knows which members were its own.
-                interrupt(plan);
+                interrupt(plan, Upset.LOST);
                 plan.exactAt = 0;
                 return true;
             }
@@ -86,6 +86,15 @@ final class Publisher {
         Backlog backlog = backlogs.of(plan);
         backlog.add(snapshot, entry);
         touch(plan);
+        if (plan.merge != null && plan.isPlaced() && backlog.isTooLong(snapshot)) {
+            // Its members sum up any number of entries, so it need not keep them for a host that is far behind.
+            placer.pause(plan, backlog.oldest());
+            plan.exactAt = 0;
+            plan.floor = Math.max(plan.floor, snapshot);
+            applyThrough(plan, snapshot);
+            removeThrough(plan, snapshot);
+            return true;
+        }
         return !backlog.isTooLong(snapshot);
     }
 
@@ -145,17 +154,17 @@ final class Publisher {
     }
 
     /** Publishes what it can, and has the plan placed again. Returns false if that has left it idle. */
-    boolean interrupt(Plan plan) {
+    boolean interrupt(Plan plan, Upset upset) {
         advance(plan);
         if (plan.state() != Plan.State.IDLE) {
-            placer.interrupt(plan, NEVER);
+            placer.interrupt(plan, NEVER, upset);
         }
         return plan.state() != Plan.State.IDLE;
     }
 
     /** The same, and at once in the region if there is one. */
-    void relocate(Plan plan, @Nullable Route wanted) {
-        if (interrupt(plan) && wanted != null) {
+    void relocate(Plan plan, @Nullable Route wanted, Upset upset) {
+        if (interrupt(plan, upset) && wanted != null) {
             placer.placeIn(plan, wanted);
             onPlaced(plan);
         }
@@ -222,7 +231,8 @@ final class Publisher {
         return Math.max(from, Math.max(plan.floor, plan.exactAt));
     }
 
-    private void publishAt(Plan plan, long snapshot) {
+    /** Applies entries to the parts, and to the merge or else the net change. */
+    private void applyThrough(Plan plan, long snapshot) {
         Backlog backlog = backlogs.of(plan);
         NearestMerge merge = plan.merge;
         for (int at = 0; at < backlog.size(); at = Backlog.after(held)) {
@@ -238,18 +248,28 @@ final class Publisher {
                 merge.apply(part, changeReader, Reach.mostMembers(plan.search.k));
             }
         }
+    }
+
+    private void publishAt(Plan plan, long snapshot) {
+        Backlog backlog = backlogs.of(plan);
+        applyThrough(plan, snapshot);
         change.clear(KEPT_CHANGE_BYTES);
         if (plan.state() == Plan.State.STARTING && plan.exactAt == 0) {
             change.varintField(Change.RESET_FIELD_NUMBER, 1);
         }
-        if (merge == null) {
+        if (plan.merge == null) {
             netChange.fold(backlog.bytes(), plan.search.moves, change);
         }
+        removeThrough(plan, snapshot);
+        conclude(plan, snapshot, change.array(), 0, change.size());
+    }
+
+    private void removeThrough(Plan plan, long snapshot) {
+        Backlog backlog = backlogs.of(plan);
         backlog.removeThrough(snapshot, held);
         if (backlog.isEmpty()) {
             backlogs.clear(plan);
         }
-        conclude(plan, snapshot, change.array(), 0, change.size());
     }
 
     /** The parts stand at the snapshot. A merge has yet to add its change to {@link #change}. */
@@ -287,10 +307,11 @@ final class Publisher {
     }
 
     private void concludeNearest(Plan plan, long snapshot, byte[] bytes, int offset, int length) {
+        boolean explored = plan.exploring;
         Reach.Verdict verdict = reach.judge(plan, table);
         NearestMerge merge = plan.merge;
         if (verdict == Reach.Verdict.UNCERTAIN) {
-            placer.interrupt(plan, snapshot);
+            placer.interrupt(plan, snapshot, Upset.WIDENED);
         } else if (merge == null) {
             deliver(plan, snapshot, bytes, offset, length, false);
         } else {
@@ -300,8 +321,9 @@ final class Publisher {
             merge.diff(plan.search.k, change);
             deliver(plan, snapshot, change.array(), 0, change.size(), false);
             plan.charge();
-            if (verdict == Reach.Verdict.EXACT_BUT_WASTEFUL && plan.isLive() && mayNarrow.test(plan)) {
-                placer.interrupt(plan, snapshot + 1);
+            // What it needed only to find its members goes at once, since that saves more than it costs.
+            if (verdict == Reach.Verdict.EXACT_BUT_WASTEFUL && plan.isLive() && (explored || mayNarrow.test(plan))) {
+                placer.interrupt(plan, snapshot + 1, Upset.NARROWED);
             }
         }
     }

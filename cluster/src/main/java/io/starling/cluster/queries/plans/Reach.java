@@ -19,7 +19,7 @@ final class Reach {
     private static final int BLIND_WIDENINGS = 3;
 
     /** A reach this many times the ideal is worth a new placing. */
-    private static final double WASTEFUL = 3;
+    private static final double WASTEFUL = 2;
 
     /** Cells of about 400 m, 12 km and 400 km. The last is too coarse for a first guess. */
     private static final int[] CELL_SHIFTS = {15, 20, 25};

@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +23,9 @@ final class Resting {
     private static final double MOST_AWAITED_LOAD = 0.3;
 
     private static final int REVIEWS_PER_TURN = 3000;
+
+    /** So many tries in vain end a turn, so that plans which must go on resting cost next to nothing. */
+    private static final int FAILURES_PER_TURN = 100;
 
     enum Cause {
         HOST_TIME("%s is short of time, and this is among its dearest queries."),
@@ -70,7 +71,7 @@ final class Resting {
     private final Hosts hosts;
     private final Placer placer;
     private final Publisher publisher;
-    private final Set<Plan> plans = new LinkedHashSet<>();
+    private final ObjectLinkedOpenHashSet<Plan> plans = new ObjectLinkedOpenHashSet<>();
 
     Resting(Hosts hosts, Placer placer, Publisher publisher) {
         this.hosts = hosts;
@@ -86,7 +87,7 @@ final class Resting {
     void giveWay(int part, Cause cause, double load, long nowNanos) {
         Plan plan = placer.table.plan(part);
         Route route = placer.table.route(part);
-        if (!publisher.interrupt(plan)) {
+        if (!publisher.interrupt(plan, Upset.RESTED)) {
             return;
         }
         placer.parts.end(part);
@@ -100,7 +101,7 @@ final class Resting {
         if (twins != null && restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
             Route twin = twins.find(other -> !other.equals(route) && other.link.takeTime(trouble.load, nowNanos));
             if (twin != null) {
-                publisher.relocate(plan, twin);
+                publisher.relocate(plan, twin, Upset.RESTED);
                 return;
             }
         }
@@ -110,10 +111,9 @@ final class Resting {
     /** @param spare the share of the gateway's thread that plans may have back */
     void review(double spare, long nowNanos) {
         double left = spare;
-        for (int turns = Math.min(plans.size(), REVIEWS_PER_TURN); turns > 0; turns--) {
-            Iterator<Plan> first = plans.iterator();
-            Plan plan = first.next();
-            first.remove();
+        int failures = 0;
+        for (int turns = Math.min(plans.size(), REVIEWS_PER_TURN); turns > 0 && failures < FAILURES_PER_TURN; turns--) {
+            Plan plan = plans.removeFirst();
             Trouble trouble = plan.trouble;
             if (plan.state() != Plan.State.RESTING || trouble == null) {
                 continue;
@@ -124,8 +124,9 @@ final class Resting {
             if (route != null) {
                 left -= own ? trouble.load : 0;
                 trouble.endNanos = nowNanos;
-                publisher.relocate(plan, route);
+                publisher.relocate(plan, route, Upset.RESTED);
             } else {
+                failures += due ? 1 : 0;
                 plans.add(plan);
             }
         }

@@ -5,26 +5,27 @@ import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import java.util.function.Predicate;
 
-/** Holds for each box within some distance of a place, and for a few just beyond. Most need no trigonometry. */
+/** Holds for each box within some distance of a place, and for a few beyond it. */
 final class Surroundings implements Predicate<Box> {
-    /** Up to this span of longitude, about a degree, the circle fills its bounds from side to side. */
-    private static final double FLAT_E7 = 1e7;
-
     private static final double TURN_E7 = 2 * Trig.HALF_TURN_E7;
     private static final double ROUNDING_METERS = 0.001;
 
     private final int lonE7;
     private final int latE7;
-    private final double meters;
     private final double lonReachE7;
     private final double latReachE7;
+    private final double mostHaversine;
+
+    /** The least that the cosines of its latitude and of any within reach multiply to. */
+    private final double cosines;
 
     Surroundings(int lonE7, int latE7, double meters) {
         this.lonE7 = lonE7;
         this.latE7 = latE7;
-        this.meters = meters;
         lonReachE7 = Sphere.lonReachE7(latE7, meters);
         latReachE7 = Sphere.latReachE7(meters);
+        mostHaversine = haversine(latReachE7) * (1 + 1e-9);
+        cosines = Trig.cos(latE7) * Trig.cos(Math.min(Trig.QUARTER_TURN_E7, Math.abs(latE7) + latReachE7));
     }
 
     /** At most the distance from a place in the box to any place outside it. */
@@ -49,8 +50,11 @@ final class Surroundings implements Predicate<Box> {
         double lonGap = Math.min(Math.max(westward, eastward), TURN_E7 + Math.min(westward, eastward));
         return latGap <= latReachE7
                 && lonGap <= lonReachE7
-                && (lonGap <= 0
-                        || (latGap <= 0 && lonReachE7 < FLAT_E7)
-                        || Sphere.leastMeters(lonE7, latE7, box) <= meters);
+                && (lonGap <= 0 || haversine(Math.max(0, latGap)) + cosines * haversine(lonGap) <= mostHaversine);
+    }
+
+    private static double haversine(double angleE7) {
+        double sine = Trig.sin(angleE7 / 2);
+        return sine * sine;
     }
 }

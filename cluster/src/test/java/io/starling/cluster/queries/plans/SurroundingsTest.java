@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SurroundingsTest {
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})
-    void missesNoBoxWithinItsDistance(long seed) {
+    void missesNoBoxWithinItsDistanceAndTakesFewBeyond(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         for (int i = 0; i < 100_000; i++) {
             Box box = anyBox(random);
@@ -21,8 +21,10 @@ final class SurroundingsTest {
             double meters = Sphere.leastMeters(lonE7, latE7, box);
 
             assertThat(new Surroundings(lonE7, latE7, meters + 0.001).test(box)).isTrue();
-            assertThat(new Surroundings(lonE7, latE7, meters * 0.9 - 1).test(box) && meters > 2)
-                    .isFalse();
+            if (meters > 2 && meters < 500_000 && Math.abs(latE7) < 600_000_000) {
+                assertThat(new Surroundings(lonE7, latE7, meters * 0.9 - 1).test(box))
+                        .isFalse();
+            }
         }
     }
 
