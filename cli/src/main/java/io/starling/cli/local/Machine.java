@@ -49,8 +49,7 @@ record Machine(int cores, long memoryMb) {
         String compiler = crowd && !central ? "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.25" : "";
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
         String firstHeap = share > 1 && !own.contains("-Xmx") ? " -Xms" + Math.min(FIRST_HEAP_MB, heapMb) + "m" : "";
-        // A local cluster is often tiny, and then takes only the memory that it uses.
-        String heap = "-XX:-AlwaysPreTouch -Xmx" + heapMb + "m" + firstHeap;
+        String heap = "-Xmx" + heapMb + "m" + firstHeap;
         Map<String, String> environment = Map.of(
                 "STARLING_NODE_SIZE",
                 share > 1 ? "large" : "small",

@@ -1,5 +1,6 @@
 package io.starling.server.process;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.consensus.RaftConsensus;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,8 @@ public final class NodeProcess {
         // A node that returns under its old name may have a new address, and the JVM would keep the old one for 30 s.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
+
+        OldGeneration.follow(Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("marking", true)));
 
         settings = config.settings();
         Optional<Path> tlsFolder = config.security().tlsFolder();

@@ -18,8 +18,10 @@ public final class Endpoint {
     /** A link that has this much unsent drops messages. */
     static final int LINK_QUEUE_BYTES = 32 << 20;
 
-    /** While all of its links together hold this much, each may hold only {@link #ASSURED_QUEUE_BYTES}. */
-    private static final long TOTAL_QUEUE_BYTES = 128 << 20;
+    /** While all of its links together hold this much, each may hold only {@link #ASSURED_QUEUE_BYTES}.
+     * The queues lie outside the heap, where the JVM allows as much again and callers' buffers may take a third of that. */
+    private static final long TOTAL_QUEUE_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4);
 
     private static final long ASSURED_QUEUE_BYTES = 256 << 10;
 

@@ -14,7 +14,7 @@
  *
  * <p>Order survives a reconnect, because a receiver closes a sender's old connection before it welcomes the new one, and
  * a sender sends no message until it is welcomed. A message has 64 MiB at most. A connection queues 32 MiB and an
- * endpoint 128, and past that messages are dropped.
+ * endpoint 128 or a quarter of the heap's size, and past that messages are dropped.
  */
 @NullMarked
 package io.starling.server.transport;
