@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import java.util.function.DoubleConsumer;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
@@ -74,7 +75,9 @@ public final class ApiServer implements AutoCloseable {
         SslContext toNodes = tls == null ? null : tls.toNodes();
         Workers workers = new Workers(setup.threads());
         Loops loops = new Loops(setup.threads(), ports.writes()::nanos);
-        Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes);
+        Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes, loops::nanos, workers,
+                setup.meters().counter("callers_evicted_total", "Calls that were ended to free the buffers that they held."));
+        DoubleConsumer fullness = setup.meters().gauge("caller_buffers_ratio", "The share of the buffers for callers that is in use.");
         GrpcService grpc = new GrpcService(ports, setup.access(), memory, workers);
         var owners = new StreamOwners(setup.publicAddress(), ports.admin(), toNodes);
         HttpApi http =
@@ -86,7 +89,10 @@ public final class ApiServer implements AutoCloseable {
                 http::install,
                 standby,
                 loops::nanos,
-                grpc::followReadiness);
+                () -> {
+ grpc.followReadiness();
+ fullness.accept(memory.fullness());
+});
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
                 .channelFactory(loops.listeners(port::setUp))

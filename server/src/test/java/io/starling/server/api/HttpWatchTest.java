@@ -1,5 +1,8 @@
 package io.starling.server.api;
 
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -231,6 +234,40 @@ class HttpWatchTest {
         assertThat(reader.news()).startsWith("{\"error\":").contains("limit of 8388608 bytes");
         assertThat(reader.line()).isNull();
         cluster.streamClosed.await();
+    }
+
+    @Test
+    void aReaderThatStandsStillIsCalledSlowAndGivesWayToOneThatKeepsUp() throws Exception {
+        open(",\"moves\":true");
+        QueryPort.Subscriber stuck = gateway;
+        Member[] members = IntStream.range(0, 25_000)
+                .mapToObj(i -> member(i, "car-" + i, 0))
+                .toArray(Member[]::new);
+        send(reset(members), false);
+        for (int step = 1; stuck.backlogBytes() < 1L << 40; step++) {
+            send(Change.newBuilder().addMoved(member(0, "", step)), false);
+            Thread.sleep(20);
+            cluster.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(200));
+        }
+        try (var unread = reader) {
+            reader = served.watch(CIRCLE + "}");
+            gateway = cluster.subscribers.take();
+            cluster.watchRequests.take();
+            gateway.frame(WatchFrame.newBuilder()
+                    .addReceipts(Receipt.newBuilder().setName("q").setNumber(3))
+                    .build()
+                    .toByteString());
+            assertThat(reader.line()).contains("accepted");
+            cluster.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+            send(reset(members), false);
+            assertThat(reader.news()).contains("\"car-24999\"");
+            cluster.streamClosed.await();
+            assertThatThrownBy(() -> {
+                        while (unread.line() != null) {}
+                    })
+                    .isInstanceOf(IOException.class);
+            assertThat(served.metrics.text()).contains("starling_callers_evicted_total 1.0");
+        }
     }
 
     @Test

@@ -12,6 +12,9 @@ public interface Body {
 
     void end() throws IOException;
 
+    /** What it has taken and must still work through. With little of that, it runs on the event loop. */
+    long begunBytes();
+
     /** No more has arrived for now, or something else has happened that the body may have waited for. */
     default void lull() throws IOException {}
 

@@ -72,6 +72,10 @@ final class BodyQueue implements Backlog {
         return chunks.isEmpty();
     }
 
+    synchronized int bytes() {
+        return bytes;
+    }
+
     synchronized boolean isFull() {
         return full;
     }

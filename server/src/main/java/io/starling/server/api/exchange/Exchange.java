@@ -1,5 +1,6 @@
 package io.starling.server.api.exchange;
 
+import java.util.function.Consumer;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -19,13 +20,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One request and its response. Its work runs on its lane: one task at a time, in order, on a worker thread that it
- * holds only while it has work. So a task may take long or wait for the client, and delays nobody else.
+ * One request and its response. Its work runs on its {@link Lane}, which is the event loop while there is little of the
+ * body to work through. Any other task that may take long or wait for the client needs {@link #leaveLoop} first.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
-public final class Exchange {
+public final class Exchange implements Budget.Holder {
+    /** The most input that is worked through on the event loop at a time, which takes under a millisecond. */
+    public static final int LIGHT_BYTES = 64 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
     private static final byte[] END = new byte[0];
+    private static final Task NOTHING = () -> {};
 
     public interface Task {
         void run() throws IOException;
@@ -45,7 +50,10 @@ public final class Exchange {
     private final @Nullable Writer writer;
     private final BodyQueue chunks;
     private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
-    private volatile Runnable onRoom = () -> run(() -> {});
+    private volatile Runnable onRoom = () -> run(NOTHING);
+    private volatile @Nullable Consumer<String> onEvicted;
+    private volatile long bodyAwaitedSince = Budget.NOT_WAITING;
+    private volatile boolean offLoop;
     private @Nullable Body body;
     private boolean sent;
     private boolean received;
@@ -61,10 +69,10 @@ public final class Exchange {
         this.channel = channel;
         this.request = request;
         this.workers = workers;
-        memory = budget.open();
+        memory = budget.open(this);
         this.writer = writer;
         chunks = new BodyQueue(channel, writer, memory, changed);
-        lane = MoreExecutors.newSequentialExecutor(workers);
+        lane = new Lane(channel, workers, this::isHeavy);
         response = new Response(channel, request, memory, () -> onRoom.run(), () -> {
             sent = true;
             changed.run();
@@ -77,6 +85,42 @@ public final class Exchange {
             guarded(task);
             guarded(this::feed);
         });
+    }
+
+    /** From the next task on, all run on workers. */
+    public void leaveLoop() {
+        offLoop = true;
+    }
+
+    private boolean isHeavy() {
+        return offLoop || chunks.bytes() + (body == null ? 0 : body.begunBytes()) > LIGHT_BYTES;
+    }
+
+    /** While it is, the memory that the exchange holds is waiting for its caller. */
+    void setBodyAwaited(boolean awaited) {
+        bodyAwaitedSince = awaited ? memory.nanos() : Budget.NOT_WAITING;
+    }
+
+    @Override
+    public long waitingSince() {
+        return Math.min(bodyAwaitedSince, response.waitingSince());
+    }
+
+    /** For a response that has begun and can still end with a reason. */
+    public void whenEvicted(Consumer<String> end) {
+        onEvicted = end;
+    }
+
+    @Override
+    public void evict(String reason) {
+        Consumer<String> end = onEvicted;
+        if (!response.isStarted()) {
+            run(() -> refuse(Refusal.unavailable(reason)));
+        } else if (end == null || response.hasWaited(Budget.GRACE_NANOS)) {
+            channel.abortAfter(0);
+        } else {
+            end.accept(reason);
+        }
     }
 
     /** Runs on the event loop when the response has room again. By default the body hears of that, as a lull. */
@@ -132,7 +176,7 @@ public final class Exchange {
     public void answer(Use<LineOutput> writer) throws IOException {
         LineOutput output = new LineOutput(response::send);
         writer.accept(output);
-        response.end(output.rest());
+        output.finish(response::end);
     }
 
     /** Runs a task here, and turns what it throws into a response. */
@@ -161,21 +205,27 @@ public final class Exchange {
             channel.close(); // The missing last chunk tells the client that the response is not whole.
         } else {
             response.status(refusal.status).type(Response.JSON);
-            answer(output -> output.results.error(refusal.reason));
+            answer(output -> output.results().error(refusal.reason));
         }
     }
 
     private void feed() throws IOException {
-        BodyQueue.Chunk chunk;
-        while ((body == null || body.hungry()) && (chunk = chunks.take()) != null) {
-            if (body != null) {
-                pass(chunk, body);
+        if (channel.eventLoop().inEventLoop() && isHeavy()) {
+            run(NOTHING);
+            return;
+        }
+        do {
+            BodyQueue.Chunk chunk;
+            while ((body == null || body.hungry()) && (chunk = chunks.take()) != null) {
+                if (body != null) {
+                    pass(chunk, body);
+                }
             }
-        }
-        if (body != null && !response.isEnded()) {
-            body.lull();
-        }
-        chunks.onHanded();
+            if (body != null && !response.isEnded()) {
+                body.lull();
+            }
+            chunks.onHanded();
+        } while (body != null && !response.isEnded() && body.hungry() && !chunks.isEmpty());
     }
 
     private static void pass(BodyQueue.Chunk chunk, Body reader) throws IOException {
@@ -202,7 +252,7 @@ public final class Exchange {
         if (last) {
             chunks.add(END);
         }
-        run(() -> {});
+        run(NOTHING);
     }
 
     /** What waits behind a response that its client does not read is late by the client's own doing. */

@@ -1,10 +1,9 @@
 package io.starling.server.api.exchange;
 
 import io.starling.server.api.guard.Budget;
-import io.starling.server.api.json.Line;
+import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Lines;
 import java.util.Arrays;
-import java.util.function.Consumer;
 
 /** Cuts a body into parsed lines, wherever its chunks end. A line that is too long is skipped, and fails alone. */
 public final class LineSplitter {
@@ -12,34 +11,36 @@ public final class LineSplitter {
 
     private final int mostLineBytes;
     private final Budget.Account memory;
-    private final Consumer<Line> lines;
+    private final Lines.Taker lines;
     private byte[] partial = EMPTY;
     private int partialLength;
     private boolean skipping;
 
-    public LineSplitter(int mostLineBytes, Budget.Account memory, Consumer<Line> lines) {
+    /** No chunk may be longer than the longest line. */
+    public LineSplitter(int mostLineBytes, Budget.Account memory, Lines.Taker lines) {
         this.mostLineBytes = mostLineBytes;
         this.memory = memory;
         this.lines = lines;
     }
 
     public void chunk(byte[] bytes) {
-        int start = 0;
-        for (int end = lineEnd(bytes, 0); end >= 0; end = lineEnd(bytes, start)) {
-            if (partialLength == 0 && !skipping && end - start <= mostLineBytes) {
-                parse(bytes, start, end - start);
-            } else {
-                keep(bytes, start, end - start);
-                endLine();
-            }
-            start = end + 1;
+        int end = bytes.length;
+        while (end > 0 && bytes[end - 1] != '\n') {
+            end--;
         }
-        keep(bytes, start, bytes.length - start);
+        int start = 0;
+        if (end > 0 && (partialLength > 0 || skipping)) {
+            start = ByteBuilder.lineEnd(bytes, 0, end) + 1;
+            keep(bytes, 0, start - 1);
+            endLine();
+        }
+        Lines.readAll(bytes, start, end, lines);
+        keep(bytes, end, bytes.length - end);
     }
 
     /** Call it at the body's end too, since the last line needs no line end. */
     public void endLine() {
-        parse(partial, 0, partialLength);
+        Lines.readAll(partial, 0, partialLength, lines);
         forget();
         skipping = false;
     }
@@ -47,21 +48,6 @@ public final class LineSplitter {
     /** The bytes of the line that has begun. */
     public int begunBytes() {
         return partialLength;
-    }
-
-    public static int lineEnd(byte[] bytes, int from) {
-        for (int i = from; i < bytes.length; i++) {
-            if (bytes[i] == '\n') {
-                return i;
-            }
-        }
-        return -1;
-    }
-
-    private void parse(byte[] bytes, int offset, int length) {
-        if (!Lines.isBlank(bytes, offset, length)) {
-            lines.accept(Lines.parse(bytes, offset, length));
-        }
     }
 
     private void keep(byte[] bytes, int offset, int length) {
@@ -87,7 +73,7 @@ public final class LineSplitter {
     }
 
     private void skip(byte[] bytes, int offset, int length, String error) {
-        lines.accept(
+        lines.take(
                 partialLength > 0
                         ? Lines.salvage(partial, 0, partialLength, error)
                         : Lines.salvage(bytes, offset, length, error));
@@ -96,7 +82,9 @@ public final class LineSplitter {
     }
 
     private void forget() {
-        memory.give(partial.length);
+        if (partial.length > 0) {
+            memory.give(partial.length);
+        }
         partial = EMPTY;
         partialLength = 0;
     }

@@ -1,5 +1,12 @@
 package io.starling.server.api.exchange;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.util.AsciiString;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -23,26 +30,43 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The answer to one request. It has a length when it goes out in one piece, and is chunked otherwise. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the exchange.
 public final class Response {
-    public static final String JSON = "application/json";
-    public static final String JSON_LINES = "application/x-ndjson";
+    public static final AsciiString JSON = HttpHeaderValues.APPLICATION_JSON;
+    public static final AsciiString JSON_LINES = AsciiString.cached("application/x-ndjson");
+
+    private static final AsciiString SNIFFING = AsciiString.cached("x-content-type-options");
+    private static final AsciiString RESOURCE_POLICY = AsciiString.cached("cross-origin-resource-policy");
+    private static final AsciiString NOSNIFF = AsciiString.cached("nosniff");
+    private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
+
+    /** No header holds a caller's text unchecked. */
+    private static final HttpHeadersFactory HEADERS = DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
     private static final int MOST_UNSENT_BYTES = 2 * LineOutput.PIECE_BYTES;
+
+    /** Copies a piece of the body for the socket. */
+    public interface Framing {
+        void copy(byte[] piece, int length, ByteBuf into);
+    }
 
     private final Connection channel;
     private final Budget.Account memory;
     private final Runnable onRoom;
     private final HttpRequest request;
     private final Runnable sent;
-    private final HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    private final HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, HEADERS);
     private volatile boolean keepAlive;
     private volatile boolean started;
     private volatile boolean ended;
     private final AtomicInteger postedWrites = new AtomicInteger();
+    private volatile long waitingSince = Budget.NOT_WAITING;
+    private Framing framing = (piece, length, into) -> into.writeBytes(piece, 0, length);
     private boolean awaitsContinue;
     private long withheldBytes;
     private long unsentBytes;
     private boolean withinBudget = true;
-    private boolean roomAwaited;
+
+    /** Somebody waits until fewer bytes than this are unsent, or 0. */
+    private int awaitedBytes;
 
     /**
      * Both callbacks run on the event loop.
@@ -60,9 +84,9 @@ public final class Response {
         awaitsContinue = HttpUtil.is100ContinueExpected(request);
         headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, JSON)
-                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-                .set("x-content-type-options", "nosniff")
-                .set("cross-origin-resource-policy", "same-origin");
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set(SNIFFING, NOSNIFF)
+                .set(RESOURCE_POLICY, SAME_ORIGIN);
     }
 
     public HttpHeaders headers() {
@@ -74,9 +98,13 @@ public final class Response {
         return this;
     }
 
-    public Response type(String contentType) {
+    public Response type(CharSequence contentType) {
         headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
         return this;
+    }
+
+    public void frameWith(Framing next) {
+        framing = next;
     }
 
     /** Tells a client that waits for leave to send its body. */
@@ -104,54 +132,82 @@ public final class Response {
         return ended;
     }
 
-    /** When the node is short of memory, there is room for one piece at a time. */
-    public synchronized boolean hasRoom() {
-        boolean room = unsentBytes < (withinBudget ? MOST_UNSENT_BYTES : 1);
-        roomAwaited |= !room;
-        return room;
+    public boolean hasRoom() {
+        return hasRoom(MOST_UNSENT_BYTES);
     }
 
-    /** Sends a piece. A worker first waits for a slow client, so the event loop should have little to send. */
-    public void send(byte[] piece) throws IOException {
+    /** When the node is short of memory, there is room for one piece at a time. */
+    public synchronized boolean hasRoom(int mostUnsentBytes) {
+        int limit = withinBudget ? mostUnsentBytes : 1;
+        awaitedBytes = unsentBytes < limit ? awaitedBytes : limit;
+        return unsentBytes < limit;
+    }
+
+    /** Since when no piece has left though one waits, or {@link Budget#NOT_WAITING}. Any thread may ask. */
+    long waitingSince() {
+        return waitingSince;
+    }
+
+    public boolean hasWaited(long nanos) {
+        long since = waitingSince;
+        return since != Budget.NOT_WAITING && memory.nanos() - since >= nanos;
+    }
+
+    /** Sends a copy of a piece. A worker first waits for a slow client, so the event loop should have little to send. */
+    public void send(byte[] piece, int length) throws IOException {
         if (!channel.eventLoop().inEventLoop()) {
             awaitRoom();
         }
-        sendNow(piece);
+        sendNow(piece, length);
     }
 
     /** For a caller that must never wait. */
-    public void sendNow(byte[] piece) {
+    public void sendNow(byte[] piece, int length) {
         if (isBodiless()) {
-            withheldBytes += piece.length;
+            withheldBytes += length;
             return;
         }
         if (!started) {
             boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
             HttpUtil.setTransferEncodingChunked(head, chunked);
-            sendHead(chunked);
+            start(chunked);
+            inOrder(() -> channel.write(head));
         }
-        onQueued(piece.length);
-        inOrder(() -> channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)))
-                .addListener(unused -> onLeft(piece.length)));
+        var content = new DefaultHttpContent(queue(piece, length));
+        inOrder(() -> channel.writeAndFlush(content).addListener(unused -> onLeft(length)));
+    }
+
+    public void end(byte[] whole) {
+        end(whole, whole.length);
     }
 
     /** Sends the last piece without waiting. The connection's next request waits for it instead. */
-    public void end(byte[] piece) {
+    public void end(byte[] piece, int length) {
         ended = true;
-        if (!started) {
-            HttpUtil.setContentLength(head, withheldBytes + piece.length);
-            sendHead(true);
+        ByteBuf bytes = isBodiless() || length == 0 ? Unpooled.EMPTY_BUFFER : queue(piece, length);
+        LastHttpContent last;
+        if (started) {
+            last = new DefaultLastHttpContent(bytes);
+        } else {
+            HttpUtil.setContentLength(head, withheldBytes + length);
+            start(true);
+            last = new DefaultFullHttpResponse(
+                    head.protocolVersion(), head.status(), bytes, headers(), EmptyHttpHeaders.INSTANCE);
         }
-        onQueued(piece.length);
-        inOrder(() -> channel.writeAndFlush(new DefaultLastHttpContent(
-                        isBodiless() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(piece)))
-                .addListener(unused -> sent.run()));
+        inOrder(() -> channel.writeAndFlush(last).addListener(unused -> sent.run()));
     }
 
     /** Until the kernel takes them, the bytes lie outside the heap. */
-    private synchronized void onQueued(int bytes) {
-        unsentBytes += bytes;
-        withinBudget = memory.add(bytes);
+    private ByteBuf queue(byte[] piece, int length) {
+        ByteBuf bytes = channel.alloc().ioBuffer(length + length / 32 + 16);
+        framing.copy(piece, length, bytes);
+        boolean fits = memory.add(length);
+        synchronized (this) {
+            waitingSince = unsentBytes == 0 ? memory.nanos() : waitingSince;
+            unsentBytes += length;
+            withinBudget = fits;
+        }
+        return bytes;
     }
 
     /** Also called for a piece that failed, so nobody waits on a closed channel. */
@@ -159,10 +215,11 @@ public final class Response {
         memory.give(bytes);
         synchronized (this) {
             unsentBytes -= bytes;
-            if (!roomAwaited || !hasRoom()) {
+            waitingSince = unsentBytes == 0 ? Budget.NOT_WAITING : memory.nanos();
+            if (unsentBytes >= awaitedBytes) {
                 return;
             }
-            roomAwaited = false;
+            awaitedBytes = 0;
             notifyAll();
         }
         onRoom.run();
@@ -187,12 +244,11 @@ public final class Response {
         return request.method().equals(HttpMethod.HEAD);
     }
 
-    private void sendHead(boolean delimited) {
+    private void start(boolean delimited) {
         started = true;
         // A client that was not invited may or may not send its body, so what comes next cannot be told apart.
         keepAlive = keepAlive && delimited && !awaitsContinue;
-        headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
-        inOrder(() -> channel.write(head));
+        headers().set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
     }
 
     /** Netty queues a write from another thread and makes one from the loop at once, which would overtake it. */

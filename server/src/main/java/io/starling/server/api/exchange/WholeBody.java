@@ -23,6 +23,7 @@ public final class WholeBody implements Body {
         this.reader = reader;
         long length = HttpUtil.getContentLength(exchange.request, 0L);
         checkLength(length);
+        exchange.setBodyAwaited(true);
         // One that cannot fit is refused before any of it is gathered.
         if (length > FREE_BYTES) {
             if (!exchange.memory.take(COPIES * length)) {
@@ -43,7 +44,13 @@ public final class WholeBody implements Body {
     }
 
     @Override
+    public long begunBytes() {
+        return gathered.size();
+    }
+
+    @Override
     public void end() {
+        exchange.setBodyAwaited(false);
         byte[] whole = gathered.toByteArray();
         gathered = new ByteArrayOutputStream();
         exchange.parse(whole.length, () -> reader.accept(whole));

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call. Any thread may send on it; what the client has no window for waits here, and is counted. */
-abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> {
+abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implements Budget.Holder {
     /** What gRPC itself may hold for one call, outside the heap, before it is counted. */
     private static final int TRANSPORT_BYTES = 64 << 10;
 
@@ -32,6 +32,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> {
     private final ServerCall<?, ByteString> call;
     private final ArrayDeque<ByteString> waiting = new ArrayDeque<>();
     private volatile long waitingBytes;
+    private volatile long waitingSince = Budget.NOT_WAITING;
     private boolean headersSent;
     private @Nullable Status lastWord;
     private volatile boolean closed;
@@ -47,7 +48,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> {
 
     Call(Start start) {
         call = start.call;
-        memory = start.budget.open();
+        memory = start.budget.open(this);
         workers = start.workers;
         call.setOnReadyThreshold(TRANSPORT_BYTES);
     }
@@ -97,6 +98,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> {
             transmit(message);
             return;
         }
+        onFull();
         waiting.add(ByteString.copyFrom(message.asReadOnlyByteBuffer()));
         long bytes = message.size() + (long) OVERHEAD_BYTES;
         waitingBytes += bytes;
@@ -210,12 +212,32 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> {
     private void transmit(ByteString message) {
         call.sendMessage(message);
         if (message.size() > TRANSPORT_BYTES) {
+            onFull();
             stalledBytes += message.size();
             memory.add(message.size());
         }
     }
 
+    private void onFull() {
+        if (waitingSince == Budget.NOT_WAITING) {
+            waitingSince = memory.nanos();
+        }
+    }
+
+    @Override
+    public final long waitingSince() {
+        return waitingSince;
+    }
+
+    @Override
+    public final void evict(String reason) {
+        fail(Status.RESOURCE_EXHAUSTED, reason);
+    }
+
     private synchronized void sendWaiting() {
+        if (call.isReady()) {
+            waitingSince = Budget.NOT_WAITING;
+        }
         if (stalledBytes > 0 && call.isReady()) {
             memory.give(stalledBytes);
             stalledBytes = 0;
@@ -226,6 +248,9 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> {
             waitingBytes -= bytes;
             memory.give(bytes);
             transmit(message);
+        }
+        if (!waiting.isEmpty()) {
+            onFull();
         }
         if (!closed && waiting.isEmpty() && lastWord != null) {
             closed = true;

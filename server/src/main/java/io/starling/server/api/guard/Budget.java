@@ -1,31 +1,138 @@
 package io.starling.server.api.guard;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** The bytes that all callers together may make a node hold. Safe for any thread. */
+/**
+ * The bytes that all callers together may make a node hold. Safe for any thread.
+ *
+ * <p>When they are short, whoever holds them pays. First to go are the callers who keep the node waiting. Then new calls
+ * are refused, while older ones may take a little more. Beyond that, the largest goes.
+ */
 public final class Budget {
+    public static final long NOT_WAITING = Long.MAX_VALUE;
+
+    /** A call is new for this long, and its caller may keep the node waiting for as long. */
+    public static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int SMALL_ANSWER_BYTES = 16 << 10;
+
+    /** To end a call that holds less would free nothing worth having. */
+    private static final int LEAST_EVICTED_BYTES = 4 << 10;
+
+    private static final long SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A call that can be ended to free its bytes. */
+    public interface Holder {
+        /** Since when its bytes have waited for the caller to read or to send, or {@link #NOT_WAITING}. */
+        long waitingSince();
+
+        /** Its account is closed already. Called without any lock. */
+        void evict(String reason);
+    }
+
+    private record Candidate(Account account, Holder holder, long bytes) {}
 
     private final String what;
     private final long limitBytes;
+    private final LongSupplier clock;
+    private final Executor evictor;
+    private final DoubleConsumer evictions;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final Set<Account> evictable = ConcurrentHashMap.newKeySet();
+    private volatile long searchedNanos;
 
     /** @param what completes "the limit of 10 bytes of ..." */
-    public Budget(String what, long limitBytes) {
+    public Budget(String what, long limitBytes, LongSupplier clock, Executor evictor, DoubleConsumer evictions) {
         this.what = what;
         this.limitBytes = limitBytes;
+        this.clock = clock;
+        this.evictor = evictor;
+        this.evictions = evictions;
+        searchedNanos = clock.getAsLong();
+    }
+
+    /** One whose calls are refused, and never evicted. */
+    public Budget(String what, long limitBytes) {
+        this(what, limitBytes, () -> 0, Runnable::run, unused -> {});
     }
 
     public Account open() {
-        return new Account();
+        return new Account(null);
+    }
+
+    public Account open(Holder holder) {
+        return new Account(holder);
+    }
+
+    /** The share of the limit that is in use. */
+    public double fullness() {
+        return (double) usedBytes.get() / limitBytes;
+    }
+
+    private boolean makeRoom(Account asker) {
+        long nowNanos = clock.getAsLong();
+        if (nowNanos - searchedNanos >= SEARCH_NANOS) {
+            searchedNanos = nowNanos;
+            evictDownTo(limitBytes / 2, nowNanos - GRACE_NANOS, "it kept the node waiting");
+        }
+        if (asker.holder == null || nowNanos - asker.openedNanos < GRACE_NANOS) {
+            return usedBytes.get() <= limitBytes;
+        }
+        if (usedBytes.get() > limitBytes + limitBytes / 8) {
+            evictDownTo(limitBytes, NOT_WAITING, "it held the most");
+        }
+        return !asker.evicted;
+    }
+
+    /** Takes the largest first, of those that have waited since this time or longer. */
+    private synchronized void evictDownTo(long mostBytes, long sinceNanos, String why) {
+        List<Candidate> candidates = new ArrayList<>();
+        for (Account account : evictable) {
+            Holder holder = account.holder;
+            if (holder != null && account.heldBytes >= LEAST_EVICTED_BYTES && holder.waitingSince() <= sinceNanos) {
+                candidates.add(new Candidate(account, holder, account.heldBytes));
+            }
+        }
+        candidates.sort(Comparator.comparingLong(Candidate::bytes).reversed());
+        int count = 0;
+        for (; count < candidates.size() && usedBytes.get() > mostBytes; count++) {
+            candidates.get(count).account.evicted = true;
+            candidates.get(count).account.close();
+        }
+        if (count > 0) {
+            List<Candidate> evicted = candidates.subList(0, count);
+            String reason = refusal() + ". This call was ended since " + why;
+            evictions.accept(count);
+            evictor.execute(() -> evicted.forEach(candidate -> candidate.holder.evict(reason)));
+        }
+    }
+
+    private String refusal() {
+        return "this node is at its limit of " + limitBytes + " bytes of " + what;
     }
 
     /** One call's share. Closing it gives everything back, so no path out of a call can leak. */
     public final class Account {
-        private long heldBytes;
+        private final @Nullable Holder holder;
+        private final long openedNanos = clock.getAsLong();
+        private volatile long heldBytes;
+        private volatile boolean evicted;
+        private boolean listed;
         private boolean closed;
 
-        private Account() {}
+        private Account(@Nullable Holder holder) {
+            this.holder = holder;
+        }
 
         /** Takes the bytes if there is room for them. */
         public boolean take(long bytes) {
@@ -37,12 +144,19 @@ public final class Budget {
         }
 
         /** Counts bytes that are held already, and tells whether they fit. */
-        public synchronized boolean add(long bytes) {
-            if (closed) {
-                return true;
+        public boolean add(long bytes) {
+            long used;
+            synchronized (this) {
+                if (closed) {
+                    return !evicted || bytes <= 0;
+                }
+                heldBytes += bytes;
+                used = usedBytes.addAndGet(bytes);
+                if (!listed && holder != null && heldBytes >= LEAST_EVICTED_BYTES) {
+                    listed = evictable.add(this);
+                }
             }
-            heldBytes += bytes;
-            return usedBytes.addAndGet(bytes) <= limitBytes || bytes <= 0;
+            return bytes <= 0 || used <= limitBytes - limitBytes / 4 || makeRoom(this);
         }
 
         /** Counts an answer that may wait for a slow reader. A small one fits even when others have used up the room. */
@@ -57,11 +171,19 @@ public final class Budget {
         public synchronized void close() {
             give(heldBytes);
             closed = true;
+            if (listed) {
+                evictable.remove(this);
+            }
+        }
+
+        /** The clock of {@link Holder#waitingSince}. */
+        public long nanos() {
+            return clock.getAsLong();
         }
 
         /** Words for a caller whose bytes did not fit. */
         public String refusal() {
-            return "this node is at its limit of " + limitBytes + " bytes of " + what;
+            return Budget.this.refusal();
         }
     }
 }

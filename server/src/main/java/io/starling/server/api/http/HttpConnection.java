@@ -168,6 +168,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 started.response.closeAfterwards();
                 context.pipeline().addBefore(context.name(), null, new WebSocket(request, started.memory));
             }
+            if (!Routes.isQuick(request)) {
+                started.leaveLoop();
+            }
             started.run(() -> routes.serve(started));
         }
         if (exchange == null || !(part instanceof HttpContent content)) {

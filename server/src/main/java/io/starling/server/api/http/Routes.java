@@ -1,5 +1,6 @@
 package io.starling.server.api.http;
 
+import io.starling.model.QueryRules;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 final class Routes {
     private static final String OBJECTS = "/v1/objects/";
     private static final String STREAMS = "/v1/watch/";
+    private static final Set<String> QUICK = Set.of(WriteBody.PATH, "/v1/query", WatchStream.PATH, "/readyz");
 
     private record Route(HttpMethod method, @Nullable Role role, Exchange.Use<Exchange> handler) {}
 
@@ -62,6 +64,12 @@ final class Routes {
         this.ports = ports;
         this.authority = authority;
         this.metricsText = metricsText;
+    }
+
+    /** Whether it is on the critical path. Those requests see to it themselves that they hold no event loop up. */
+    static boolean isQuick(HttpRequest request) {
+        String path = new QueryStringDecoder(request.uri()).rawPath();
+        return QUICK.contains(path) || path.startsWith(OBJECTS) || path.startsWith(STREAMS);
     }
 
     void serve(Exchange exchange) throws IOException {
@@ -148,18 +156,21 @@ final class Routes {
         }
     }
 
-    private void write(Exchange exchange) throws IOException {
+    private void write(Exchange exchange) {
         exchange.read(new WriteBody(exchange, ports.writes(), spool));
     }
 
     private void query(Exchange exchange) {
         exchange.read(new WholeBody(exchange, json -> {
             Query query = QueryReader.parse(json);
+            if (!QueryRules.isSmall(query) && !query.getCount()) {
+                exchange.leaveLoop();
+            }
             ports.queries().query(query, exchange.reply(parts -> {
                 if (!exchange.memory.addAnswer(parts.heldBytes())) {
                     throw Refusal.unavailable(exchange.memory.refusal());
                 }
-                exchange.answer(output -> output.results.answer(query, parts));
+                exchange.answer(output -> output.results().answer(query, parts));
             }));
         }));
     }
@@ -193,7 +204,7 @@ final class Routes {
             if (!reply.hasObject()) {
                 throw new Refusal(HttpResponseStatus.NOT_FOUND, "there is no object " + BadInput.quote(id));
             }
-            exchange.answer(output -> output.results.object(reply));
+            exchange.answer(output -> output.results().object(reply));
         }));
     }
 
@@ -213,7 +224,7 @@ final class Routes {
     }
 
     private void status(Exchange exchange) {
-        ports.admin().status(exchange.reply(status -> exchange.answer(output -> output.results.status(status))));
+        ports.admin().status(exchange.reply(status -> exchange.answer(output -> output.results().status(status))));
     }
 
     private void drain(Exchange exchange) {
@@ -222,7 +233,7 @@ final class Routes {
             Drains.check(request);
             ports.admin().drain(request, exchange.reply(status -> {
                 Drains.checkKnown(request, status);
-                exchange.answer(output -> output.results.status(status));
+                exchange.answer(output -> output.results().status(status));
             }));
         }));
     }

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a response without ever waiting for the client. Most HTTP libraries read nothing until they have sent all, so
- * to wait for one would be a deadlock. What the socket has no room for goes to a temporary file.
+ * A temporary file for the part of a response that cannot be sent yet. Most HTTP libraries read nothing until they have
+ * sent all, so to wait for one would be a deadlock.
  */
 final class Spool {
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
@@ -26,29 +26,14 @@ final class Spool {
     private long readAt;
     private long writeAt;
     private boolean overBudget;
-    private boolean held;
 
     Spool(Response response, Budget budget) {
         this.response = response;
         this.disk = budget.open();
     }
 
-    /** While it is held, all goes to the file. */
-    void setHeld(boolean held) {
-        this.held = held;
-    }
-
-    boolean isHeld() {
-        return held;
-    }
-
-    void add(byte[] piece) throws IOException {
-        pump();
-        if (isEmpty() && hasRoom()) {
-            response.sendNow(piece);
-            return;
-        }
-        overBudget |= !disk.add(piece.length);
+    void add(byte[] piece, int length) throws IOException {
+        overBudget |= !disk.add(length);
         try {
             if (file == null) {
                 file = FileChannel.open(
@@ -57,7 +42,7 @@ final class Spool {
                         StandardOpenOption.WRITE,
                         StandardOpenOption.DELETE_ON_CLOSE);
             }
-            for (ByteBuffer rest = ByteBuffer.wrap(piece); rest.hasRemaining(); ) {
+            for (ByteBuffer rest = ByteBuffer.wrap(piece, 0, length); rest.hasRemaining(); ) {
                 writeAt += file.write(rest, writeAt);
             }
         } catch (IOException failure) {
@@ -68,7 +53,7 @@ final class Spool {
 
     /** Sends as much of the file as the socket has room for. */
     void pump() throws IOException {
-        while (file != null && !isEmpty() && hasRoom()) {
+        while (file != null && !isEmpty() && response.hasRoom()) {
             ByteBuffer piece = ByteBuffer.allocate((int) Math.min(LineOutput.PIECE_BYTES, writeAt - readAt));
             while (piece.hasRemaining()) {
                 if (file.read(piece, readAt + piece.position()) < 0) {
@@ -76,7 +61,7 @@ final class Spool {
                 }
             }
             readAt += piece.capacity();
-            response.sendNow(piece.array());
+            response.sendNow(piece.array(), piece.capacity());
             if (isEmpty()) {
                 file.truncate(0);
                 disk.give(writeAt);
@@ -84,10 +69,6 @@ final class Spool {
                 writeAt = 0;
             }
         }
-    }
-
-    private boolean hasRoom() {
-        return !held && response.hasRoom();
     }
 
     boolean isEmpty() {

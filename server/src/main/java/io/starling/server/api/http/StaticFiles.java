@@ -19,7 +19,7 @@ final class StaticFiles {
             "html", "text/html; charset=utf-8",
             "js", "text/javascript; charset=utf-8",
             "css", "text/css; charset=utf-8",
-            "json", Response.JSON,
+            "json", Response.JSON.toString(),
             "svg", "image/svg+xml",
             "png", "image/png",
             "ico", "image/x-icon",

@@ -1,14 +1,13 @@
 package io.starling.server.api.http;
 
+import java.util.Objects;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.starling.api.WriteHeaders;
-import io.starling.api.v1.Write;
-import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
-import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.WritePort;
@@ -24,62 +23,78 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
+import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
+import io.starling.server.api.json.Lines;
+import io.starling.server.api.json.OutcomeLines;
+import io.starling.server.api.json.WriteDraft;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Streams {@code /v1/write}: lines go to the ledger in batches as they arrive, and are answered in their order. */
-final class WriteBody implements Body {
+final class WriteBody implements Body, Lines.Taker {
     static final String PATH = "/v1/write";
 
     private static final String NOT_LIVE = "live=false";
     private static final int BATCH_LINES = 2_000;
 
     /** Half a million lines a second at 40 ms to an acknowledgement. */
-    private static final int MOST_UNANSWERED_LINES = 20_000;
+    private static final int MOST_KEPT_LINES = 20_000;
 
-    /** About what a line costs until it is answered. Only its id or its error is kept. */
-    private static final int LINE_BYTES = 200;
+    /** A batch is submitted before its task ends, so one array for each thread is enough. */
+    private static final FastThreadLocal<ByteBuilder> REQUEST = new FastThreadLocal<>() {
+        @Override
+        protected ByteBuilder initialValue() {
+            return new ByteBuilder();
+        }
+    };
 
     private static final class Batch {
-        /** For each line, the id of its write or its {@link Line.Bad}. */
-        final List<Object> lines = new ArrayList<>();
+        final OutcomeLines lines = new OutcomeLines();
+        final Arrival oldest;
 
         @Nullable
         WriteReply reply;
+
+        Batch(Arrival oldest) {
+            this.oldest = oldest;
+        }
     }
 
     private final Exchange exchange;
     private final WritePort writes;
     private final LineSplitter splitter;
-    private final Spool spool;
-    private final LineOutput output;
-    private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
-    private final WriteRequest.Builder request = WriteRequest.newBuilder();
-    private Batch filling = new Batch();
+    private final Budget disk;
+    private final boolean mayRepeat;
+
+    /** Those whose lines have not been written. */
+    private final ArrayDeque<Batch> kept = new ArrayDeque<>(2);
+
+    private @Nullable Batch filling;
+    private @Nullable Spool spool;
     private Arrival arriving;
-    private Arrival oldest;
-    private int unansweredLines;
+    private int keptLines;
     private long takenLines;
     private boolean withinBudget = true;
+
+    /** A proxy such as nginx has the whole body, gives its length, and sends no more once the reply has begun. */
+    private boolean held;
+
     private boolean ended;
     private @Nullable String stopped;
 
-    WriteBody(Exchange exchange, WritePort writes, Budget disk) throws IOException {
+    WriteBody(Exchange exchange, WritePort writes, Budget disk) {
         this.exchange = exchange;
         this.writes = writes;
+        this.disk = disk;
         checkParameters(exchange.request);
+        mayRepeat = Repeats.arePossible(exchange.request.headers().get(WriteHeaders.MAY_REPEAT.name()));
         arriving = Arrival.live(writes.nanos());
-        oldest = arriving;
-        splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this::take);
-        spool = new Spool(exchange.response.type(Response.JSON_LINES), disk);
-        // A proxy such as nginx has the whole body, gives its length, and sends no more once the reply has begun.
-        spool.setHeld(HttpUtil.isContentLengthSet(exchange.request));
-        output = new LineOutput(spool::add);
-        exchange.whenOver(spool::close);
+        splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
+        held = HttpUtil.isContentLengthSet(exchange.request);
+        exchange.response.type(Response.JSON_LINES);
     }
 
     /** Tells on the event loop, before any of its body has to wait, whether a request brings writes. */
@@ -92,14 +107,14 @@ final class WriteBody implements Body {
 
     private static void checkParameters(HttpRequest request) {
         String parameters = new QueryStringDecoder(request.uri()).rawQuery();
-        if (!List.of("", "live=true", NOT_LIVE).contains(parameters)) {
+        if (!parameters.isEmpty() && !List.of("live=true", NOT_LIVE).contains(parameters)) {
             throw BadInput.of("this path takes only ?%s, not %s", NOT_LIVE, BadInput.quote(parameters));
         }
     }
 
     @Override
     public void arriving(Arrival arrival) {
-        if (arrival.kind() != oldest.kind()) {
+        if (filling != null && arrival.kind() != filling.oldest.kind()) {
             submit();
         }
         arriving = arrival;
@@ -107,12 +122,18 @@ final class WriteBody implements Body {
 
     @Override
     public boolean hungry() {
-        return unansweredLines < (withinBudget ? MOST_UNANSWERED_LINES : 1);
+        return keptLines < (withinBudget ? MOST_KEPT_LINES : 1);
+    }
+
+    /** Writing out many replies counts too, and a file is no work for an event loop. */
+    @Override
+    public long begunBytes() {
+        return spool != null || !withinBudget ? Exchange.LIGHT_BYTES + 1 : splitter.begunBytes() + 16L * keptLines;
     }
 
     @Override
     public void chunk(byte[] bytes) {
-        stopped = spool.refusal();
+        stopped = spool == null ? null : spool.refusal();
         if (stopped == null) {
             splitter.chunk(bytes);
         }
@@ -124,93 +145,97 @@ final class WriteBody implements Body {
             splitter.endLine();
         }
         ended = true;
-        spool.setHeld(false);
+        held = false;
+    }
+
+    @Override
+    public void take(WriteDraft write) {
+        lines().add(write);
+        write.addTo(REQUEST.get());
+    }
+
+    @Override
+    public void take(Line line) {
+        lines().add(
+                        line instanceof Line.Bad bad
+                                ? bad
+                                : new Line.Bad("op must be update, remove or mark here; watches go to /v1/watch"));
+    }
+
+    private OutcomeLines lines() {
+        if (filling != null && filling.lines.size() == BATCH_LINES) {
+            submit();
+        }
+        if (filling == null) {
+            filling = new Batch(arriving);
+            REQUEST.get().clear(Limits.WRITE_LINE_BYTES);
+        }
+        takenLines++;
+        return filling.lines;
+    }
+
+    private void submit() {
+        Batch batch = filling;
+        if (batch == null) {
+            return;
+        }
+        filling = null;
+        kept.add(batch);
+        keptLines += batch.lines.size();
+        withinBudget = exchange.memory.add(batch.lines.heldBytes());
+        ByteBuilder request = REQUEST.get();
+        writes.write(new Writes(request.array(), request.size()), batch.oldest, encoded -> {
+            WriteReply reply =
+                    Encodings.parse(WriteReply.parser(), mayRepeat ? Repeats.withoutRefusals(encoded) : encoded);
+            exchange.run(() -> batch.reply = reply);
+        });
     }
 
     @Override
     public void lull() throws IOException {
         submit();
-        if (spool.isHeld()) {
-            return;
+        if (spool != null && !held) {
+            spool.pump();
         }
-        spool.pump();
-        if (!ended || !unanswered.isEmpty()) {
-            output.push();
-            return;
-        }
-        if (stopped != null) {
-            output.results.error("nothing after the first " + takenLines + " lines was applied: " + stopped);
-            stopped = null;
-        }
-        byte[] rest = output.rest();
-        if (!spool.isEmpty() && rest.length > 0) {
-            spool.add(rest);
-            rest = new byte[0];
-        }
-        if (spool.isEmpty()) {
-            exchange.response.end(rest);
-        }
-    }
-
-    private void take(Line line) {
-        if (filling.lines.isEmpty()) {
-            oldest = arriving;
-        }
-        if (line instanceof Line.Writing writing) {
-            Write write = writing.write();
-            request.addWrites(write);
-            filling.lines.add(write.getId());
-        } else if (line instanceof Line.Bad bad) {
-            filling.lines.add(bad);
-        } else {
-            filling.lines.add(new Line.Bad("op must be update, remove or mark here; watches go to /v1/watch"));
-        }
-        takenLines++;
-        if (filling.lines.size() == BATCH_LINES) {
-            submit();
-        }
-    }
-
-    private void submit() {
-        if (filling.lines.isEmpty()) {
-            return;
-        }
-        Batch batch = filling;
-        filling = new Batch();
-        unanswered.add(batch);
-        unansweredLines += batch.lines.size();
-        withinBudget = exchange.memory.add((long) LINE_BYTES * batch.lines.size());
-        boolean mayRepeat = Repeats.arePossible(exchange.request.headers().get(WriteHeaders.MAY_REPEAT.name()));
-        writes.write(Writes.of(request.build()), oldest, encoded -> {
-            WriteReply reply =
-                    Encodings.parse(WriteReply.parser(), mayRepeat ? Repeats.withoutRefusals(encoded) : encoded);
-            exchange.run(() -> answered(batch, reply));
-        });
-        request.clear();
-    }
-
-    private void answered(Batch batch, WriteReply reply) throws IOException {
-        batch.reply = reply;
-        for (Batch first = unanswered.peek(); first != null && first.reply != null; first = unanswered.peek()) {
-            unanswered.remove();
-            unansweredLines -= first.lines.size();
-            exchange.memory.give((long) LINE_BYTES * first.lines.size());
-            print(first.lines, first.reply);
-        }
-    }
-
-    private void print(List<Object> lines, WriteReply reply) throws IOException {
-        int index = 0;
-        int details = 0;
-        for (Object line : lines) {
-            if (line instanceof Line.Bad bad) {
-                output.results.invalid(bad.id(), bad.error());
-                continue;
+        while (!kept.isEmpty() && kept.element().reply != null) {
+            boolean direct = !held && (spool == null || spool.isEmpty()) && exchange.response.hasRoom();
+            if (!direct && withinBudget && (ended || keptLines < MOST_KEPT_LINES / 2)) {
+                return; // A few wait where they are, and need no file.
             }
-            boolean detailed = details < reply.getDetailsCount()
-                    && reply.getDetails(details).getIndex() == index;
-            WriteDetail detail = detailed ? reply.getDetails(details++) : WriteDetail.getDefaultInstance();
-            output.results.outcome((String) line, reply, index++, detail);
+            var output = new LineOutput(direct ? exchange.response::sendNow : spool()::add);
+            write(kept.remove(), output);
+            if (direct && ended && kept.isEmpty() && stopped == null) {
+                output.finish(exchange.response::end);
+                return;
+            }
+            output.finish();
         }
+        if (spool != null && !held) {
+            spool.pump();
+        }
+        if (ended && kept.isEmpty() && (spool == null || spool.isEmpty())) {
+            var output = new LineOutput(exchange.response::sendNow);
+            if (stopped != null) {
+                output.results().error("nothing after the first " + takenLines + " lines was applied: " + stopped);
+            }
+            output.finish(exchange.response::end);
+        }
+    }
+
+    private void write(Batch batch, LineOutput output) throws IOException {
+        keptLines -= batch.lines.size();
+        exchange.memory.give(batch.lines.heldBytes());
+        WriteReply reply = Objects.requireNonNull(batch.reply);
+        while (batch.lines.hasNext()) {
+            batch.lines.writeNext(reply, output.next());
+        }
+    }
+
+    private Spool spool() {
+        if (spool == null) {
+            spool = new Spool(exchange.response, disk);
+            exchange.whenOver(spool::close);
+        }
+        return spool;
     }
 }

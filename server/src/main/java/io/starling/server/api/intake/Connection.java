@@ -1,5 +1,6 @@
 package io.starling.server.api.intake;
 
+import java.util.concurrent.Future;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -93,7 +94,21 @@ public final class Connection extends NioSocketChannel implements Backlog {
         }
     }
 
-    /** The same for a task of which there may be thousands at once. Other work does not queue behind it. */
+    /** Closes it without waiting for the caller to read, and frees what the kernel holds. Any thread may call. */
+    public void abortAfter(int seconds) {
+        Runnable abort = () -> {
+            if (isOpen()) {
+                config().setSoLinger(0);
+                unsafe().close(voidPromise());
+            }
+        };
+        post(() -> {
+            Future<?> timer = eventLoop().schedule(abort, seconds, TimeUnit.SECONDS);
+            var unused = closeFuture().addListener(closed -> timer.cancel(false));
+        });
+    }
+
+    /** The same as {@link #post}, for a task of which there may be thousands at once. Other work does not queue behind it. */
     public void postChore(Runnable chore) {
         loop().addChore(chore);
     }

@@ -1,5 +1,7 @@
 package io.starling.server.api.json;
 
+import io.starling.model.Utf8;
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
@@ -36,13 +38,13 @@ final class JsonInput {
 
     private final JsonParser parser;
 
-    private JsonInput(JsonParser parser) {
+    JsonInput(JsonParser parser) {
         this.parser = parser;
     }
 
     static <T> T parse(byte[] bytes, int offset, int length, Reader<T> reader) {
         // Jackson lets overlong forms and encoded surrogates pass.
-        if (!UnsafeByteOperations.unsafeWrap(bytes, offset, length).isValidUtf8()) {
+        if (!Utf8.isValid(bytes, offset, offset + length)) {
             throw new BadInput("the text is not valid UTF-8");
         }
         int mark = byteOrderMarkLength(bytes, offset, length);
@@ -150,17 +152,41 @@ final class JsonInput {
         return text;
     }
 
-    /** Stops at the limit, before a long list can fill the heap. */
+    /** Adds the same in UTF-8, and most often without making a string. */
+    void utf8(ByteBuilder into) throws IOException {
+        expect(token() == JsonToken.VALUE_STRING, "a string");
+        char[] chars = parser.getTextCharacters();
+        int from = parser.getTextOffset();
+        int length = parser.getTextLength();
+        int start = into.extend(length);
+        byte[] bytes = into.array();
+        int allBits = 0;
+        for (int i = 0; i < length; i++) {
+            allBits |= chars[from + i];
+            bytes[start + i] = (byte) chars[from + i];
+        }
+        if (allBits > Byte.MAX_VALUE) {
+            into.cut(start);
+            into.add(text().getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
     List<String> texts(int most) throws IOException {
-        expect(token() == JsonToken.START_ARRAY, "an array of strings");
         List<String> texts = new ArrayList<>(4);
-        while (nextElement()) {
-            if (texts.size() == most) {
-                throw bad("is over the limit of " + most + " entries");
-            }
+        while (nextText(texts.size(), most)) {
             texts.add(text());
         }
         return texts;
+    }
+
+    /** Steps through an array of strings, after so many. Stops at the limit, before a long list can fill the heap. */
+    boolean nextText(int count, int most) throws IOException {
+        expect(count > 0 || token() == JsonToken.START_ARRAY, "an array of strings");
+        boolean more = nextElement();
+        if (more && count == most) {
+            throw bad("is over the limit of " + most + " entries");
+        }
+        return more;
     }
 
     double number() throws IOException {
@@ -170,10 +196,6 @@ final class JsonInput {
             throw bad("is too large");
         }
         return number;
-    }
-
-    OptionalDouble numberOrNull() throws IOException {
-        return token() == JsonToken.VALUE_NULL ? OptionalDouble.empty() : OptionalDouble.of(number());
     }
 
     /** Also takes {@code 7.0}, as languages without integers write it. */

@@ -1,5 +1,8 @@
 package io.starling.server.api.json;
 
+import io.netty.util.concurrent.FastThreadLocal;
+import io.starling.model.Utf8;
+import java.util.Optional;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.ObjectArrays;
@@ -45,25 +48,104 @@ public final class Lines {
         }
     }
 
-    private final JsonInput in;
-    private final Write.Builder write = Write.newBuilder();
+    private static final FastThreadLocal<Lines> OF_THREAD = new FastThreadLocal<>() {
+        @Override
+        protected Lines initialValue() {
+            return new Lines();
+        }
+    };
+
+    /** Takes a body's lines. It must read no other lines meanwhile. */
+    public interface Taker {
+        /** An update, a removal or a mark, which is valid only during the call. */
+        void take(WriteDraft write);
+
+        /** Any other line. */
+        void take(Line line);
+    }
+
+    private final WriteDraft write = new WriteDraft();
+    private final JsonInput.FieldReader known = this::field;
+    private final JsonInput.FieldReader unknown = this::unknownField;
+
+    @SuppressWarnings("NullAway.Init") // Set for each line.
+    private JsonInput in;
+
     private Watch.@Nullable Builder watch;
     private String opName = "";
     private @Nullable String unknownField;
     private boolean changes;
     private long token;
-    private double atMs = Double.NaN;
+    private double atMs;
 
-    private Lines(JsonInput in) {
-        this.in = in;
-    }
+    private Lines() {}
 
     /** Reads one line that is not blank, with or without its line end. */
     public static Line parse(byte[] bytes, int offset, int length) {
+        Lines lines = OF_THREAD.get();
+        Line line = lines.readAlone(bytes, offset, length);
+        return line == null ? new Line.Writing(lines.write.build(), lines.atMs) : line;
+    }
+
+    /** Reads the lines of a range, and skips those that are blank. */
+    public static void readAll(byte[] bytes, int from, int to, Taker taker) {
+        Lines lines = OF_THREAD.get();
+        boolean valid = Utf8.isValid(bytes, from, to);
+        for (int start = from; start < to; ) {
+            start = valid ? lines.readWhileGood(bytes, start, to, taker) : start;
+            int end = ByteBuilder.lineEnd(bytes, Math.min(start, to), to);
+            if (start < to && !isBlank(bytes, start, end - start)) {
+                lines.hand(lines.readAlone(bytes, start, end - start), taker);
+            }
+            start = end + 1;
+        }
+    }
+
+    /**
+     * Shares one parser among lines, since a new one costs as much as a line. Returns the start of the first that is not
+     * just one good operation, which must then be read alone.
+     */
+    private int readWhileGood(byte[] bytes, int from, int to, Taker taker) {
+        int start = from;
+        try (JsonParser parser = Json.FACTORY.createParser(bytes, from, to - from)) {
+            JsonInput shared = new JsonInput(parser);
+            while (start < to && bytes[start] == '{') {
+                int end = ByteBuilder.lineEnd(bytes, start, to);
+                Line line;
+                try {
+                    parser.nextToken();
+                    line = read(shared);
+                } catch (BadInput bad) {
+                    break;
+                }
+                int closed = from + (int) parser.currentLocation().getByteOffset();
+                if (closed != end && (closed != end - 1 || bytes[closed] != '\r')) {
+                    break;
+                }
+                hand(line, taker);
+                start = end + 1;
+            }
+        } catch (IOException broken) {
+            // Alone, it gets an error that counts bytes from its own start.
+        }
+        return start;
+    }
+
+    private @Nullable Line readAlone(byte[] bytes, int offset, int length) {
         try {
-            return JsonInput.parse(bytes, offset, length, in -> new Lines(in).read());
+            return JsonInput.parse(bytes, offset, length, input -> Optional.ofNullable(read(input)))
+                    .orElse(null);
         } catch (BadInput bad) {
+            watch = null;
             return salvage(bytes, offset, length, bad.getMessage());
+        }
+    }
+
+    private void hand(@Nullable Line line, Taker taker) {
+        if (line == null) {
+            taker.take(write);
+        } else {
+            taker.take(line);
         }
     }
 
@@ -78,11 +160,15 @@ public final class Lines {
         return true;
     }
 
-    private Line read() throws IOException {
-        int seen = in.object(ALL, this::field, name -> {
-            unknownField = unknownField == null ? name : unknownField;
-            in.skip();
-        });
+    /** Returns null for a write, which is then in the draft. */
+    private @Nullable Line read(JsonInput input) throws IOException {
+        in = input;
+        write.clear();
+        watch = null;
+        unknownField = null;
+        changes = false;
+        atMs = Double.NaN;
+        int seen = in.object(ALL, known, unknown);
         in.require(ALL, seen, OP);
         Op op = op();
         int misplaced = seen & ~(op.allowed | COMMON);
@@ -93,10 +179,11 @@ public final class Lines {
                     BadInput.quote(name), opName, ALL.describe(op.allowed));
         }
         in.require(ALL, seen, op.needed);
+        if (op == Op.REMOVE || op == Op.MARK) {
+            write.setWhole(Write.OP_FIELD_NUMBER, op == Op.MARK ? Write.Op.MARK_VALUE : Write.Op.REMOVE_VALUE);
+        }
         return switch (op) {
-            case UPDATE -> new Line.Writing(write.build(), atMs);
-            case REMOVE -> new Line.Writing(write.setOp(Write.Op.REMOVE).build(), atMs);
-            case MARK -> new Line.Writing(write.setOp(Write.Op.MARK).build(), atMs);
+            case UPDATE, REMOVE, MARK -> null;
             case WATCH -> watching(WatchOp.newBuilder().setWatch(watch()), seen);
             case UNWATCH -> watching(WatchOp.newBuilder().setUnwatch(watch().getName()), seen);
             case PING -> watching(WatchOp.newBuilder().setPing(token), seen);
@@ -118,35 +205,47 @@ public final class Lines {
     }
 
     private Line watching(WatchOp.Builder op, int seen) {
+        watch = null;
         return new Line.Watching(op.build(), changes, (seen & ALL.bit("version")) != 0, atMs);
+    }
+
+    private void unknownField(String name) throws IOException {
+        unknownField = unknownField == null ? name : unknownField;
+        in.skip();
     }
 
     private void field(String name) throws IOException {
         switch (name) {
             case "op" -> opName = in.text();
             case "at" -> atMs = in.number();
-            case "id" -> write.setId(in.text());
-            case "epoch" -> write.setEpoch(in.whole(0, Long.MAX_VALUE));
-            case "seq" -> write.setSeq(in.whole(0, Long.MAX_VALUE));
-            case "lon" -> write.setLon(in.number());
-            case "lat" -> write.setLat(in.number());
-            case "speed" -> in.numberOrNull().ifPresent(write::setSpeed);
-            case "heading" -> in.numberOrNull().ifPresent(write::setHeading);
-            case "ttlSeconds" -> write.setTtlSeconds(in.number());
-            case "fixTime" -> write.setFixTime((long) Math.floor(in.number()));
-            case "tags" -> write.setTags(Tags.newBuilder().addAllValues(in.texts(Limits.TAGS)));
-            case "add" -> write.getMarkBuilder().addAllAdd(in.texts(Limits.TAGS));
-            case "drop" -> write.getMarkBuilder().addAllDrop(in.texts(Limits.TAGS));
-            case "if" -> write.getMarkBuilder().setCondition(QueryReader.filter(in));
-            case "key" -> write.getMarkBuilder().setKey(in.text());
-            case "holder" -> write.getMarkBuilder().setHolder(holder());
-            case "renew" -> write.getMarkBuilder().setRenew(in.flag());
+            case "id" -> write.readId(in);
+            case "epoch" -> write.setWhole(Write.EPOCH_FIELD_NUMBER, in.whole(0, Long.MAX_VALUE));
+            case "seq" -> write.setWhole(Write.SEQ_FIELD_NUMBER, in.whole(0, Long.MAX_VALUE));
+            case "lon" -> write.setDouble(Write.LON_FIELD_NUMBER, in.number());
+            case "lat" -> write.setDouble(Write.LAT_FIELD_NUMBER, in.number());
+            case "speed" -> numberOrNull(Write.SPEED_FIELD_NUMBER);
+            case "heading" -> numberOrNull(Write.HEADING_FIELD_NUMBER);
+            case "ttlSeconds" -> write.setDouble(Write.TTL_SECONDS_FIELD_NUMBER, in.number());
+            case "fixTime" -> write.setWhole(Write.FIX_TIME_FIELD_NUMBER, (long) Math.floor(in.number()));
+            case "tags" -> write.readTags(in, Limits.TAGS);
+            case "add" -> write.mark().addAllAdd(in.texts(Limits.TAGS));
+            case "drop" -> write.mark().addAllDrop(in.texts(Limits.TAGS));
+            case "if" -> write.mark().setCondition(QueryReader.filter(in));
+            case "key" -> write.mark().setKey(in.text());
+            case "holder" -> write.mark().setHolder(holder());
+            case "renew" -> write.mark().setRenew(in.flag());
             case "query" -> watch().setName(in.text());
             case "version" -> watch().setVersion(in.whole(0, Long.MAX_VALUE));
             case "moves" -> watch().setMoves(in.flag());
             case "changes" -> changes = in.flag();
             case "token" -> token = in.whole(0, Long.MAX_VALUE);
             default -> QueryReader.field(in, name, watch().getQueryBuilder());
+        }
+    }
+
+    private void numberOrNull(int field) throws IOException {
+        if (in.token() != JsonToken.VALUE_NULL) {
+            write.setDouble(field, in.number());
         }
     }
 

@@ -7,13 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 
 /** One encoded {@link Member} after another, read where it lies. */
-public final class MemberFields {
-    /** The order of a nearest result: by distance, then by the id's UTF-8 bytes. */
-    public static final Comparator<MemberFields> RANK = Comparator.<MemberFields>comparingDouble(
-                    member -> member.meters)
-            .thenComparing((one, other) -> Arrays.compareUnsigned(
-                    one.bytes(), one.idStart, one.idEnd, other.bytes(), other.idStart, other.idEnd));
-
+final class MemberFields {
     private final Fields field = new Fields();
     int idStart;
     int idEnd;
@@ -65,20 +59,8 @@ public final class MemberFields {
         return this;
     }
 
-    public String id() {
-        return new String(bytes(), idStart, idEnd - idStart, StandardCharsets.UTF_8);
-    }
-
-    /** With look-ahead, a new speed or heading changes the distance, and so perhaps the order, in the same place. */
-    public boolean samePlaceAndLabels(MemberFields other) {
-        return lonE7 == other.lonE7
-                && latE7 == other.latE7
-                && meters == other.meters
-                && Arrays.equals(bytes(), labelsStart, labelsEnd, other.bytes(), other.labelsStart, other.labelsEnd);
-    }
-
     /** The array that was read. */
-    public byte[] bytes() {
+    byte[] bytes() {
         return field.bytes();
     }
 

@@ -1,54 +1,122 @@
 package io.starling.server.api.json;
 
 import io.starling.api.ChangeReader;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.Hash;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns members into JSON as they arrive, all but their age, which depends on the line. A large result is then nearly
- * written by the time that it is whole, and a line that repeats a result costs little more than a copy.
+ * Turns members into JSON as they arrive, all but their age. A large result is then nearly written by the time that it is
+ * whole, and a line that repeats a result costs little more than a copy.
  *
- * <p>A ready member is one array: when it reported, where its fields end, its encoded fields with the id's first, and its
- * JSON up to the age.
+ * <p>A ready member is one array: a head for comparing it, its id, and its JSON.
  */
 public final class ReadyMembers {
-    private static final int FIELDS_END_AT = Long.BYTES;
-    private static final int FIELDS_AT = FIELDS_END_AT + Integer.BYTES;
-    private static final byte[] NO_HEAD = new byte[FIELDS_AT];
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int REPORTED = 0;
+    private static final int METERS = 8;
+    private static final int PLACE = 16;
+    private static final int LABELS_START = 24;
+    private static final int LABELS_END = 28;
+    private static final int FLAG = 32;
+    private static final int ID_LENGTH = 33;
+    private static final int ID = 34;
 
-    private final MemberJson made = new MemberJson();
+    /** The order of a nearest result: by distance, then by the id's UTF-8 bytes. */
+    public static final Comparator<byte[]> RANK = (one, other) -> {
+        // Distances are not negative, so their bits have their order.
+        int nearer = Long.compare((long) LONG.get(one, METERS), (long) LONG.get(other, METERS));
+        return nearer != 0 ? nearer : Arrays.compareUnsigned(one, ID, idEnd(one), other, ID, idEnd(other));
+    };
+
+    /** Takes members with one id for equal. */
+    public static final Hash.Strategy<byte[]> BY_ID = new Hash.Strategy<>() {
+        @Override
+        public int hashCode(byte[] member) {
+            long hash = 0;
+            int at = ID;
+            for (; at <= idEnd(member) - Long.BYTES; at += Long.BYTES) {
+                hash = Long.rotateLeft((hash ^ (long) LONG.get(member, at)) * 0x9E3779B97F4A7C15L, 29);
+            }
+            for (; at < idEnd(member); at++) {
+                hash = 257 * hash + member[at];
+            }
+            return Long.hashCode(hash);
+        }
+
+        @Override
+        public boolean equals(byte @Nullable [] one, byte @Nullable [] other) {
+            return one != null && other != null && Arrays.equals(one, ID, idEnd(one), other, ID, idEnd(other));
+        }
+    };
+
+    private final ByteBuilder made = new ByteBuilder();
     private final MemberFields fields = new MemberFields();
 
     /** The member that has entered at the reader. */
     public byte[] entered(ChangeReader member, boolean measured) {
-        return make(member.bytes(), member.idStart(), member, measured);
+        fields.read(member.bytes(), member.start(), member.end());
+        return make(member.bytes(), fields.idStart, fields.idEnd, measured);
     }
 
     public byte[] moved(byte[] before, ChangeReader member, boolean measured) {
-        return make(before, FIELDS_AT, member, measured);
+        fields.read(member.bytes(), member.start(), member.end());
+        return make(before, ID, idEnd(before), measured);
     }
 
-    public static MemberFields fieldsOf(byte[] member) {
-        return new MemberFields()
-                .read(member, FIELDS_AT, ByteBuffer.wrap(member).getInt(FIELDS_END_AT));
+    /** With look-ahead, a new speed or heading changes the distance, and so perhaps the order, in the same place. */
+    public static boolean samePlaceAndLabels(byte[] one, byte[] other) {
+        return Arrays.equals(one, METERS, LABELS_START, other, METERS, LABELS_START)
+                && Arrays.equals(
+                        one,
+                        (int) INT.get(one, LABELS_START),
+                        (int) INT.get(one, LABELS_END),
+                        other,
+                        (int) INT.get(other, LABELS_START),
+                        (int) INT.get(other, LABELS_END));
     }
 
-    static void write(byte[] member, long snapshot, MemberJson out) {
-        ByteBuffer head = ByteBuffer.wrap(member);
-        out.add(member, head.getInt(FIELDS_END_AT), member.length);
-        out.end(head.getLong(0), snapshot);
+    /** One bit that its holder may use. It is set at first. */
+    public static boolean flag(byte[] member) {
+        return member[FLAG] != 0;
     }
 
-    private byte[] make(byte[] idSource, int idStart, ChangeReader member, boolean measured) {
-        made.size = 0;
-        made.add(NO_HEAD);
-        made.add(idSource, idStart, idStart + ChangeReader.ID_HEADER_BYTES + idSource[idStart + 1]);
-        made.add(member.bytes(), member.start(), member.idStart());
-        made.add(member.bytes(), member.idEnd(), member.end());
-        int fieldsEnd = made.size;
-        made.start(fields.read(made.bytes, FIELDS_AT, fieldsEnd), measured);
-        byte[] ready = Arrays.copyOf(made.bytes, made.size);
-        ByteBuffer.wrap(ready).putLong(fields.reported).putInt(fieldsEnd);
-        return ready;
+    public static void clearFlag(byte[] member) {
+        member[FLAG] = 0;
+    }
+
+    public static void write(byte[] member, long snapshot, ByteBuilder out) {
+        MemberJson.age((long) LONG.get(member, REPORTED), snapshot, out.add(member, idEnd(member), member.length));
+    }
+
+    public static void writeId(byte[] member, ByteBuilder out) {
+        out.quoted(member, ID, idEnd(member));
+    }
+
+    private static int idEnd(byte[] member) {
+        return ID + member[ID_LENGTH];
+    }
+
+    private byte[] make(byte[] id, int idStart, int idEnd, boolean measured) {
+        made.clear()
+                .fixed64(fields.reported)
+                .fixed64(Double.doubleToRawLongBits(fields.meters + 0.0))
+                .fixed64((long) fields.lonE7 << Integer.SIZE | Integer.toUnsignedLong(fields.latE7))
+                .fixed64(0)
+                .add(1)
+                .add(idEnd - idStart)
+                .add(id, idStart, idEnd);
+        MemberJson.id(id, idStart, idEnd, made);
+        MemberJson.report(fields, measured, made);
+        INT.set(made.array(), LABELS_START, made.size());
+        MemberJson.labels(fields, made);
+        INT.set(made.array(), LABELS_END, made.size());
+        MemberJson.upToAge(fields, made);
+        return made.toArray();
     }
 }

@@ -31,7 +31,7 @@ public final class ResultWriter {
 
     private final JsonGenerator json;
     private final MemberFields fields = new MemberFields();
-    private final MemberJson members = new MemberJson();
+    private final ByteBuilder members = new ByteBuilder();
     private boolean firstMember;
 
     /** Takes a generator made by {@link Json}. */
@@ -115,20 +115,9 @@ public final class ResultWriter {
         endMembers();
     }
 
-    /** The same, from what {@link ReadyMembers} has made. */
-    public void readyMembers(String field, Iterable<byte[]> ready, long snapshot) throws IOException {
-        startMembers(field);
-        for (byte[] member : ready) {
-            nextMember();
-            ReadyMembers.write(member, snapshot, members);
-        }
-        endMembers();
-    }
-
     private void member(MemberFields member, long snapshot, boolean measured) throws IOException {
         nextMember();
-        members.start(member, measured);
-        members.end(member.reported, snapshot);
+        MemberJson.write(member, measured, snapshot, members);
     }
 
     private void startMembers(String field) throws IOException {
@@ -137,7 +126,7 @@ public final class ResultWriter {
     }
 
     private void nextMember() throws IOException {
-        if (members.size >= PIECE_BYTES) {
+        if (members.size() >= PIECE_BYTES) {
             sendMembers();
         }
         if (!firstMember) {
@@ -154,8 +143,8 @@ public final class ResultWriter {
     /** They go past the generator, which takes the array for an empty one. */
     private void sendMembers() throws IOException {
         json.flush();
-        ((OutputStream) json.getOutputTarget()).write(members.bytes, 0, members.size);
-        members.size = 0;
+        ((OutputStream) json.getOutputTarget()).write(members.array(), 0, members.size());
+        members.clear();
     }
 
     public void texts(String field, List<String> texts) throws IOException {
@@ -211,40 +200,10 @@ public final class ResultWriter {
         endLine();
     }
 
-    /** The line for one write of a request. The detail is the reply's one for that index, or the default. */
-    public void outcome(String id, WriteReply reply, int index, WriteDetail detail) throws IOException {
-        Outcome outcome = reply.getOutcomes(index);
-        if (outcome == Outcome.INVALID) {
-            invalid(id, detail.getError());
-            return;
-        }
+    /** The reply to a post for a stream. */
+    public void linesTaken(long count) throws IOException {
         json.writeStartObject();
-        json.writeStringField("id", id);
-        json.writeStringField("outcome", word(outcome));
-        if (outcome == Outcome.SUPERSEDED) {
-            json.writeNumberField("epoch", detail.getEpoch());
-            json.writeNumberField("seq", detail.getSeq());
-        }
-        if (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN) {
-            json.writeNumberField("retryAfterMs", reply.getRetryAfterMs());
-            json.writeStringField("error", reply.getReason());
-        } else {
-            json.writeNumberField("snapshot", reply.getSnapshots(index));
-        }
-        if (detail.getExpires() != 0) {
-            json.writeNumberField("expires", detail.getExpires());
-        }
-        if (detail.getReasonValue() != 0) {
-            json.writeStringField("reason", detail.getReason().name().toLowerCase(Locale.ROOT));
-        }
-        endLine();
-    }
-
-    public void invalid(@Nullable String id, String error) throws IOException {
-        json.writeStartObject();
-        json.writeStringField("id", id);
-        json.writeStringField("outcome", "invalid");
-        json.writeStringField("error", error);
+        json.writeNumberField("lines", count);
         endLine();
     }
 
@@ -283,25 +242,12 @@ public final class ResultWriter {
         }
     }
 
-    private static String word(Outcome outcome) {
-        return switch (outcome) {
-            case APPLIED -> "applied";
-            case DUPLICATE -> "duplicate";
-            case SUPERSEDED -> "superseded";
-            case CONFLICT -> "conflict";
-            case INVALID -> "invalid";
-            case REFUSED -> "refused";
-            case UNKNOWN, UNRECOGNIZED -> "unknown";
-        };
-    }
-
     private void decimalField(String field, long e7) throws IOException {
         json.writeFieldName(field);
         decimal(e7);
     }
 
     private void decimal(long e7) throws IOException {
-        byte[] digits = new byte[MemberJson.MOST_NUMBER_BYTES];
-        json.writeRawValue(new String(digits, 0, MemberJson.decimal(e7, digits, 0), StandardCharsets.US_ASCII));
+        json.writeRawValue(new String(new ByteBuilder().decimal(e7).toArray(), StandardCharsets.US_ASCII));
     }
 }

@@ -1,24 +1,18 @@
 package io.starling.server.api.watch;
 
 import io.starling.api.ChangeReader;
-import io.starling.server.api.json.MemberFields;
 import io.starling.server.api.json.ReadyMembers;
-import io.starling.server.api.json.ResultWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One standing query's {@link ReadyMembers}, and how they differ from what its reader was last told. */
+/** One standing query's {@link ReadyMembers} as they are now. */
 final class HeldResult {
-    private static final int QUERY_BYTES = 500;
+    static final int NO_NEWS = -1;
 
+    private static final int QUERY_BYTES = 500;
     /** What a member costs beyond its own bytes. */
-    private static final int MEMBER_BYTES = 120;
+    private static final int MEMBER_BYTES = 40;
 
     /**
      * What the reader asked for.
@@ -31,30 +25,34 @@ final class HeldResult {
     record Wishes(
             String name, @Nullable Long version, boolean ranked, boolean measured, boolean moves, boolean changes) {}
 
-    /** One object as the reader knows it and as it is now. Null means outside the result. */
-    private static final class Touched {
-        final byte @Nullable [] told;
-        byte @Nullable [] now;
+    final String name;
+    final boolean ranked;
+    final boolean moves;
+    final boolean changes;
 
-        Touched(byte @Nullable [] told) {
-            this.told = told;
-        }
-    }
+    /** How each of its lines starts. */
+    final byte[] lineStart;
 
-    final Wishes wishes;
+    /** Its place in the stream's {@link Newsroom}. */
+    int news = NO_NEWS;
+
+    /** Whether the reader has had a result, and for a query that counts, which. */
+    boolean told;
+
+    int toldCount = ChangeReader.NO_COUNT;
+    int count = ChangeReader.NO_COUNT;
+
+    private final boolean measured;
     private final Int2ObjectOpenHashMap<byte[]> byKey = new Int2ObjectOpenHashMap<>(0);
-    /** By id, because a reset may give an object another key. */
-    private Map<String, Touched> touched = new LinkedHashMap<>();
-
     private long memberBytes;
-    private int count = ChangeReader.NO_COUNT;
-    private int toldCount = ChangeReader.NO_COUNT;
-    private boolean told;
-    private long snapshot;
-    private boolean stale;
 
-    HeldResult(Wishes wishes) {
-        this.wishes = wishes;
+    HeldResult(Wishes wishes, byte[] lineStart) {
+        name = wishes.name;
+        ranked = wishes.ranked;
+        measured = wishes.measured;
+        moves = wishes.moves;
+        changes = wishes.changes;
+        this.lineStart = lineStart;
     }
 
     /** About what the heap holds for it. */
@@ -62,107 +60,42 @@ final class HeldResult {
         return QUERY_BYTES + memberBytes;
     }
 
-    /** Applies the change at which the reader was opened. */
-    void apply(ChangeReader change, ReadyMembers ready, long snapshot, boolean stale) {
-        this.snapshot = snapshot;
-        this.stale = stale;
+    Collection<byte[]> members() {
+        return byKey.values();
+    }
+
+    /** Applies the change at which the reader was opened, and notes what it replaces. */
+    void apply(ChangeReader change, ReadyMembers ready, News news) {
         while (change.next()) {
             switch (change.step()) {
                 case RESET -> {
-                    byKey.values().forEach(this::onLeft);
+                    byKey.values().forEach(member -> onGone(member, news));
                     byKey.clear();
                 }
-                case LEFT -> onLeft(byKey.remove(change.key()));
-                case ENTERED -> {
-                    byte[] entered = ready.entered(change, wishes.measured());
-                    onLeft(byKey.put(change.key(), entered));
-                    touch(entered, null, entered);
-                }
+                case LEFT -> onGone(byKey.remove(change.key()), news);
+                case ENTERED -> put(change.key(), ready.entered(change, measured), news);
                 case MOVED -> {
                     byte[] before = byKey.get(change.key());
                     if (before == null) {
                         throw new IllegalStateException("Object " + change.key() + " moved but is no member");
                     }
-                    byte[] after = ready.moved(before, change, wishes.measured());
-                    byKey.put(change.key(), after);
-                    touch(before, before, after);
+                    put(change.key(), ready.moved(before, change, measured), news);
                 }
             }
         }
         count = change.count() == ChangeReader.NO_COUNT ? count : change.count();
     }
 
-    /** Writes a line if there is news. The result must be whole. */
-    void tell(ResultWriter out) throws IOException {
-        if (count == ChangeReader.NO_COUNT) {
-            tellMembers(out);
-        } else if (count != toldCount) {
-            toldCount = count;
-            out.startQueryLine(wishes.name(), wishes.version());
-            out.snapshot(snapshot, stale);
-            out.count(count);
-            out.endLine();
-        }
+    private void put(int key, byte[] member, News news) {
+        onGone(byKey.put(key, member), news);
+        memberBytes += MEMBER_BYTES + member.length;
+        news.onCome(member);
     }
 
-    private void tellMembers(ResultWriter out) throws IOException {
-        List<byte[]> entered = new ArrayList<>();
-        List<byte[]> moved = new ArrayList<>();
-        List<String> left = new ArrayList<>();
-        touched.forEach((id, object) -> {
-            if (object.now == null) {
-                if (object.told != null) {
-                    left.add(id);
-                }
-            } else if (object.told == null) {
-                entered.add(object.now);
-            } else if (wishes.moves()
-                    && !ReadyMembers.fieldsOf(object.told).samePlaceAndLabels(ReadyMembers.fieldsOf(object.now))) {
-                moved.add(object.now);
-            }
-        });
-        touched = new LinkedHashMap<>();
-        if (told && entered.isEmpty() && moved.isEmpty() && left.isEmpty()) {
-            return;
-        }
-        out.startQueryLine(wishes.name(), wishes.version());
-        out.snapshot(snapshot, stale);
-        if (told && wishes.changes()) {
-            write(out, "entered", entered);
-            write(out, "moved", moved);
-            out.texts("left", left);
-        } else {
-            write(out, "objects", byKey.values());
-        }
-        out.endLine();
-        told = true;
-    }
-
-    private void write(ResultWriter out, String field, Collection<byte[]> members) throws IOException {
-        Iterable<byte[]> ordered = wishes.ranked()
-                ? members.stream()
-                        .map(ReadyMembers::fieldsOf)
-                        .sorted(MemberFields.RANK)
-                        .map(MemberFields::bytes)
-                        .toList()
-                : members;
-        out.readyMembers(field, ordered, snapshot);
-    }
-
-    private void onLeft(byte @Nullable [] member) {
+    private void onGone(byte @Nullable [] member, News news) {
         if (member != null) {
-            touch(member, member, null);
+            memberBytes -= MEMBER_BYTES + member.length;
+            news.onGone(member);
         }
-    }
-
-    private void touch(byte[] which, byte @Nullable [] before, byte @Nullable [] after) {
-        memberBytes += bytesOf(after) - bytesOf(before);
-        if (told) {
-            touched.computeIfAbsent(ReadyMembers.fieldsOf(which).id(), id -> new Touched(before)).now = after;
-        }
-    }
-
-    private static int bytesOf(byte @Nullable [] member) {
-        return member == null ? 0 : MEMBER_BYTES + member.length;
     }
 }

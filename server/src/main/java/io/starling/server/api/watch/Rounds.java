@@ -1,10 +1,10 @@
 package io.starling.server.api.watch;
 
+import com.google.protobuf.ByteString;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +16,20 @@ import org.jspecify.annotations.Nullable;
  * chore there, so thousands of quiet streams delay only each other.
  */
 final class Rounds {
-    /** The most bytes of frames and of held results with which a round is small. */
-    private static final int SMALL_BYTES = 64 << 10;
+    /** A round begins only when no more than this of the last is unsent. The kernel holds enough to keep the line busy. */
+    private static final int MOST_UNSENT_BYTES = 16 << 10;
 
-    /** About what a waiting frame costs beyond its bytes. */
-    private static final int FRAME_BYTES = 32;
+    /** The gateway would queue a megabyte before it took a reader for slow. One whose socket stands still is so now. */
+    private static final long STANDSTILL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long ENDLESS_BYTES = 1L << 50;
+
+    /** For the reader to take the last word. */
+    private static final int PARTING_SECONDS = 5;
 
     interface Writer {
         /** With a last word, the stream ends after these frames. */
-        void write(List<byte[]> frames, @Nullable String lastWord) throws IOException;
+        void write(Frames frames, @Nullable String lastWord) throws IOException;
     }
 
     private final Exchange exchange;
@@ -32,12 +37,14 @@ final class Rounds {
     private final LongSupplier heldBytes;
     private final Writer writer;
     private final Runnable run = this::run;
-    private final List<byte[]> frames = new ArrayList<>(2);
+    private final Runnable round = this::round;
+    private Frames filling = new Frames();
+    private Frames taken = new Frames();
     private volatile long backlogBytes;
-    private boolean endsInProgress;
     private boolean taskDue;
     private boolean choreDue;
     private @Nullable String lastWord;
+    private @Nullable String takenLastWord;
 
     /** Set from the start, so that nothing is written before the stream's first line. */
     private boolean writing = true;
@@ -52,93 +59,91 @@ final class Rounds {
 
     void start() {
         exchange.whenRoom(() -> connection.post(run));
-        onWritten(0);
+        onWritten();
     }
 
     /** Of the frames that wait or are being written. */
     long backlogBytes() {
-        return backlogBytes;
+        return exchange.response.hasWaited(STANDSTILL_NANOS) ? ENDLESS_BYTES : backlogBytes;
     }
 
     synchronized boolean isEnding() {
         return lastWord != null;
     }
 
-    synchronized void add(byte[] frame) {
+    synchronized void add(ByteString frame) {
         if (lastWord != null) {
             return;
         }
-        boolean onlyProgress = Frame.isOnlyProgress(frame);
-        long bytes = cost(frame);
-        if (onlyProgress && endsInProgress) {
-            bytes -= cost(frames.remove(frames.size() - 1));
-        }
-        frames.add(frame);
-        endsInProgress = onlyProgress;
-        if (!exchange.memory.add(bytes) && backlogBytes > SMALL_BYTES) {
-            lastWord = exchange.memory.refusal();
+        int before = filling.bytes();
+        filling.add(frame);
+        int bytes = filling.bytes() - before;
+        if (bytes != 0 && !exchange.memory.add(bytes) && backlogBytes > Exchange.LIGHT_BYTES) {
+            end(exchange.memory.refusal());
         }
         backlogBytes += bytes;
         schedule();
     }
 
     synchronized void end(String reason) {
-        lastWord = reason;
-        schedule();
+        if (lastWord == null) {
+            lastWord = reason;
+            connection.abortAfter(PARTING_SECONDS);
+            schedule();
+        }
     }
 
     private void schedule() {
         if (writing || taskDue) {
             return;
         }
-        if (lastWord != null || frames.size() > (endsInProgress ? 1 : 0)) {
+        if (lastWord != null || filling.hasNews()) {
             taskDue = true;
             connection.post(run);
-        } else if (endsInProgress && !choreDue) {
+        } else if (filling.size() > 0 && !choreDue) {
             choreDue = true;
             connection.postChore(run);
         }
     }
 
     private void run() {
-        List<byte[]> taken;
-        String reason;
-        long bytes;
         synchronized (this) {
             taskDue = false;
             choreDue = false;
-            if (writing || (frames.isEmpty() && lastWord == null) || !exchange.response.hasRoom()) {
+            if (writing || (filling.size() == 0 && lastWord == null)) {
                 return;
             }
-            writing = true;
-            taken = List.copyOf(frames);
-            frames.clear();
-            endsInProgress = false;
-            reason = lastWord;
-            bytes = backlogBytes;
-        }
-        Runnable round = () -> {
-            exchange.guarded(() -> writer.write(taken, reason));
-            if (reason == null) {
-                onWritten(bytes);
+            if (!exchange.response.hasRoom(MOST_UNSENT_BYTES)) {
+                if (lastWord == null) {
+                    return;
+                }
+                filling = new Frames();
             }
-        };
-        boolean onlyProgress = taken.size() == 1 && Frame.isOnlyProgress(taken.get(0));
-        if (bytes + (onlyProgress ? 0 : heldBytes.getAsLong()) <= SMALL_BYTES) {
-            round.run();
+            writing = true;
+            Frames empty = taken;
+            taken = filling;
+            filling = empty;
+            takenLastWord = lastWord;
+        }
+        if (taken.bytes() + (taken.hasNews() ? heldBytes.getAsLong() : 0) <= Exchange.LIGHT_BYTES) {
+            round();
         } else {
             exchange.workers.execute(round);
         }
     }
 
-    private synchronized void onWritten(long bytes) {
-        exchange.memory.give(bytes);
-        backlogBytes -= bytes;
-        writing = false;
-        schedule();
+    private void round() {
+        exchange.guarded(() -> writer.write(taken, takenLastWord));
+        if (takenLastWord == null) {
+            onWritten();
+        }
     }
 
-    private static long cost(byte[] frame) {
-        return (long) frame.length + FRAME_BYTES;
+    private synchronized void onWritten() {
+        exchange.memory.give(taken.bytes());
+        backlogBytes -= taken.bytes();
+        taken.clear();
+        writing = false;
+        schedule();
     }
 }

@@ -60,9 +60,10 @@ public final class StreamOwners {
                 || exchange.request.headers().contains(FORWARDED)) {
             throw noSuchStream();
         }
+        exchange.leaveLoop();
         exchange.read(new WholeBody(exchange, lines -> {
             if (addresses.containsKey(id.substring(0, OWNER_CHARS))) {
-                post(exchange, id, lines);
+                exchange.run(() -> post(exchange, id, lines));
             } else {
                 admin.status(exchange.reply(status -> {
                     learn(status);

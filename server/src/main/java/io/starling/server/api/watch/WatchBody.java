@@ -1,5 +1,8 @@
 package io.starling.server.api.watch;
 
+import io.starling.server.api.json.Lines;
+import io.starling.server.api.json.ByteBuilder;
+import io.starling.server.api.json.WriteDraft;
 import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
@@ -12,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Passes a body's lines to a stream. Those of a later request wait for the opening body's. */
-public final class WatchBody implements Body {
+public final class WatchBody implements Body, Lines.Taker {
     /** A chunked opening body that brings less than this in a period is being kept open, and holds nobody up. */
     private static final int TRICKLE_BYTES = 16 << 10;
 
@@ -30,7 +33,7 @@ public final class WatchBody implements Body {
         this.exchange = exchange;
         this.stream = stream;
         this.opening = opening;
-        splitter = new LineSplitter(Limits.MESSAGE_BYTES, exchange.memory, lines::add);
+        splitter = new LineSplitter(Limits.MESSAGE_BYTES, exchange.memory, this);
     }
 
     public static WatchBody opening(Exchange exchange, WatchStream stream) {
@@ -43,6 +46,7 @@ public final class WatchBody implements Body {
 
     /** Its reply counts the lines, once the stream has them all. */
     public static WatchBody later(Exchange exchange, WatchStream stream) {
+        stream.hasLaterRequests = true;
         if (!stream.opened.isDone()) {
             var unused = stream.opened.thenRun(() -> exchange.run(() -> {}));
         }
@@ -57,8 +61,23 @@ public final class WatchBody implements Body {
     @Override
     public void chunk(byte[] bytes) {
         recentBytes += bytes.length;
-        boolean endsLine = LineSplitter.lineEnd(bytes, 0) >= 0;
-        submit(endsLine ? splitter.begunBytes() : 0, () -> splitter.chunk(bytes));
+        boolean endsLine = ByteBuilder.lineEnd(bytes, 0, bytes.length) < bytes.length;
+        submit(endsLine ? splitter.begunBytes() + bytes.length : 0, () -> splitter.chunk(bytes));
+    }
+
+    @Override
+    public long begunBytes() {
+        return stream.hasLargeInput && stream.hasLaterRequests ? Exchange.LIGHT_BYTES + 1 : splitter.begunBytes();
+    }
+
+    @Override
+    public void take(WriteDraft write) {
+        lines.add(new Line.Bad("op must be watch, unwatch or ping here; writes go to /v1/write"));
+    }
+
+    @Override
+    public void take(Line line) {
+        lines.add(line);
     }
 
     @Override
@@ -68,14 +87,13 @@ public final class WatchBody implements Body {
             stream.opened.complete(null);
             return;
         }
-        exchange.answer(output -> {
-            output.json.writeStartObject();
-            output.json.writeNumberField("lines", count);
-            output.results.endLine();
-        });
+        exchange.answer(output -> output.results().linesTaken(count));
     }
 
     private void submit(int bytes, Runnable splitting) {
+        if (!exchange.channel.eventLoop().inEventLoop()) {
+            stream.hasLargeInput = true;
+        }
         exchange.parse(bytes, () -> {
             splitting.run();
             if (!lines.isEmpty()) {

@@ -1,22 +1,23 @@
 package io.starling.server.api.watch;
 
+import static io.starling.server.api.json.ByteBuilder.ascii;
+
 import io.starling.api.ChangeReader;
+import io.starling.api.Fields;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Result;
+import io.starling.api.v1.WatchFrame;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.ReadyMembers;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Arrays;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,18 @@ final class WatchLines {
     /** A stream with results this small goes on even when others have used up the memory. */
     private static final long FREE_BYTES = 4 << 10;
 
+    /** Results are counted against the memory in steps of this, and at the end of each round. */
+    private static final long UNCOUNTED_BYTES = 64 << 10;
+
+    private static final byte[] QUERY = ascii("{\"query\":");
+    private static final byte[] VERSION = ascii(",\"version\":");
+    private static final byte[] ACCEPTED = ascii(",\"accepted\":true}\n");
+    private static final byte[] ERROR = ascii(",\"error\":");
+    private static final byte[] PROGRESS = ascii("{\"progress\":");
+    private static final byte[] STALE = ascii(",\"stale\":true,\"except\":[");
+    private static final byte[] FRESH = ascii(",\"stale\":false,\"except\":[");
+    private static final byte[] PONG = ascii(",\"pong\":");
+
     /** What the reader asked for, in its order. The gateway answers only watches, and the rest wait behind them. */
     sealed interface Step {}
 
@@ -38,17 +51,20 @@ final class WatchLines {
     record Failed(Line.Bad line) implements Step {}
 
     final Pings pings = new Pings();
+
     private final Budget.Account memory;
+    private final Fields result = new Fields();
     private final ChangeReader change = new ChangeReader();
     private final ReadyMembers ready = new ReadyMembers();
+    private final Newsroom newsroom = new Newsroom();
     private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
-    private final Map<String, Integer> numbers = new HashMap<>();
-    private final Map<Integer, HeldResult> results = new HashMap<>();
+    private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(1);
 
-    /** Results that are whole, and may hold news. */
-    private Set<HeldResult> untold = new LinkedHashSet<>();
+    /** By number. A stream's numbers are small. */
+    private @Nullable HeldResult[] results = new HeldResult[1];
 
     private long heldBytes;
+    private long countedBytes;
 
     WatchLines(Budget.Account memory) {
         this.memory = memory;
@@ -56,7 +72,7 @@ final class WatchLines {
 
     /** Of all the results. No round of lines repeats more than that. */
     long heldBytes() {
-        return heldBytes;
+        return countedBytes;
     }
 
     /** Notes a step before the gateway hears of it, from any thread. Returns false when the node has no room. */
@@ -66,26 +82,56 @@ final class WatchLines {
     }
 
     /** Writes what the frames say. Throws a {@link Refusal}, between two lines, when the results do not fit. */
-    void write(List<Frame> frames, LineOutput output) throws IOException {
+    void write(Frames frames, LineOutput output) throws IOException {
         takeUnanswerableSteps(output);
         int lastProgress = frames.size() - 1;
-        while (lastProgress >= 0 && frames.get(lastProgress).progress == null) {
+        while (lastProgress > 0 && !hasProgress(frames.open(lastProgress))) {
             lastProgress--;
         }
         for (int i = 0; i < frames.size(); i++) {
-            Frame frame = frames.get(i);
-            for (Receipt receipt : frame.receipts) {
-                onReceipt(output, receipt);
-            }
-            for (Frame.Item result : frame.results) {
-                onResult(output, result, frame);
-            }
-            if (i == lastProgress) {
-                tellResults(output);
-                tellProgress(output, Objects.requireNonNull(frame.progress));
+            Progress progress = read(frames, i, output);
+            if (i == lastProgress && progress != null) {
+                count();
+                newsroom.tellAll(output);
+                tellProgress(output, progress);
             }
         }
-        tellResults(output);
+        count();
+        newsroom.tellAll(output);
+    }
+
+    private static boolean hasProgress(Fields frame) {
+        while (frame.next()) {
+            if (frame.number() == WatchFrame.PROGRESS_FIELD_NUMBER) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes the receipts and then the results, wherever they stand in the frame, and returns its progress. */
+    private @Nullable Progress read(Frames frames, int index, LineOutput output) throws IOException {
+        Progress progress = null;
+        long snapshot = 0;
+        boolean stale = false;
+        for (Fields field = frames.open(index); field.next(); ) {
+            int length = field.end() - field.start();
+            switch (field.number()) {
+                case WatchFrame.RECEIPTS_FIELD_NUMBER ->
+                    onReceipt(output, Receipt.parser().parseFrom(field.bytes(), field.start(), length));
+                case WatchFrame.PROGRESS_FIELD_NUMBER ->
+                    progress = Progress.parser().parseFrom(field.bytes(), field.start(), length);
+                case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = field.value();
+                case WatchFrame.STALE_FIELD_NUMBER -> stale = field.value() != 0;
+                default -> {}
+            }
+        }
+        for (Fields field = frames.open(index); field.next(); ) {
+            if (field.number() == WatchFrame.RESULTS_FIELD_NUMBER) {
+                onResult(output, field.inside(result), snapshot, stale);
+            }
+        }
+        return progress;
     }
 
     private void onReceipt(LineOutput output, Receipt receipt) throws IOException {
@@ -94,17 +140,18 @@ final class WatchLines {
             throw new IllegalStateException("The gateway sent a receipt for no watch");
         }
         HeldResult.Wishes wishes = watched.wishes();
+        byte[] lineStart = lineStart(wishes.name(), wishes.version());
         if (receipt.getError().isEmpty()) {
             drop(wishes.name());
-            numbers.put(wishes.name(), receipt.getNumber());
-            HeldResult held = new HeldResult(wishes);
-            results.put(receipt.getNumber(), held);
-            hold(held.bytes());
-            output.results.startQueryLine(wishes.name(), wishes.version());
-            output.json.writeBooleanField("accepted", true);
-            output.results.endLine();
+            int number = receipt.getNumber();
+            numbers.put(wishes.name(), number);
+            results = number < results.length ? results : Arrays.copyOf(results, 2 * number);
+            HeldResult held = new HeldResult(wishes, lineStart);
+            results[number] = held;
+            heldBytes += held.bytes();
+            output.next().add(lineStart).add(ACCEPTED);
         } else {
-            tellError(output, wishes.name(), wishes.version(), receipt.getError());
+            tellError(output, lineStart, receipt.getError());
         }
         takeUnanswerableSteps(output);
     }
@@ -115,11 +162,8 @@ final class WatchLines {
             if (step instanceof Dropped dropped) {
                 drop(dropped.name());
             } else if (step instanceof Failed failed) {
-                tellError(
-                        output,
-                        failed.line().query(),
-                        failed.line().version(),
-                        failed.line().error());
+                Line.Bad line = failed.line();
+                tellError(output, lineStart(line.query(), line.version()), line.error());
             }
         }
     }
@@ -130,68 +174,84 @@ final class WatchLines {
     }
 
     private void drop(String name) {
-        Integer number = numbers.remove(name);
-        HeldResult dropped = number == null ? null : results.remove(number);
+        int number = numbers.getOrDefault(name, -1);
+        HeldResult dropped = numbered(number);
         if (dropped != null) {
-            untold.remove(dropped);
-            hold(-dropped.bytes());
+            numbers.removeInt(name);
+            results[number] = null;
+            newsroom.forget(dropped);
+            heldBytes -= dropped.bytes();
         }
     }
 
-    private void onResult(LineOutput output, Frame.Item result, Frame frame) throws IOException {
-        HeldResult held = results.get(result.number());
+    private @Nullable HeldResult numbered(int number) {
+        return number >= 0 && number < results.length ? results[number] : null;
+    }
+
+    private void onResult(LineOutput output, Fields field, long snapshot, boolean stale) throws IOException {
+        int number = 0;
+        boolean more = false;
+        change.open(field.bytes(), 0, 0);
+        while (field.next()) {
+            switch (field.number()) {
+                case Result.NUMBER_FIELD_NUMBER -> number = (int) field.value();
+                case Result.CHANGE_FIELD_NUMBER -> change.open(field.bytes(), field.start(), field.end());
+                case Result.MORE_FIELD_NUMBER -> more = field.value() != 0;
+                default -> {}
+            }
+        }
+        HeldResult held = numbered(number);
         if (held == null) {
             return; // The reader has dropped it, and the gateway had not heard yet.
         }
-        if (!result.more()) {
-            untold.add(held);
-        } else if (untold.remove(held)) {
-            held.tell(output.results); // It will not be whole again for a while.
+        if (more) {
+            newsroom.tell(held, output); // It will not be whole again for a while.
         }
-        long before = held.bytes();
-        change.open(
-                result.change().array(), result.change().from(), result.change().to());
-        held.apply(change, ready, frame.snapshot, frame.stale);
-        hold(held.bytes() - before);
+        News news = newsroom.of(held);
+        news.snapshot = snapshot;
+        news.stale = stale;
+        news.whole = !more;
+        heldBytes -= held.bytes();
+        held.apply(change, ready, news);
+        heldBytes += held.bytes();
+        if (heldBytes - countedBytes > UNCOUNTED_BYTES) {
+            count();
+        }
     }
 
-    private void hold(long bytes) {
-        heldBytes += bytes;
-        if (!memory.add(bytes) && heldBytes > FREE_BYTES) {
+    private void count() {
+        long bytes = heldBytes - countedBytes;
+        countedBytes = heldBytes;
+        if (bytes != 0 && !memory.add(bytes) && heldBytes > FREE_BYTES) {
             throw Refusal.unavailable(memory.refusal());
         }
     }
 
-    private void tellResults(LineOutput output) throws IOException {
-        for (HeldResult held : untold) {
-            held.tell(output.results);
-        }
-        untold = new LinkedHashSet<>();
-    }
-
     private void tellProgress(LineOutput output, Progress progress) throws IOException {
-        List<String> late = new ArrayList<>();
-        for (int number : progress.getExceptList()) {
-            HeldResult held = results.get(number);
+        output.next().add(PROGRESS).whole(progress.getSnapshot()).add(progress.getStale() ? STALE : FRESH);
+        boolean first = true;
+        for (int i = 0; i < progress.getExceptCount(); i++) {
+            HeldResult held = numbered(progress.getExcept(i));
             if (held != null) {
-                late.add(held.wishes.name());
+                (first ? output.next() : output.next().add(',')).quoted(held.name);
+                first = false;
             }
         }
-        output.json.writeStartObject();
-        output.json.writeNumberField("progress", progress.getSnapshot());
-        output.json.writeBooleanField("stale", progress.getStale());
-        output.results.texts("except", late);
+        ByteBuilder line = output.next().add(']');
         Long pong = pings.pong(progress.getPong());
         if (pong != null) {
-            output.json.writeNumberField("pong", pong);
+            line.add(PONG).whole(pong);
         }
-        output.results.endLine();
+        line.add('}').add('\n');
     }
 
-    private static void tellError(LineOutput output, @Nullable String name, @Nullable Long version, String error)
-            throws IOException {
-        output.results.startQueryLine(name, version);
-        output.json.writeStringField("error", error);
-        output.results.endLine();
+    private static byte[] lineStart(@Nullable String name, @Nullable Long version) {
+        ByteBuilder start = new ByteBuilder().add(QUERY);
+        start = name == null ? start.add(ascii("null")) : start.quoted(name);
+        return (version == null ? start : start.add(VERSION).whole(version)).toArray();
+    }
+
+    private static void tellError(LineOutput output, byte[] lineStart, String error) throws IOException {
+        output.next().add(lineStart).add(ERROR).quoted(error).add('}').add('\n');
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.server.api.watch;
 
+import io.starling.server.api.json.ByteBuilder;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelOption;
 import io.starling.api.v1.Query;
@@ -39,6 +40,10 @@ public final class WatchStream implements QueryPort.Subscriber {
     /** Completes once lines from other requests no longer have to wait for the opening body's. */
     final CompletableFuture<@Nullable Void> opened = new CompletableFuture<>();
 
+    // Once both are set, an event loop that took lines for it might have to wait for a worker's lock.
+    volatile boolean hasLargeInput;
+    volatile boolean hasLaterRequests;
+
     private final Exchange exchange;
     private final WatchLines lines;
     private final QueryPort queries;
@@ -69,16 +74,17 @@ public final class WatchStream implements QueryPort.Subscriber {
         return gateway != null;
     }
 
-    private void start() throws IOException {
+    private void start() {
         gateway = queries.open(this);
         exchange.channel.config().setOption(ChannelOption.SO_SNDBUF, SOCKET_BYTES);
         // Asks a proxy in front not to hold lines back.
         exchange.response.type(Response.JSON_LINES).headers().set("x-accel-buffering", "no");
-        LineOutput output = new LineOutput(exchange.response::sendNow);
-        output.json.writeStartObject();
-        output.json.writeStringField("stream", id);
-        output.results.endLine();
-        output.close();
+        if (WebSocket.isAskedFor(exchange.request)) {
+            exchange.response.frameWith(new WebSocketFrames());
+        }
+        byte[] first = ByteBuilder.ascii("{\"stream\":\"" + id + "\"}\n");
+        exchange.response.sendNow(first, first.length);
+        exchange.whenEvicted(this::ended);
         rounds.start();
     }
 
@@ -98,10 +104,7 @@ public final class WatchStream implements QueryPort.Subscriber {
 
     private WatchLines.@Nullable Step step(Line line, WatchRequest.Builder request) {
         if (!(line instanceof Line.Watching watching)) {
-            return new WatchLines.Failed(
-                    line instanceof Line.Bad bad
-                            ? bad
-                            : new Line.Bad("op must be watch, unwatch or ping here; writes go to /v1/write"));
+            return new WatchLines.Failed((Line.Bad) line);
         }
         WatchOp op = watching.op();
         if (op.hasPing()) {
@@ -142,7 +145,7 @@ public final class WatchStream implements QueryPort.Subscriber {
 
     @Override
     public void frame(ByteString frame) {
-        rounds.add(frame.toByteArray());
+        rounds.add(frame);
     }
 
     @Override
@@ -160,35 +163,30 @@ public final class WatchStream implements QueryPort.Subscriber {
         rounds.end(reason);
     }
 
-    private void write(List<byte[]> taken, @Nullable String lastWord) throws IOException {
+    private void write(Frames frames, @Nullable String lastWord) throws IOException {
         if (!heard) {
             heard = true;
             streams.onStarted(this);
         }
-        List<Frame> parsed = new ArrayList<>(taken.size());
-        for (byte[] frame : taken) {
-            parsed.add(new Frame(frame));
-        }
         LineOutput output = new LineOutput(exchange.response::send);
         if (!saidLeaving && leaving.getAsBoolean()) {
             saidLeaving = true;
-            output.json.writeStartObject();
-            output.json.writeBooleanField("leaving", true);
-            output.results.endLine();
+            output.next().add(ByteBuilder.ascii("{\"leaving\":true}\n"));
         }
         String reason = lastWord;
         try {
-            lines.write(parsed, output);
+            lines.write(frames, output);
         } catch (Refusal refusal) {
             reason = refusal.reason;
         }
         if (reason == null) {
-            output.close();
+            output.finish();
         } else {
             close();
-            output.results.error(reason);
+            rounds.end(reason);
+            output.results().error(reason);
             exchange.response.closeAfterwards();
-            exchange.response.end(output.rest());
+            output.finish(exchange.response::end);
         }
     }
 }

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a WebSocket look like a request whose body never ends, so that {@code /v1/watch} is written once. Each message
- * that comes is one or more lines, and each line that goes is one message. A response other than 200 stays plain HTTP.
+ * that comes is one or more lines, and what goes is in {@link WebSocketFrames} already. A response other than 200 stays plain HTTP.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the exchange.
 public final class WebSocket extends ChannelDuplexHandler {
@@ -52,7 +52,6 @@ public final class WebSocket extends ChannelDuplexHandler {
     private final HttpRequest request;
     private final Budget.Account memory;
     private boolean upgraded;
-    private boolean midLine;
     private boolean closing;
 
     public WebSocket(HttpRequest request, Budget.Account memory) {
@@ -133,27 +132,13 @@ public final class WebSocket extends ChannelDuplexHandler {
         } else if (closing) {
             piece.release();
             promise.setSuccess();
-        } else {
-            writeLines(context, piece, promise);
-        }
-    }
-
-    private void writeLines(ChannelHandlerContext context, HttpContent piece, ChannelPromise promise) {
-        closing = piece instanceof LastHttpContent;
-        for (ByteBuf rest = piece.content(); rest.isReadable(); ) {
-            int length = rest.bytesBefore(LINE_END[0]);
-            boolean ends = length >= 0;
-            ByteBuf text = rest.readRetainedSlice(ends ? length : rest.readableBytes());
-            rest.skipBytes(ends ? 1 : 0);
-            context.write(
-                    midLine ? new ContinuationWebSocketFrame(ends, 0, text) : new TextWebSocketFrame(ends, 0, text),
-                    rest.isReadable() || closing ? context.voidPromise() : promise);
-            midLine = !ends;
-        }
-        if (closing) {
+        } else if (piece instanceof LastHttpContent) {
+            closing = true;
+            context.write(piece.content(), context.voidPromise());
             context.write(new CloseWebSocketFrame(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE), promise);
+        } else {
+            context.write(piece.content(), promise);
         }
-        piece.release();
     }
 
     private final class Handshaker extends WebSocketServerHandshaker13 {

@@ -1,0 +1,60 @@
+package io.starling.server.api.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BudgetTest {
+    private static final long MB = 1 << 20;
+
+    private final List<String> evicted = new ArrayList<>();
+    private long nowNanos;
+    private final Budget budget = new Budget("room", 80 * MB, () -> nowNanos, Runnable::run, count -> {});
+
+    private Budget.Account call(String name, long megabytes, boolean waiting) {
+        long since = waiting ? nowNanos : Budget.NOT_WAITING;
+        Budget.Account account = budget.open(new Budget.Holder() {
+            @Override
+            public long waitingSince() {
+                return since;
+            }
+
+            @Override
+            public void evict(String reason) {
+                evicted.add(name);
+            }
+        });
+        assertThat(account.take(megabytes * MB)).isTrue();
+        return account;
+    }
+
+    @Test
+    void thoseWhoKeepTheNodeWaitingGoFirstAndOnlyAsManyAsNeeded() {
+        call("reads", 30, false);
+        call("small", 5, true);
+        Budget.Account large = call("large", 40, true);
+        assertThat(call("too early", 0, false).take(10 * MB)).isFalse();
+        nowNanos += Budget.GRACE_NANOS;
+        call("new", 1, false);
+        assertThat(evicted).containsExactly("large");
+        assertThat(large.add(1)).isFalse();
+        large.give(40 * MB);
+        assertThat(budget.fullness()).isEqualTo(36 / 80.0);
+    }
+
+    @Test
+    void anOlderCallMayGrowWhileNewOnesAreRefusedAndThenTheLargestGoes() {
+        Budget.Account modest = call("modest", 1, false);
+        Budget.Account greedy = call("greedy", 79, false);
+        nowNanos += Budget.GRACE_NANOS;
+        assertThat(call("new", 0, false).take(MB)).isFalse();
+        assertThat(modest.add(MB) && greedy.add(8 * MB)).isTrue();
+        assertThat(evicted).isEmpty();
+        assertThat(modest.add(2 * MB)).isTrue();
+        assertThat(evicted).containsExactly("greedy");
+        assertThat(modest.add(90 * MB)).isFalse();
+        assertThat(budget.fullness()).isZero();
+    }
+}
