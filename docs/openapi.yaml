@@ -139,6 +139,14 @@ paths:
       responses:
         "200": {description: It can.}
         "503": {$ref: "#/components/responses/Error"}
+  /settledz:
+    get:
+      operationId: settled
+      summary: As /readyz, but 503 until this node's copies and vote have caught up after its start.
+      security: []
+      responses:
+        "200": {description: The next node may be restarted.}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: metrics

@@ -92,9 +92,19 @@ final class NodeCommand implements Callable<Integer> {
     @Nullable
     Path tlsFolder;
 
-    @Option(names = "--tokens", paramLabel = "FILE", description = "The tokens that clients must show.")
+    @Option(
+            names = "--tokens",
+            paramLabel = "FILE",
+            description = "The tokens that clients must show. It may change while the node runs.")
     @Nullable
     Path tokensFile;
+
+    @Option(
+            names = "--allow-origin",
+            paramLabel = "ORIGIN",
+            split = ",",
+            description = "Another site whose pages may call, such as https://ops.example.")
+    List<String> origins = List.of();
 
     @Option(
             names = "--open",
@@ -144,7 +154,8 @@ final class NodeCommand implements Callable<Integer> {
                 hosts,
                 allowed);
         var listeners = new NodeConfig.Listeners(listener(name).orElseThrow(), listener(api), listener(metrics));
-        var security = new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), open);
+        var security =
+                new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), origins, open);
         return new NodeConfig(
                 cluster,
                 settings,

@@ -52,6 +52,11 @@ final class AdminCalls implements AdminPort {
         return duty;
     }
 
+    @Override
+    public int process() {
+        return (int) env.incarnation();
+    }
+
     void onView(View view) {
         duty = new Duty(view.getDraining(), view.getGatewayApisList());
     }

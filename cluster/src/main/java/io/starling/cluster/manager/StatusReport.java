@@ -118,6 +118,8 @@ final class StatusReport {
                 .setVoter(news.getVotersList().contains(name))
                 .setDraining(member.getDrain() != NodeRecord.Drain.NONE)
                 .setDrained(isDrained(member))
+                .setProcess((int) member.getPeer().getIncarnation())
+                .setCaughtUp(isCaughtUp(member))
                 .setSilentMs((int) NANOSECONDS.toMillis(roll.silentNanos(name, nowNanos)));
         roll.of(name).ifPresent(contact -> addReports(contact, status));
         return status.build();
@@ -138,6 +140,19 @@ final class StatusReport {
                     .setCpu(host.getCpu())
                     .setBehindMs((int) (Pace.lateMicros(contact, thread, news.getTimeOffsetMicros()) / 1000)));
         }
+    }
+
+    private boolean isCaughtUp(NodeRecord member) {
+        String name = Configuration.name(member);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            if (configuration.shards().get(shard).getReplicasList().contains(name)
+                    && !planner.replicas.upToDate(shard).contains(member)) {
+                return false;
+            }
+        }
+        return news.getVotersList().contains(name)
+                ? !news.getLaggingVotersList().contains(name)
+                : !wantedVoters.contains(name);
     }
 
     private boolean isDrained(NodeRecord member) {

@@ -14,6 +14,11 @@ public interface AdminPort {
     /** By the node's newest view. Any thread may ask. */
     Duty duty();
 
+    /** What the status gives as this node's {@code process}. */
+    default int process() {
+        return 0;
+    }
+
     /**
      * What a node is to its clients.
      *

@@ -1,96 +1,92 @@
 package io.starling.server.api;
 
-import com.google.common.base.Splitter;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.SiteGuard;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The bearer tokens that a node accepts. */
+/** The bearer tokens that a node accepts, and the other sites whose pages may call it. */
 public final class Access implements Authority {
     private static final String SCHEME = "Bearer ";
-    private static final Pattern TOKEN = Pattern.compile("[!-~]{16,512}");
+    private static final Set<Role> ALL_ROLES = Set.copyOf(EnumSet.allOf(Role.class));
 
-    @SuppressWarnings("ArrayRecordComponent") // Grants are never compared as records.
-    private record Grant(byte[] token, Set<Role> roles) {}
+    /** The good tokens that a connection has shown, with the roles that they had then. */
+    private static final AttributeKey<Map<String, Set<Role>>> SHOWN = AttributeKey.valueOf("shownTokens");
 
-    private final List<Grant> grants;
-    private final Set<Role> ofAnyone;
+    private final @Nullable TokenFile tokens;
+    private final Set<String> origins;
 
-    private Access(List<Grant> grants, Set<Role> ofAnyone) {
-        this.grants = grants;
-        this.ofAnyone = ofAnyone;
+    private Access(@Nullable TokenFile tokens, Set<String> origins) {
+        this.tokens = tokens;
+        this.origins = origins;
     }
 
     /** Anyone who can reach the port may do anything. */
     public static Access open() {
-        return new Access(List.of(), EnumSet.allOf(Role.class));
+        return new Access(null, Set.of());
     }
 
-    /**
-     * Reads lines such as {@code read,write TOKEN}. Blank lines and those that start with {@code #} are skipped.
-     *
-     * @throws BadInput for a bad line, which it does not quote since it may hold a secret
-     */
+    /** Throws {@link BadInput} for a bad line. */
     public static Access fromFile(Path file) throws IOException {
-        List<Grant> grants = new ArrayList<>();
-        List<String> lines = Files.readAllLines(file);
-        for (int i = 0; i < lines.size(); i++) {
-            String line = lines.get(i).strip();
-            if (!line.isEmpty() && !line.startsWith("#")) {
-                grants.add(grant(line, file + ", line " + (i + 1)));
-            }
-        }
-        if (grants.isEmpty()) {
-            throw BadInput.of("%s holds no token; add a line such as 'read,write TOKEN'", file);
-        }
-        return new Access(grants, Set.of());
+        return new Access(new TokenFile(file), Set.of());
     }
 
-    private static Grant grant(String line, String where) {
-        List<String> words = Splitter.onPattern("\\s+").splitToList(line);
-        if (words.size() != 2) {
-            throw BadInput.of("%s: write the roles, a space and the token, as in 'read,write TOKEN'", where);
-        }
-        Set<Role> roles = EnumSet.of(Role.STATUS);
-        for (String role : Splitter.on(',').split(words.get(0))) {
-            switch (role) {
-                case "read" -> roles.add(Role.READ);
-                case "write" -> roles.add(Role.WRITE);
-                case "admin" -> roles.addAll(EnumSet.allOf(Role.class));
-                default -> throw BadInput.of("%s: the roles come first, and are read, write and admin", where);
-            }
-        }
-        if (!TOKEN.matcher(words.get(1)).matches()) {
-            throw BadInput.of("%s: a token has 16 to 512 printable ASCII characters", where);
-        }
-        return new Grant(words.get(1).getBytes(StandardCharsets.UTF_8), roles);
+    /** Throws {@link BadInput} for one that is no origin. */
+    public Access withOrigins(List<String> allowed) {
+        return new Access(tokens, allowed.stream().map(SiteGuard::checkedOrigin).collect(Collectors.toSet()));
     }
 
     @Override
-    public Set<Role> rolesOf(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            return ofAnyone;
+    public boolean isOpen() {
+        return tokens == null;
+    }
+
+    @Override
+    public Set<String> origins() {
+        return origins;
+    }
+
+    @Override
+    public Set<Role> rolesOf(@Nullable String authorization, Channel connection) {
+        if (tokens == null) {
+            return ALL_ROLES;
+        } else if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            return Set.of();
         }
-        byte[] offered = authorization.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8);
-        Set<Role> roles = EnumSet.noneOf(Role.class);
-        roles.addAll(ofAnyone);
-        for (Grant grant : grants) {
-            // The time of this comparison depends on its first argument's length alone.
-            if (MessageDigest.isEqual(offered, grant.token())) {
-                roles.addAll(grant.roles());
+        String token = authorization.substring(SCHEME.length()).strip();
+        Set<Role> roles = tokens.rolesOf(token);
+        if (!roles.isEmpty()) {
+            if (connection.attr(SHOWN).get() == null) {
+                connection.attr(SHOWN).setIfAbsent(new ConcurrentHashMap<>());
             }
+            connection.attr(SHOWN).get().put(token, roles);
         }
         return roles;
+    }
+
+    /** Rises whenever the tokens change. */
+    int version() {
+        return tokens == null ? 0 : tokens.version();
+    }
+
+    /** Whether it has shown a token that has since lost a role, so that an open call may have no right to go on. */
+    boolean isRevoked(Channel connection) {
+        Map<String, Set<Role>> shown = connection.attr(SHOWN).get();
+        TokenFile now = tokens;
+        return now != null
+                && shown != null
+                && shown.entrySet().stream()
+                        .anyMatch(old -> !now.rolesOf(old.getKey()).containsAll(old.getValue()));
     }
 }

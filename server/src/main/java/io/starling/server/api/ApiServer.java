@@ -1,6 +1,5 @@
 package io.starling.server.api;
 
-import java.util.function.DoubleConsumer;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -75,9 +75,15 @@ public final class ApiServer implements AutoCloseable {
         SslContext toNodes = tls == null ? null : tls.toNodes();
         Workers workers = new Workers(setup.threads());
         Loops loops = new Loops(setup.threads(), ports.writes()::nanos);
-        Budget memory = new Budget("buffers for callers; try again, ask for less, or give it more heap", bufferBytes, loops::nanos, workers,
-                setup.meters().counter("callers_evicted_total", "Calls that were ended to free the buffers that they held."));
-        DoubleConsumer fullness = setup.meters().gauge("caller_buffers_ratio", "The share of the buffers for callers that is in use.");
+        Budget memory = new Budget(
+                "buffers for callers; try again, ask for less, or give it more heap",
+                bufferBytes,
+                loops::nanos,
+                workers,
+                setup.meters()
+                        .counter("callers_evicted_total", "Calls that were ended to free the buffers that they held."));
+        DoubleConsumer fullness =
+                setup.meters().gauge("caller_buffers_ratio", "The share of the buffers for callers that is in use.");
         GrpcService grpc = new GrpcService(ports, setup.access(), memory, workers);
         var owners = new StreamOwners(setup.publicAddress(), ports.admin(), toNodes);
         HttpApi http =
@@ -89,10 +95,11 @@ public final class ApiServer implements AutoCloseable {
                 http::install,
                 standby,
                 loops::nanos,
+                setup.access(),
                 () -> {
- grpc.followReadiness();
- fullness.accept(memory.fullness());
-});
+                    grpc.followReadiness();
+                    fullness.accept(memory.fullness());
+                });
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
                 .channelFactory(loops.listeners(port::setUp))

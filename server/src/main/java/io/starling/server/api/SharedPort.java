@@ -23,6 +23,7 @@ import io.starling.server.api.standby.Standby;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -40,6 +41,11 @@ final class SharedPort {
     private static final int TICK_MS = 100;
     private static final int SILENT_SECONDS = 30;
     private static final int PARTING_SECONDS = 1;
+
+    /** Beyond the limit of connections, since that is when the metrics matter most. */
+    private static final int MOST_SURPLUS_SCRAPERS = 16;
+
+    private static final int SCRAPE_SECONDS = 10;
     private static final String LINK = "link";
     private static final AttributeKey<Boolean> SERVED_HERE = AttributeKey.valueOf("servedHere");
 
@@ -50,6 +56,9 @@ final class SharedPort {
     private final Standby standby;
     private final LongSupplier clock;
     private final Runnable whileCalled;
+    private final Access access;
+    private final Semaphore scrapers = new Semaphore(MOST_SURPLUS_SCRAPERS);
+    private int tokensVersion;
     private boolean stoodBy;
     private boolean ticking;
     private boolean accepted;
@@ -60,7 +69,9 @@ final class SharedPort {
             Consumer<ChannelPipeline> http,
             Standby standby,
             LongSupplier clock,
+            Access access,
             Runnable whileCalled) {
+        this.access = access;
         this.whileCalled = whileCalled;
         this.clock = clock;
         this.standby = standby;
@@ -83,6 +94,11 @@ final class SharedPort {
     private void tick(EventLoop loop) {
         whileCalled.run();
         followDuty();
+        int version = access.version();
+        if (version != tokensVersion) {
+            tokensVersion = version;
+            connections.stream().filter(access::isRevoked).forEach(revoked -> ((Connection) revoked).abortAfter(0));
+        }
         ticking = !connections.isEmpty() || accepted;
         accepted = false;
         if (ticking) {
@@ -197,19 +213,35 @@ final class SharedPort {
                 in.skipBytes(Integer.BYTES);
                 takeLink(context);
             } else if (surplus) {
-                in.skipBytes(in.readableBytes());
-                refuse(context, opening == PRI);
+                takeSurplus(context, in);
             } else if (way == null) {
                 serve(opening == PRI);
             } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
-                String start = in.toString(in.readerIndex(), Standby.FIRST_BYTES, StandardCharsets.ISO_8859_1);
-                if (standby.passes(start) && way.take(connection)) {
+                if (standby.passes(start(in)) && way.take(connection)) {
                     way = null;
                     context.pipeline().remove(this);
                 } else {
                     serve(opening == PRI);
                 }
             }
+        }
+
+        private void takeSurplus(ChannelHandlerContext context, ByteBuf in) {
+            if (in.readableBytes() < Standby.FIRST_BYTES && !refused) {
+                return;
+            }
+            if (!refused && start(in).equals("GET /metrics") && scrapers.tryAcquire()) {
+                connection.closeFuture().addListener(unused -> scrapers.release());
+                connection.abortAfter(SCRAPE_SECONDS);
+                serve(false);
+            } else {
+                refuse(context, in.getInt(in.readerIndex()) == PRI);
+                in.skipBytes(in.readableBytes());
+            }
+        }
+
+        private static String start(ByteBuf in) {
+            return in.toString(in.readerIndex(), Standby.FIRST_BYTES, StandardCharsets.ISO_8859_1);
         }
 
         /** The caller's own first bytes follow, inside the stamps. */

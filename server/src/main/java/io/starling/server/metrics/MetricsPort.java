@@ -73,7 +73,7 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
         } else if (!request.uri().equals("/metrics")) {
             reply(context, HttpResponseStatus.NOT_FOUND, "This port serves only /metrics.\n");
         } else if (!authority
-                .rolesOf(request.headers().get(HttpHeaderNames.AUTHORIZATION))
+                .rolesOf(request.headers().get(HttpHeaderNames.AUTHORIZATION), context.channel())
                 .contains(Role.READ)) {
             reply(
                     context,

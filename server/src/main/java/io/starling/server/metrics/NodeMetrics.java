@@ -11,10 +11,17 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryPoolAllocationMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.starling.cluster.env.Meters;
+import io.starling.server.net.Tls;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleConsumer;
@@ -83,6 +90,32 @@ public final class NodeMetrics {
                                 .register(registry))::observe;
             }
         };
+    }
+
+    /** Reports when the certificates of a TLS folder stop being valid. Of several in one file, the first to do so counts. */
+    public void watchCertificates(Path folder) throws IOException {
+        Gauge expiry = Gauge.builder()
+                .name(PREFIX + "tls_certificate_expiry_seconds")
+                .help("When a certificate that this node loaded expires, in seconds since 1970.")
+                .labelNames("certificate")
+                .withoutExemplars()
+                .register(registry);
+        expiry.labelValues("node").set(expirySeconds(folder.resolve(Tls.CERTIFICATE_FILE)));
+        expiry.labelValues("authority").set(expirySeconds(folder.resolve(Tls.AUTHORITY_FILE)));
+    }
+
+    private static double expirySeconds(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+                    .mapToDouble(certificate -> ((X509Certificate) certificate)
+                            .getNotAfter()
+                            .toInstant()
+                            .getEpochSecond())
+                    .min()
+                    .orElse(0);
+        } catch (CertificateException e) {
+            throw new IOException(file + " holds something that is no certificate", e);
+        }
     }
 
     /** All metrics, in the Prometheus text format. */

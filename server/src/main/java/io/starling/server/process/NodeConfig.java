@@ -3,6 +3,7 @@ package io.starling.server.process;
 import io.starling.cluster.env.NodeSettings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -18,7 +19,7 @@ public record NodeConfig(
             InetSocketAddress nodes, Optional<InetSocketAddress> api, Optional<InetSocketAddress> metrics) {}
 
     /** With {@code open}, the operator accepts that anyone who can reach a port may use it. */
-    public record Security(Optional<Path> tlsFolder, Optional<Path> tokensFile, boolean open) {}
+    public record Security(Optional<Path> tlsFolder, Optional<Path> tokensFile, List<String> origins, boolean open) {}
 
     public NodeConfig {
         if (!cluster.matches("[\\w.-]{1,64}")) {

@@ -36,7 +36,11 @@ final class PublicPorts {
         publicAddress = config.settings().api();
         this.tls = tls;
         Optional<Path> tokens = config.security().tokensFile();
-        access = tokens.isPresent() ? Access.fromFile(tokens.get()) : Access.open();
+        access = (tokens.isPresent() ? Access.fromFile(tokens.get()) : Access.open())
+                .withOrigins(config.security().origins());
+        if (config.security().tlsFolder().isPresent()) {
+            metrics.watchCertificates(config.security().tlsFolder().get());
+        }
         apiThreads = Math.min(MOST_THREADS, Math.max(Math.min(2, config.cores()), config.cores() / CORES_PER_THREAD));
     }
 

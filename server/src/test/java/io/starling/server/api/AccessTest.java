@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,7 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.server.net.Certificates;
 import io.starling.server.net.Tls;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -165,6 +167,41 @@ class AccessTest {
                     .hasMessageContaining("tokens")
                     .hasMessageNotContaining("secret");
         }
+    }
+
+    @Test
+    void changedTokensCountWithoutARestartAndEndTheCallsOfThoseThatWent() throws Exception {
+        try (Served served = guarded();
+                Socket stream = served.connect()) {
+            stream.getOutputStream()
+                    .write(("POST /v1/watch HTTP/1.1\r\nAuthorization: " + READER + "\r\n\r\n").getBytes(UTF_8));
+            cluster.subscribers.take();
+            Files.writeString(folder.resolve("tokens"), "read " + WRONG.substring("Bearer ".length()));
+            cluster.streamClosed.await();
+            assertThat(served.get("/metrics", "Authorization", READER).statusCode())
+                    .isEqualTo(401);
+            assertThat(served.get("/metrics", "Authorization", WRONG).statusCode())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void anAllowedSiteMayCallAndAnImpliedPortMakesNoOtherSite() throws Exception {
+        Access access = tokens("admin admin-01234567890").withOrigins(List.of("https://Ops.example:443"));
+        try (var served = new Served(cluster.ports(), access, null, 1 << 20, 100)) {
+            String ask = "OPTIONS /v1/write HTTP/1.1\r\nAccess-Control-Request-Method: POST\r\nOrigin: %s\r\n\r\n";
+            assertThat(served.raw(ask.formatted("https://ops.example")))
+                    .contains("200 OK", "allow-origin: https://ops.example", "allow-headers: authorization");
+            assertThat(served.raw(ask.formatted("http://ops.example")))
+                    .contains("403")
+                    .doesNotContain("access-control");
+            String get = "GET /v1/status HTTP/1.1\r\nAuthorization: " + ADMIN + "\r\nHost: %s\r\nOrigin: %s\r\n\r\n";
+            assertThat(served.raw(get.formatted("x\r\nSec-Fetch-Site: cross-site", "https://ops.example")))
+                    .contains("200 OK", "allow-origin: https://ops.example");
+            assertThat(served.raw(get.formatted("x:443", "https://x"))).contains("200 OK");
+            assertThat(served.raw(get.formatted("x:443", "http://x"))).contains("403", "'http://x'", "'x:443'");
+        }
+        assertThatThrownBy(() -> access.withOrigins(List.of("*"))).hasMessageContaining("no origin");
     }
 
     @Test

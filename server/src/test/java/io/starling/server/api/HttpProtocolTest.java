@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Member;
+import io.starling.api.v1.NodeStatus;
 import io.starling.model.Limits;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -220,6 +221,7 @@ class HttpProtocolTest {
                 var first = small.watch("")) {
             assertThat(first.id).hasSize(36);
             assertThat(small.raw("GET /readyz HTTP/1.1\r\n\r\n")).contains("503", "limit of 1 connections");
+            assertThat(small.raw("GET /metrics HTTP/1.1\r\n\r\n")).contains("200 OK", "up 1");
         }
     }
 
@@ -234,6 +236,20 @@ class HttpProtocolTest {
             assertThat(response.statusCode()).isEqualTo(503);
             assertThat(response.body()).isEqualTo("{\"error\":\"cut off\"}\n");
         }
+    }
+
+    @Test
+    void aNodeIsSettledOnceThisProcessHasCaughtUpAndWhileItIsReady() throws Exception {
+        cluster.self = NodeStatus.newBuilder().setProcess(7).setCaughtUp(true).build();
+        assertThat(served.get("/settledz").body()).contains("not caught up");
+        cluster.self = NodeStatus.getDefaultInstance();
+        assertThat(served.get("/settledz").statusCode()).isEqualTo(503);
+        cluster.self = NodeStatus.newBuilder().setCaughtUp(true).build();
+        assertThat(served.get("/settledz").statusCode()).isEqualTo(200);
+        cluster.self = NodeStatus.getDefaultInstance();
+        assertThat(served.get("/settledz").statusCode()).isEqualTo(200);
+        cluster.outage = Optional.of("cut off");
+        assertThat(served.get("/settledz").body()).contains("cut off");
     }
 
     @Test

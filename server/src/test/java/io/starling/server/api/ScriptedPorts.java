@@ -51,6 +51,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Runnable onWatch = () -> {};
     volatile Duty duty = Duty.SERVING;
     volatile String nodeName = "n:1";
+    volatile NodeStatus self = NodeStatus.getDefaultInstance();
     volatile String nodeApi = "";
     volatile Optional<String> outage = Optional.empty();
 
@@ -172,7 +173,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     @Override
     public void status(Reply<ClusterStatus> reply) {
         reply.done(ClusterStatus.newBuilder()
-                .addNodes(NodeStatus.newBuilder().setName(nodeName).setApi(nodeApi))
+                .addNodes(self.toBuilder().setName(nodeName).setApi(nodeApi))
                 .build());
     }
 

@@ -41,6 +41,7 @@ import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -132,7 +133,7 @@ public final class GrpcService {
                         // Writes stay on the event loop, which answers for their time.
                         new Guarded<>(StarlingGrpc.getWriteMethod(), WriteCall::read, false),
                         Role.WRITE,
-                        start -> new WriteCall(start, ports.writes(), rolesOf(start.headers()))),
+                        start -> new WriteCall(start, ports.writes(), rolesOf(start.call(), start.headers()))),
                 method(StarlingGrpc.getQueryMethod(), Role.READ, start -> new QueryCall(start, ports.queries())),
                 method(StarlingGrpc.getAskMethod(), Role.READ, start -> new AskCall(start, ports.queries())),
                 method(StarlingGrpc.getWatchMethod(), Role.READ, start -> new WatchCall(start).open(ports.queries())),
@@ -194,7 +195,7 @@ public final class GrpcService {
                 .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
                 .build();
         return ServerMethodDefinition.create(encoded, (call, headers) -> {
-            Set<Role> roles = rolesOf(headers);
+            Set<Role> roles = rolesOf(call, headers);
             if (!roles.contains(role)) {
                 Status status = roles.isEmpty() ? Status.UNAUTHENTICATED : Status.PERMISSION_DENIED;
                 return refuse(call, status.withDescription(Authority.denial(roles, role)));
@@ -211,8 +212,10 @@ public final class GrpcService {
         });
     }
 
-    private Set<Role> rolesOf(Metadata headers) {
-        return authority.rolesOf(headers.get(AUTHORIZATION));
+    private Set<Role> rolesOf(ServerCall<?, ?> call, Metadata headers) {
+        return authority.rolesOf(
+                headers.get(AUTHORIZATION),
+                Objects.requireNonNull(call.getAttributes().get(CONNECTION)));
     }
 
     private static <T> ServerCall.Listener<T> refuse(ServerCall<?, ?> call, Status status) {

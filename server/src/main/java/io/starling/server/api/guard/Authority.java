@@ -1,18 +1,23 @@
 package io.starling.server.api.guard;
 
+import io.netty.channel.Channel;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Says what a caller may do. */
 public interface Authority {
-    /** The roles of a caller with this {@code Authorization} header. None if its token is missing or wrong. */
-    Set<Role> rolesOf(@Nullable String authorization);
+    /**
+     * The roles of a caller with this {@code Authorization} header. None if its token is missing or wrong. The connection
+     * ends if the token loses any of them.
+     */
+    Set<Role> rolesOf(@Nullable String authorization, Channel connection);
 
     /** Whether callers without a token may do anything. */
-    default boolean isOpen() {
-        return !rolesOf(null).isEmpty();
-    }
+    boolean isOpen();
+
+    /** The other sites whose pages may call. */
+    Set<String> origins();
 
     /** Words for a caller who holds some roles, but not the one that is needed. */
     static String denial(Set<Role> held, Role needed) {

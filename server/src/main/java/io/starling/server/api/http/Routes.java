@@ -1,6 +1,5 @@
 package io.starling.server.api.http;
 
-import io.starling.model.QueryRules;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -19,6 +18,7 @@ import io.starling.api.v1.Query;
 import io.starling.cluster.port.Ports;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
+import io.starling.model.QueryRules;
 import io.starling.model.WriteRules;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
@@ -55,12 +55,14 @@ final class Routes {
     private final Authority authority;
     private final Supplier<String> metricsText;
     private final StreamOwners owners;
+    private final Settling settling;
     private final Streams streams = new Streams();
     private final Budget spool = new Budget(
             "unread replies on disk; send less at a time, or in chunks while you read the reply", Limits.SPOOLED_BYTES);
 
     Routes(Ports ports, Authority authority, StreamOwners owners, Supplier<String> metricsText) {
         this.owners = owners;
+        settling = new Settling(ports);
         this.ports = ports;
         this.authority = authority;
         this.metricsText = metricsText;
@@ -75,6 +77,9 @@ final class Routes {
     void serve(Exchange exchange) throws IOException {
         checkFraming(exchange);
         HttpRequest request = exchange.request;
+        if (answersPage(exchange)) {
+            return;
+        }
         String path = new QueryStringDecoder(request.uri()).rawPath();
         Route route = WebSocket.isAskedFor(request) ? new Route(GET, Role.READ, this::watchOnWebSocket) : find(path);
         if (!ports.admin().duty().gateways().isEmpty()) {
@@ -87,12 +92,35 @@ final class Routes {
             throw new Refusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "use " + route.method() + " for this path");
         }
         if (route.role() != null) {
-            SiteGuard.refusal(exchange.channel, request.headers(), authority).ifPresent(reason -> {
-                throw new Refusal(HttpResponseStatus.FORBIDDEN, reason);
-            });
+            checkSite(exchange);
             checkRole(exchange, route.role());
         }
         route.handler().accept(exchange);
+    }
+
+    /** Lets the page of an allowed site read the response. Returns true if the browser has only asked for leave to call. */
+    private boolean answersPage(Exchange exchange) {
+        String origin = SiteGuard.allowedOrigin(exchange.request.headers(), authority);
+        HttpHeaders headers = exchange.response.headers();
+        if (origin != null) {
+            headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin).set(HttpHeaderNames.VARY, "origin");
+        }
+        if (!exchange.request.method().equals(HttpMethod.OPTIONS)
+                || !exchange.request.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD)) {
+            return false;
+        }
+        checkSite(exchange);
+        headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, starling-may-repeat")
+                .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
+        exchange.response.end(new byte[0]);
+        return true;
+    }
+
+    private void checkSite(Exchange exchange) {
+        SiteGuard.refusal(exchange.channel, exchange.request.headers(), authority)
+                .ifPresent(reason -> {
+                    throw new Refusal(HttpResponseStatus.FORBIDDEN, reason);
+                });
     }
 
     private Route find(String path) throws IOException {
@@ -110,13 +138,14 @@ final class Routes {
             case "/v1/drain" -> new Route(POST, Role.ADMIN, this::drain);
             case "/metrics" -> new Route(GET, Role.READ, this::metrics);
             case "/readyz" -> new Route(GET, null, this::ready);
+            case "/settledz" -> new Route(GET, null, settling::answer);
             default -> {
                 Exchange.Use<Exchange> file = StaticFiles.find(path);
                 if (file == null) {
                     throw new Refusal(
                             HttpResponseStatus.NOT_FOUND,
                             "there is nothing at " + BadInput.quote(path) + "; the paths are /v1/write, /v1/query,"
-                                    + " /v1/watch, /v1/objects/ID, /v1/status, /v1/drain, /readyz and /metrics");
+                                    + " /v1/watch, /v1/objects/ID, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
                 }
                 yield new Route(GET, null, file);
             }
@@ -147,7 +176,8 @@ final class Routes {
         Set<Role> roles = authority.rolesOf(
                 headers.contains(HttpHeaderNames.AUTHORIZATION)
                         ? headers.get(HttpHeaderNames.AUTHORIZATION)
-                        : WebSocket.authorization(headers));
+                        : WebSocket.authorization(headers),
+                exchange.channel);
         if (!roles.contains(needed)) {
             exchange.response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
             throw new Refusal(
@@ -224,7 +254,9 @@ final class Routes {
     }
 
     private void status(Exchange exchange) {
-        ports.admin().status(exchange.reply(status -> exchange.answer(output -> output.results().status(status))));
+        ports.admin()
+                .status(exchange.reply(
+                        status -> exchange.answer(output -> output.results().status(status))));
     }
 
     private void drain(Exchange exchange) {

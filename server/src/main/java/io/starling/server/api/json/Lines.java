@@ -1,20 +1,19 @@
 package io.starling.server.api.json;
 
-import io.netty.util.concurrent.FastThreadLocal;
-import io.starling.model.Utf8;
-import java.util.Optional;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.ObjectArrays;
-import io.starling.api.v1.Tags;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.Write;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.model.QueryRules;
+import io.starling.model.Utf8;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the operations of {@code /v1/write}, {@code /v1/watch} and trace files. */

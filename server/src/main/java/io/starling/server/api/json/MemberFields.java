@@ -2,9 +2,6 @@ package io.starling.server.api.json;
 
 import io.starling.api.Fields;
 import io.starling.api.v1.Member;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.Comparator;
 
 /** One encoded {@link Member} after another, read where it lies. */
 final class MemberFields {

@@ -21,7 +21,8 @@ public final class OutcomeLines {
     private static final byte[] ERROR = ascii(",\"error\":");
 
     /** By the outcome's number. */
-    private static final byte[][] OUTCOMES = IntStream.range(0, Outcome.getDescriptor().getValues().size())
+    private static final byte[][] OUTCOMES = IntStream.range(
+                    0, Outcome.getDescriptor().getValues().size())
             .mapToObj(number -> ascii(",\"outcome\":\"" + word(Outcome.forNumber(number)) + "\""))
             .toArray(byte[][]::new);
 

@@ -19,8 +19,10 @@ public final class ReadyMembers {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int REPORTED = 0;
+
+    /** The place follows it. */
     private static final int METERS = 8;
-    private static final int PLACE = 16;
+
     private static final int LABELS_START = 24;
     private static final int LABELS_END = 28;
     private static final int FLAG = 32;

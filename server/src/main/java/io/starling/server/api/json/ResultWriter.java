@@ -11,17 +11,13 @@ import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Member;
-import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StoredObject;
-import io.starling.api.v1.WriteDetail;
-import io.starling.api.v1.WriteReply;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the public messages as JSON Lines. Numbers are plain decimals, never with an exponent. */

@@ -1,13 +1,12 @@
 package io.starling.server.api.json;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import io.starling.api.Bytes;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Encodings;
-import io.starling.api.Bytes;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +102,8 @@ public final class WriteDraft {
     }
 
     private static void delimited(int field, byte[] content, int length, ByteBuilder out) {
-        out.add(field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED).varint(length).add(content, 0, length);
+        out.add(field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED)
+                .varint(length)
+                .add(content, 0, length);
     }
 }

@@ -1,7 +1,6 @@
 package io.starling.server.api.watch;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.WireFormat;
 import io.starling.api.Bytes;
 import io.starling.api.Fields;
 import io.starling.api.v1.WatchFrame;

@@ -90,7 +90,8 @@ final class ResultLines {
         members(entered, result, news, output).add(MOVED);
         members(moved, result, news, output).add(LEFT);
         for (int i = 0; i < left.size(); i++) {
-            ReadyMembers.writeId(left.get(i), i == 0 ? output.next() : output.next().add(','));
+            ReadyMembers.writeId(
+                    left.get(i), i == 0 ? output.next() : output.next().add(','));
         }
         output.next().add(END);
     }
@@ -112,7 +113,10 @@ final class ResultLines {
             members.sort(ReadyMembers.RANK);
         }
         for (int i = 0; i < members.size(); i++) {
-            ReadyMembers.write(members.get(i), news.snapshot, i == 0 ? output.next() : output.next().add(','));
+            ReadyMembers.write(
+                    members.get(i),
+                    news.snapshot,
+                    i == 0 ? output.next() : output.next().add(','));
         }
         return output.next();
     }

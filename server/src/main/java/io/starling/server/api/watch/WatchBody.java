@@ -1,14 +1,14 @@
 package io.starling.server.api.watch;
 
-import io.starling.server.api.json.Lines;
-import io.starling.server.api.json.ByteBuilder;
-import io.starling.server.api.json.WriteDraft;
 import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineSplitter;
+import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
+import io.starling.server.api.json.Lines;
+import io.starling.server.api.json.WriteDraft;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

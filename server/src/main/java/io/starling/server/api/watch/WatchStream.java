@@ -1,6 +1,5 @@
 package io.starling.server.api.watch;
 
-import io.starling.server.api.json.ByteBuilder;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelOption;
 import io.starling.api.v1.Query;
@@ -14,10 +13,10 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
+import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.ResultWriter;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -67,12 +67,16 @@ class WatchLinesTest {
             output.finish();
             frames.clear();
             if (round > 0) {
-                text.toString(UTF_8).lines().filter(line -> line.startsWith("{\"query")).forEach(this::read);
+                text.toString(UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith("{\"query"))
+                        .forEach(this::read);
             }
             for (int number = 0; number < QUERIES; number++) {
                 Map<String, Long> expected = new HashMap<>();
                 truth.get(number).forEach((id, member) -> expected.put(id, member.getSeq()));
-                assertThat(inPieces[number] || seen.get(number).equals(expected)).isTrue();
+                assertThat(inPieces[number] || seen.get(number).equals(expected))
+                        .isTrue();
             }
         }
     }
@@ -106,16 +110,19 @@ class WatchLinesTest {
         if (parts.length == 2) {
             members.clear();
         }
-        MEMBER.matcher(parts[1]).results().forEach(entered -> assertThat(
-                        members.put(entered.group(1), Long.valueOf(entered.group(2))))
-                .isNull());
+        MEMBER.matcher(parts[1])
+                .results()
+                .forEach(entered -> assertThat(members.put(entered.group(1), Long.valueOf(entered.group(2))))
+                        .isNull());
         if (parts.length > 2) {
-            MEMBER.matcher(parts[2]).results().forEach(moved -> assertThat(
-                            members.put(moved.group(1), Long.valueOf(moved.group(2))))
-                    .isEqualTo(1 - Long.parseLong(moved.group(2))));
-            Pattern.compile("[\\w-]+").matcher(parts[3]).results().forEach(left -> assertThat(
-                            members.remove(left.group()))
-                    .isNotNull());
+            MEMBER.matcher(parts[2])
+                    .results()
+                    .forEach(moved -> assertThat(members.put(moved.group(1), Long.valueOf(moved.group(2))))
+                            .isEqualTo(1 - Long.parseLong(moved.group(2))));
+            Pattern.compile("[\\w-]+")
+                    .matcher(parts[3])
+                    .results()
+                    .forEach(left -> assertThat(members.remove(left.group())).isNotNull());
         }
         assertThat(members).as(line).isNotEqualTo(before);
     }

@@ -1,0 +1,127 @@
+package io.starling.server.api;
+
+import com.google.common.base.Splitter;
+import io.starling.model.BadInput;
+import io.starling.server.api.guard.Role;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lines such as {@code read,write TOKEN}, read again when they have changed. Blank lines and those that start with {@code #}
+ * are skipped. No error quotes a line, since it may hold a secret. Any thread may call.
+ */
+final class TokenFile {
+    private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
+    private static final Pattern TOKEN = Pattern.compile("[!-~]{16,512}");
+
+    /** Between two looks. A file that changed more recently may be half written, and must show the same twice. */
+    private static final long PERIOD_MS = 1000;
+
+    @SuppressWarnings("ArrayRecordComponent") // Grants are never compared as records.
+    private record Grant(byte[] token, Set<Role> roles) {}
+
+    private final Path file;
+    private volatile List<Grant> grants;
+    private volatile int version;
+    private volatile long lookedNanos = System.nanoTime();
+    private List<String> taken;
+    private List<String> seen;
+    private String complaint = "";
+
+    /** Throws {@link BadInput} for a bad line. */
+    TokenFile(Path file) throws IOException {
+        this.file = file;
+        taken = Files.readAllLines(file);
+        seen = taken;
+        grants = parse(taken);
+    }
+
+    /** Rises whenever the tokens change. */
+    int version() {
+        if (System.nanoTime() - lookedNanos >= TimeUnit.MILLISECONDS.toNanos(PERIOD_MS)) {
+            lookedNanos = System.nanoTime();
+            look();
+        }
+        return version;
+    }
+
+    Set<Role> rolesOf(String token) {
+        version();
+        byte[] offered = token.getBytes(StandardCharsets.UTF_8);
+        Set<Role> roles = EnumSet.noneOf(Role.class);
+        for (Grant grant : grants) {
+            // The time of this comparison depends on its first argument's length alone.
+            if (MessageDigest.isEqual(offered, grant.token())) {
+                roles.addAll(grant.roles());
+            }
+        }
+        return roles;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only this method writes it.
+    private synchronized void look() {
+        try {
+            List<String> lines = Files.readAllLines(file);
+            boolean settled = lines.equals(seen)
+                    || Files.getLastModifiedTime(file).toMillis() < System.currentTimeMillis() - PERIOD_MS;
+            seen = lines;
+            if (settled && !lines.equals(taken)) {
+                grants = parse(lines);
+                taken = lines;
+                version++;
+                complaint = "";
+                LOG.info("Read {} tokens from {}", grants.size(), file);
+            }
+        } catch (IOException | BadInput failure) {
+            if (!failure.toString().equals(complaint)) {
+                complaint = failure.toString();
+                LOG.warn("Keeping the earlier tokens, since their file cannot be used: {}", complaint);
+            }
+        }
+    }
+
+    private List<Grant> parse(List<String> lines) {
+        List<Grant> parsed = new ArrayList<>();
+        for (int i = 0; i < lines.size(); i++) {
+            String line = lines.get(i).strip();
+            if (!line.isEmpty() && !line.startsWith("#")) {
+                parsed.add(grant(line, file + ", line " + (i + 1)));
+            }
+        }
+        if (parsed.isEmpty()) {
+            throw BadInput.of("%s holds no token; add a line such as 'read,write TOKEN'", file);
+        }
+        return parsed;
+    }
+
+    private static Grant grant(String line, String where) {
+        List<String> words = Splitter.onPattern("\\s+").splitToList(line);
+        if (words.size() != 2) {
+            throw BadInput.of("%s: write the roles, a space and the token, as in 'read,write TOKEN'", where);
+        }
+        Set<Role> roles = EnumSet.of(Role.STATUS);
+        for (String role : Splitter.on(',').split(words.get(0))) {
+            switch (role) {
+                case "read" -> roles.add(Role.READ);
+                case "write" -> roles.add(Role.WRITE);
+                case "admin" -> roles.addAll(EnumSet.allOf(Role.class));
+                default -> throw BadInput.of("%s: the roles come first, and are read, write and admin", where);
+            }
+        }
+        if (!TOKEN.matcher(words.get(1)).matches()) {
+            throw BadInput.of("%s: a token has 16 to 512 printable ASCII characters", where);
+        }
+        return new Grant(words.get(1).getBytes(StandardCharsets.UTF_8), roles);
+    }
+}

@@ -1,0 +1,50 @@
+package io.starling.server.api.http;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.cluster.port.AdminPort;
+import io.starling.cluster.port.Ports;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.Refusal;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Answers {@code /settledz}, by which a rolling restart learns that it may go on to the next node. Once this process has
+ * caught up it stays so, since taking over a lost node's copy is no reason to keep callers away.
+ */
+final class Settling {
+    private final Ports ports;
+    private volatile boolean caughtUp;
+
+    Settling(Ports ports) {
+        this.ports = ports;
+    }
+
+    void answer(Exchange exchange) {
+        if (caughtUp) {
+            answerCaughtUp(exchange);
+            return;
+        }
+        ports.admin().status(exchange.reply(status -> {
+            check(status);
+            caughtUp = true;
+            answerCaughtUp(exchange);
+        }));
+    }
+
+    private void check(ClusterStatus status) {
+        int process = ports.admin().process();
+        if (status.getNodesList().stream().noneMatch(node -> node.getProcess() == process && node.getCaughtUp())) {
+            throw Refusal.unavailable("this node's copies or its vote have not caught up yet");
+        }
+    }
+
+    private void answerCaughtUp(Exchange exchange) {
+        AdminPort.Duty duty = ports.admin().duty();
+        if (duty.leaving() || duty.gateways().isEmpty()) {
+            ports.queries().unready().ifPresent(reason -> {
+                throw Refusal.unavailable(reason);
+            });
+        }
+        exchange.response.end("{\"settled\":true}\n".getBytes(StandardCharsets.UTF_8));
+    }
+}
