@@ -57,7 +57,7 @@ public final class FeedReader {
 
     /** The message's bytes are not needed afterwards. */
     public void onMessage(Address from, FeedMessage message) {
-        if (!message.hasData() || regions.isEmpty()) {
+        if (regions.isEmpty()) {
             return;
         }
         FeedData data = message.getData();
@@ -144,11 +144,11 @@ public final class FeedReader {
         onLost.run();
     }
 
+    /** It also gives the host a turn when all its sources are silent. */
     private void review() {
         reviewing = !regions.isEmpty();
         if (reviewing) {
             env.schedule(REVIEW_NANOS, this::review);
-            inflow.renewSilent();
             if (queuedBytes() > mostQueuedBytes) {
                 loseAll("over " + (mostQueuedBytes >> 20) + " MB of changes were waiting");
             }

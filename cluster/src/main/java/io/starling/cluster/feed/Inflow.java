@@ -21,9 +21,9 @@ import java.util.function.IntConsumer;
 /**
  * Keeps a host subscribed at one copy of every shard, and puts what comes into its regions' queues.
  *
- * <p>There is one remedy for a shard that has left a node, a lost message and silence alike: a new session, which says
- * what the host has. The ledger node goes on from there, but passes over the snapshots that were on their way. So other
- * regions or more shards only amend a session.
+ * <p>There is one remedy for a shard that has left a node and for a lost message: a new session, which says what the
+ * host has. The ledger node goes on from there, and what was on its way is wasted. So other regions or more shards only
+ * amend a session, and silence never ends one: on a full link, sending again would keep it full.
  */
 final class Inflow {
     private final Env env;
@@ -57,18 +57,21 @@ final class Inflow {
     /** Returns whether the message counts. Its bytes are not needed afterwards. */
     boolean onData(String node, FeedMessage message) {
         LedgerSession session = sessions.get(node);
-        if (session == null || !session.owns(message)) {
+        if (session == null) {
+            return false;
+        } else if (!session.owns(message)) {
+            sources.onAsked(session.shards, env.nanos()); // The present session's data is queued behind this.
+            return false;
+        } else if (!session.receive(message)) {
+            subscribe(node, session.shards);
+            return false;
+        } else if (!message.hasData()) {
             return false;
         }
         FeedData data = message.getData();
-        if (!session.receive(data)) {
-            subscribe(node, session.shards);
-            return false;
-        }
         Bytes changes = session.changesOf(data);
-        if (changes == null) {
-            sources.onAsked(session.shards, env.nanos());
-        } else {
+        sources.onAsked(changes == null ? session.shards : session.pendingShards(), env.nanos());
+        if (changes != null) {
             Changes.deliver(changes.array(), changes.from(), changes.to(), regions);
             take(session, data);
         }
@@ -95,22 +98,6 @@ final class Inflow {
         }
     }
 
-    void renewSilent() {
-        boolean renewed = false;
-        for (LedgerSession session : List.copyOf(sessions.values())) {
-            if (session.isSilent()) {
-                if (session.shards == Masks.ALL) {
-                    sources.turn(Masks.ALL, env.nanos()); // There is no other source to compare it with.
-                }
-                subscribe(session.node, session.shards);
-                renewed = true;
-            }
-        }
-        if (renewed) {
-            reconcile();
-        }
-    }
-
     private void take(LedgerSession session, FeedData data) {
         for (FeedRows contents : data.getContentsList()) {
             RegionFeed region = regions.get(contents.getRegion());
@@ -118,6 +105,7 @@ final class Inflow {
                 region.addContents(contents);
             }
         }
+        long now = env.nanos();
         for (int i = 0; i < data.getThroughCount(); i++) {
             FeedProgress progress = data.getThrough(i);
             for (long rest = progress.getShards(); rest != 0; rest &= rest - 1) {
@@ -125,7 +113,7 @@ final class Inflow {
                 Invariant.check(progress.getSnapshot() >= through[shard], "A shard's feed has gone back");
                 if (progress.getSnapshot() > through[shard]) {
                     through[shard] = progress.getSnapshot();
-                    sources.onProgress(shard);
+                    sources.onProgress(shard, now);
                 }
             }
         }

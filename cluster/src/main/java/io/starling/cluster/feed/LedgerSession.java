@@ -1,7 +1,6 @@
 package io.starling.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.api.Bytes;
 import io.starling.cluster.env.Address;
@@ -16,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A host's end of its session with one ledger node. */
 final class LedgerSession {
-    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(700);
-    private static final long KEEP_NANOS = SECONDS.toNanos(1);
+    private static final long KEEP_NANOS = MILLISECONDS.toNanos(500);
 
     final String node;
     long shards;
@@ -25,6 +23,7 @@ final class LedgerSession {
     private final Env env;
     private final long number;
     private long everShards;
+    private long takenShards;
     private long amendment;
     private long received;
 
@@ -37,9 +36,6 @@ final class LedgerSession {
     private FeedCount confirmed = FeedCount.getDefaultInstance();
     private long confirmedNanos;
 
-    /** When the node last spoke and knew of all amendments. */
-    private long agreedNanos;
-
     /** Opens the session, which ends any before it. */
     LedgerSession(Env env, String node, long number, long shards, FeedSubscribe.Builder wanted) {
         this.env = env;
@@ -47,8 +43,8 @@ final class LedgerSession {
         this.number = number;
         this.shards = shards;
         everShards = shards;
-        agreedNanos = env.nanos();
-        confirmedNanos = agreedNanos;
+        takenShards = shards;
+        confirmedNanos = env.nanos();
         send(FeedMessage.newBuilder().setSubscribe(wanted));
     }
 
@@ -57,16 +53,18 @@ final class LedgerSession {
     }
 
     /** Returns false if a message has been lost. */
-    boolean receive(FeedData data) {
+    boolean receive(FeedMessage message) {
+        if (!message.hasData()) {
+            return message.getLastNumber() == received;
+        }
+        FeedData data = message.getData();
         if (data.getNumber() != ++received) {
             return false;
         }
+        takenShards = data.getAmendment() == amendment ? shards : takenShards;
         long contents = Outbox.contentsBytesOf(data);
         contentsBytes += contents;
         bytes += data.getChanges().size() + contents;
-        if (data.getAmendment() == amendment || data.getContinued()) {
-            agreedNanos = env.nanos();
-        }
         return true;
     }
 
@@ -82,8 +80,9 @@ final class LedgerSession {
         return data.getContinued() ? null : new Bytes(all.bytes, 0, all.size);
     }
 
-    boolean isSilent() {
-        return env.nanos() - agreedNanos > SILENCE_NANOS;
+    /** The shards of amendments that the node had not taken when it sent its last data. */
+    long pendingShards() {
+        return shards & ~takenShards;
     }
 
     /** No shard can be taken out of a session, since its rows may be on their way among the others. */
@@ -107,6 +106,7 @@ final class LedgerSession {
             confirmed = FeedCount.newBuilder()
                     .setBytes(bytes)
                     .setContentsBytes(appliedContentsBytes)
+                    .setAmendment(amendment)
                     .build();
             confirmedNanos = nowNanos;
             send(FeedMessage.newBuilder().setKeep(confirmed));

@@ -29,6 +29,7 @@ final class Outbox {
     private final ArrayDeque<FeedData.Builder> waiting = new ArrayDeque<>();
     private FeedCount confirmed = FeedCount.getDefaultInstance();
     private long messages;
+    private long messagesAtConfirmation;
     private long bytes;
     private long contentsBytes;
 
@@ -63,6 +64,10 @@ final class Outbox {
     void onConfirmed(FeedCount count) {
         confirmed = count;
         sendWaiting();
+        if (messages == messagesAtConfirmation) {
+            post(FeedMessage.newBuilder().setLastNumber(messages));
+        }
+        messagesAtConfirmation = messages;
     }
 
     /** The array may be reused afterwards. */
@@ -89,10 +94,11 @@ final class Outbox {
     private void post(FeedData.Builder next) {
         FeedData data = next.setNumber(++messages).build();
         bytes += data.getChanges().size() + contentsBytesOf(data);
-        FeedMessage.Builder message = FeedMessage.newBuilder()
-                .setIncarnation(incarnation)
-                .setSession(session)
-                .setData(data);
+        post(FeedMessage.newBuilder().setData(data));
+    }
+
+    private void post(FeedMessage.Builder message) {
+        message.setIncarnation(incarnation).setSession(session);
         env.send(host, Envelope.newBuilder().setFeed(message).build());
     }
 }

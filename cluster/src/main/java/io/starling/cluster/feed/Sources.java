@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the node that a host reads each shard from: the first of its copies that has not lately kept the host waiting.
  * Sources are compared with each other, so a pause in the cuts turns nobody away.
+ *
+ * <p>A turn has the missed changes sent again. That is cheap for one lost node, and harmful when the whole cluster or
+ * the host itself is late. So the more sources have been left, the longer it waits.
  */
 final class Sources {
-    /** To turn moves no data but the missed changes, so a false alarm is cheap. */
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(60);
 
-    /** Where many sources are unsteady it doubles for each, but never so often that results would go stale. */
+    /** It doubles with each further node that is shunned, but never so often that results would go stale. */
     private static final int MOST_DOUBLINGS = 2;
 
     private static final long SHUN_NANOS = SECONDS.toNanos(4);
@@ -29,6 +31,7 @@ final class Sources {
     private final long[] awaited = new long[Shards.COUNT];
 
     private final long[] awaitedNanos = new long[Shards.COUNT];
+    private final long[] movedNanos = new long[Shards.COUNT];
 
     /** By shard: where it is read while all its copies are shunned. That changes only when it fails there. */
     private final @Nullable String[] lastResorts = new String[Shards.COUNT];
@@ -36,6 +39,9 @@ final class Sources {
     private final int[] gone = new int[Shards.COUNT];
 
     private List<Shard> shards = List.of();
+
+    /** Whether all shards are read from one node, which can be compared with no other. */
+    private boolean single;
 
     /** How many nodes are shunned now. */
     private int unsteady;
@@ -62,13 +68,12 @@ final class Sources {
         for (long snapshot : through) {
             newest = Math.max(newest, snapshot);
         }
-        long patienceNanos = PATIENCE_NANOS << Math.min(MOST_DOUBLINGS, Math.max(0, unsteady - 1));
         long overdue = 0;
         for (int shard = 0; shard < shards.size(); shard++) {
             if (through[shard] >= awaited[shard]) {
-                awaited[shard] = newest;
+                awaited[shard] = single ? newest + 1 : newest;
                 awaitedNanos[shard] = nowNanos;
-            } else if (nowNanos - awaitedNanos[shard] > patienceNanos) {
+            } else if (isOverdue(shard, through[shard] == newest, nowNanos)) {
                 overdue |= Masks.of(shard);
             }
         }
@@ -79,7 +84,7 @@ final class Sources {
     }
 
     /** Goes on to the next copy of each of these shards. A silent node is no choice for any other shard either. */
-    void turn(long from, long nowNanos) {
+    private void turn(long from, long nowNanos) {
         shardsByNode().forEach((node, read) -> {
             if ((read & from) != 0) {
                 shun(node, read & from, (read & ~from) == 0, nowNanos);
@@ -95,12 +100,15 @@ final class Sources {
         return ++gone[shard] < shards.get(shard).getReplicasCount();
     }
 
-    /** A new session starts these shards over, and they must not be left for the time that takes. */
+    /** These shards start over, or their node is working its way to them. They must not be left for the time that takes. */
     void onAsked(long asked, long nowNanos) {
-        Masks.forEach(asked, shard -> awaitedNanos[shard] = nowNanos);
+        for (long rest = asked; rest != 0; rest &= rest - 1) {
+            awaitedNanos[Long.numberOfTrailingZeros(rest)] = nowNanos;
+        }
     }
 
-    void onProgress(int shard) {
+    void onProgress(int shard, long nowNanos) {
+        movedNanos[shard] = nowNanos;
         gone[shard] = 0;
     }
 
@@ -110,7 +118,20 @@ final class Sources {
             masks.merge(nodeOf(shard), Masks.of(shard), Masks::or);
         }
         masks.remove("");
+        single = masks.size() == 1;
         return masks;
+    }
+
+    /**
+     * A source that is late but moves is left only while the others look sound.
+     *
+     * @param level whether no other shard is ahead, so that the cuts may only have paused
+     */
+    private boolean isOverdue(int shard, boolean level, long nowNanos) {
+        int doublings = level ? MOST_DOUBLINGS : Math.min(MOST_DOUBLINGS, Math.max(0, unsteady - 1));
+        long patienceNanos = PATIENCE_NANOS << doublings;
+        return nowNanos - awaitedNanos[shard] > patienceNanos
+                && (unsteady <= 1 || nowNanos - movedNanos[shard] > patienceNanos);
     }
 
     private void shun(String node, long left, boolean silent, long nowNanos) {

@@ -76,6 +76,10 @@ final class Subscription {
         return newer;
     }
 
+    boolean hasBeenOffered(long number) {
+        return offered.getNumber() >= number;
+    }
+
     /** Changes the shards and the targets, so no change may be routed until the subscribers are listed anew. */
     void amend() {
         if (amendment < offered.getNumber()) {

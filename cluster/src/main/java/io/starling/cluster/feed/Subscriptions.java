@@ -6,6 +6,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Masks;
 import io.starling.cluster.env.Shards;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,21 +49,23 @@ final class Subscriptions {
 
     void onMessage(Address from, FeedMessage message) {
         Subscription present = byHost.get(from);
-        if (present == null
-                || present.incarnation != message.getIncarnation()
-                || present.session < message.getSession()) {
-            if (message.hasSubscribe()) {
+        boolean sameHost = present != null && present.incarnation == message.getIncarnation();
+        if (message.hasSubscribe()) {
+            if (present == null || !sameHost || present.session < message.getSession()) {
                 resume(new Subscription(env, from, message));
             }
-            return;
-        }
-        present.heardNanos = env.nanos();
-        if (present.session == message.getSession()) {
+        } else if (present != null
+                && sameHost
+                && present.session == message.getSession()
+                && present.hasBeenOffered(message.getKeep().getAmendment())) {
+            present.heardNanos = env.nanos();
             if (message.hasKeep()) {
                 present.outbox.onConfirmed(message.getKeep());
             } else if (present.offer(message.getAmendment())) {
                 resume(present);
             }
+        } else {
+            env.send(from, Envelope.newBuilder().setFeed(message.toBuilder().setLastNumber(-1)).build());
         }
     }
 

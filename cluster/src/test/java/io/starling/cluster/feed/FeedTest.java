@@ -192,6 +192,27 @@ class FeedTest {
     }
 
     @Test
+    void linksThatAreLateBySecondsCarryUnderTwiceTheUsual() {
+        startWithoutChanges(5 * Shards.COUNT);
+        changesPerCut = 100;
+        onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
+        cutFor(20);
+        sentBytes = 0;
+        cutFor(500);
+        long usualBytes = sentBytes;
+
+        world.network().delay(World.millis(500), World.millis(1_000));
+        cutFor(500);
+        assertThat(sentBytes - usualBytes).isLessThan(2 * usualBytes);
+        assertThat(snapshot - announced).isLessThan(3_000_000);
+
+        world.network().delay(World.millis(1), World.millis(2));
+        cutFor(150);
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(regions.get(lastId).lost).isFalse();
+    }
+
+    @Test
     void objectsThatShareLongLabelsCostLittleMoreThanOthers() {
         startWithoutChanges(5_000);
         putAll(5_000, 0, key -> 0);

@@ -25,7 +25,7 @@ class SourcesTest {
 
     @Test
     void aHostStaysWithItsSecondChoiceWhenTheShardGetsANewCopy() {
-        sources.turn(Masks.of(0), 0);
+        sources.turnFromGone(0, 0);
         sources.onShards(shards("first", "second", "third", "empty"));
         assertThat(sources.shardsByNode()).containsEntry("second", Masks.of(0)).containsOnlyKeys("first", "second");
     }
@@ -61,6 +61,17 @@ class SourcesTest {
             }
         }
         assertThat(tries).containsExactly(4L, 12L, 20L, 28L);
+    }
+
+    @Test
+    void aSoleSourceIsLeftWithoutAnotherToCompareItWith() {
+        assertThat(sources.shardsByNode()).containsOnlyKeys("first");
+        long millis = 0;
+        while (!sources.review(through, World.millis(millis))) {
+            millis += 10;
+        }
+        assertThat(millis).isBetween(200L, 300L);
+        assertThat(sources.shardsByNode()).containsOnlyKeys("second");
     }
 
     @ParameterizedTest(name = "seed {0}")
