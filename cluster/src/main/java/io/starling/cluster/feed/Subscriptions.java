@@ -65,7 +65,11 @@ final class Subscriptions {
                 resume(present);
             }
         } else {
-            env.send(from, Envelope.newBuilder().setFeed(message.toBuilder().setLastNumber(-1)).build());
+            env.send(
+                    from,
+                    Envelope.newBuilder()
+                            .setFeed(message.toBuilder().setLastNumber(-1))
+                            .build());
         }
     }
 

@@ -62,7 +62,7 @@ final class Levelling {
     /** Moves copies off the nodes that are short of memory, those first that hold most for their work. */
     void makeRoom() {
         for (Worker giver : draft.workers) {
-            if (siting.roomBytes(giver) >= 0) {
+            if (siting.hasRoom(giver, 0)) {
                 continue;
             }
             List<Copy> bulkiestFirst = giver.copies.stream()
@@ -71,14 +71,14 @@ final class Levelling {
                     .toList();
             for (Copy copy : bulkiestFirst) {
                 Tile tile = copy.tile;
-                Worker taker = siting.roomBytes(giver) >= 0 || !budget.allowsLoading()
+                Worker taker = siting.hasRoom(giver, 0) || !budget.allowsLoading()
                         ? null
                         : siting.choose(
                                 tile,
                                 twinsOf(copy),
                                 copy.load,
                                 worker -> isJudged(worker)
-                                        && siting.roomBytes(worker) >= tile.cost.bytes
+                                        && siting.hasRoom(worker, tile.cost.bytes)
                                         && budget.allows(worker));
                 if (taker != null) {
                     take(new Step(copy, taker, null, tile.fraction(copy), 0));
@@ -207,7 +207,7 @@ final class Levelling {
                 others,
                 copy.load,
                 worker -> takes.test(worker)
-                        && siting.roomBytes(worker) >= tile.cost.bytes
+                        && siting.hasRoom(worker, tile.cost.bytes)
                         && isWorth(gain(giver, copy.load, worker, copy.load), seconds));
         return taker == null ? null : new Step(copy, taker, null, part, gain(giver, copy.load, taker, copy.load));
     }

@@ -23,6 +23,7 @@ final class Siting {
     private double[] inCommon = {};
 
     private double[] roomBytes = {};
+    private double[] largestBytes = {};
     private boolean[] stuck = {};
 
     Siting(Draft draft) {
@@ -36,25 +37,31 @@ final class Siting {
         byZone = largest(worker -> worker.zone) < MOST_IN_ONE_PLACE;
         inCommon = new double[hosts];
         roomBytes = new double[hosts];
+        largestBytes = new double[hosts];
         draft.workers.forEach(worker -> roomBytes[worker.number] = (double) worker.host.roomBytes());
         stuck = new boolean[hosts];
         for (Worker worker : draft.workers) {
             stuck[worker.number] = !worker.hasTime();
             for (Copy copy : worker.copies) {
                 stuck[worker.number] |= copy.builds() && !copy.isReady() && copy.seconds > Lifecycle.LATE_SECONDS;
-                roomBytes[worker.number] -= copy.successor == null && !copy.tile.outgoing ? copy.tile.cost.bytes : 0;
+                if (copy.successor == null && !copy.tile.outgoing) {
+                    hold(worker, copy.tile.cost.bytes);
+                }
             }
         }
     }
 
-    /** What it has room for once the copies that load there are full, and those that leave it are gone. */
-    double roomBytes(Worker worker) {
-        return roomBytes[worker.number];
+    /**
+     * Whether it would be within its memory with a copy of this size more, once those that load there are full and those
+     * that leave are gone. It needs room for its largest twice, since a box is built anew before the old one is dropped.
+     */
+    boolean hasRoom(Worker worker, double bytes) {
+        return roomBytes[worker.number] >= bytes + Math.max(bytes, largestBytes[worker.number]);
     }
 
     void onAdded(Copy copy) {
         if (copy.worker != null) {
-            roomBytes[copy.worker.number] -= copy.tile.cost.bytes;
+            hold(copy.worker, copy.tile.cost.bytes);
         }
         if (copy.forerunner != null && copy.forerunner.worker != null) {
             roomBytes[copy.forerunner.worker.number] += copy.tile.cost.bytes;
@@ -90,7 +97,7 @@ final class Siting {
         for (Worker worker : draft.workers) {
             // It is how full the host would be if the box's other host were lost.
             double score = worker.levelWith(load + 2 * inCommon[worker.number])
-                    + (stuck[worker.number] || tile.failed.contains(worker) || roomBytes(worker) < tile.cost.bytes
+                    + (stuck[worker.number] || tile.failed.contains(worker) || !hasRoom(worker, tile.cost.bytes)
                             ? LAST_RESORT
                             : 0);
             if (score < bestScore
@@ -102,6 +109,11 @@ final class Siting {
             }
         }
         return best;
+    }
+
+    private void hold(Worker worker, double bytes) {
+        roomBytes[worker.number] -= bytes;
+        largestBytes[worker.number] = Math.max(largestBytes[worker.number], bytes);
     }
 
     /** A crowd's copies may share a host, as far as it can run them at once. */
