@@ -27,6 +27,9 @@ public final class FileDisk implements Disk {
 
     private final Path folder;
 
+    /** 0 until it is needed. */
+    private volatile long storeBlockBytes;
+
     /** Creates the folder and any missing parents, for its owner alone. What it holds is durable on return. */
     public FileDisk(Path folder) {
         this.folder = folder.toAbsolutePath();
@@ -79,7 +82,10 @@ public final class FileDisk implements Disk {
     public File openUncached(String name) {
         File cached = open(name);
         try {
-            if (BLOCK_BYTES % Files.getFileStore(folder).getBlockSize() != 0) {
+            if (storeBlockBytes == 0) {
+                storeBlockBytes = Files.getFileStore(folder).getBlockSize();
+            }
+            if (storeBlockBytes == 0 || BLOCK_BYTES % storeBlockBytes != 0) {
                 return cached;
             }
             Path path = folder.resolve(name);

@@ -46,7 +46,10 @@ public final class Ids {
 
     /** The words that it compares may overlap. A loop's end would be guessed wrong for most ids. */
     public static boolean equal(byte[] a, int aOffset, byte[] b, int bOffset, int length) {
-        if (length < Long.BYTES || length > Limits.ID_BYTES) {
+        if (length < Long.BYTES && length > 0 && Math.min(aOffset, bOffset) + length >= Long.BYTES) {
+            // The words that end with them start with other bytes.
+            return difference(a, aOffset, b, bOffset, length - Long.BYTES) >>> (Long.SIZE - Byte.SIZE * length) == 0;
+        } else if (length < Long.BYTES || length > Limits.ID_BYTES) {
             return Arrays.equals(a, aOffset, aOffset + length, b, bOffset, bOffset + length);
         }
         int last = length - Long.BYTES;

@@ -87,17 +87,23 @@ public final class Row {
         if (limit - row <= ID) {
             return -1;
         }
-        int flags = bytes[row];
         int idLength = idLength(bytes, row);
-        int end = row + ID + idLength;
-        if ((flags & ~OP) != 0 && idLength > 0) {
-            end += (flags & WIDE_ORDER) * 2 + (flags & WIDE_TTL) / 2 + (flags & FIX_TIME) / 4;
-            if ((flags & PAYLOAD) != 0) {
-                int length = end + Integer.BYTES <= limit ? (int) INT.get(bytes, end) : -1;
-                end = length >= 0 && length <= limit - end ? end + Integer.BYTES + length : Integer.MAX_VALUE;
-            }
+        if (idLength < 1 || idLength > Limits.ID_BYTES) {
+            return -1;
         }
-        return idLength >= 1 && idLength <= Limits.ID_BYTES && end <= limit ? end : -1;
+        int end = (bytes[row] & ~OP) == 0
+                ? row + ID + idLength
+                : endOfRest(bytes, bytes[row], row + ID + idLength, limit);
+        return end <= limit ? end : -1;
+    }
+
+    private static int endOfRest(byte[] bytes, int flags, int from, int limit) {
+        int end = from + (flags & WIDE_ORDER) * 2 + (flags & WIDE_TTL) / 2 + (flags & FIX_TIME) / 4;
+        if ((flags & PAYLOAD) == 0) {
+            return end;
+        }
+        int length = end + Integer.BYTES <= limit ? (int) INT.get(bytes, end) : -1;
+        return length >= 0 && length <= limit - end ? end + Integer.BYTES + length : Integer.MAX_VALUE;
     }
 
     /** Reads a row that has an {@link #end}. The offsets that it sets are those of the array. */

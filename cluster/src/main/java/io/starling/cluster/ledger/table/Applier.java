@@ -158,7 +158,7 @@ public final class Applier {
         int sets = 0;
         for (int i = 0; i < ladenCount; i++) {
             if (guesses[laden[i]] != IdIndex.ABSENT) {
-                numbers[sets++] = table.pages.record(guesses[laden[i]]).labels();
+                numbers[sets++] = table.labelsNumber(guesses[laden[i]]);
             }
         }
         touched = sum + table.labelSets.touch(numbers, sets);

@@ -48,9 +48,10 @@ final class Growth {
 
     /** For a row that leaves its id with these labels, and adds a key of this weight. */
     static boolean allows(Table table, int found, Row row, LabelSet labels, int keyWeight) {
-        int before = found == IdIndex.ABSENT
-                ? LabelSets.EMPTY
-                : table.pages.record(found).labels();
+        if (fits(table, row, ID_WEIGHT + 2L * labels.weight() + keyWeight, false)) { // The most that it can add.
+            return found != IdIndex.ABSENT || allowsId(row);
+        }
+        int before = table.labelsNumber(found);
         long added = table.labelSets.weightOfChange(before, labels)
                 + (weighsCopies(row) ? table.labelSets.copiesWeightOfChange(before, labels) : 0)
                 + keyWeight;

@@ -73,8 +73,9 @@ final class LabelSet {
         return gone == 0 ? this : without(gone, expiring ? gone : -1, held ? gone : -1);
     }
 
-    boolean hasTags(byte[] tags, int offset, int length) {
-        return head(TAGS_END) == HEAD + length && Ids.equal(bytes, HEAD, tags, offset, length);
+    /** Takes a set's {@link #bytes}, since every report may ask. */
+    static boolean hasTags(byte[] set, byte[] tags, int offset, int length) {
+        return (char) CHAR.get(set, TAGS_END) == HEAD + length && Ids.equal(set, HEAD, tags, offset, length);
     }
 
     boolean hasMarks() {

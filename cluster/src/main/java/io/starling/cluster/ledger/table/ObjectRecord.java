@@ -10,7 +10,9 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** A view of one slot's bytes, valid until the table next gets an id. The layout is part of the disk format. */
+/** A view of one slot's bytes, valid until the table next gets an id. The layout is part of the disk format.
+ *
+ * <p>What every report needs is static, so that it makes no garbage whatever the compiler inlines. */
 final class ObjectRecord {
     // The states of a slot. An unreported object has only marks.
     static final int FREE = 0;
@@ -64,8 +66,12 @@ final class ObjectRecord {
         System.arraycopy(page, at, bytes, offset, size());
     }
 
-    boolean hasId(byte[] id, int offset, int length) {
-        return idLength() == length && Ids.equal(page, at + ID, id, offset, length);
+    /** Whether it holds this row's object, which is present and older. */
+    static boolean isMovedBy(byte[] page, int at, Row row, byte[] bytes, long snapshot) {
+        return page[at + ID_LENGTH] == row.idLength
+                && isPresent(page, at, snapshot)
+                && compare(page, at, row.epoch, row.seq) > 0
+                && Ids.equal(page, at + ID, bytes, row.idOffset, row.idLength);
     }
 
     long seq() {
@@ -82,30 +88,51 @@ final class ObjectRecord {
     }
 
     /** From when the last report's age counts. */
-    long taken() {
-        return fixTime() < 0 ? applied() : fixTime() * 1000;
+    static long taken(byte[] page, int at) {
+        long fixTime = fixTime(page, at);
+        return fixTime < 0 ? getLong(page, at + APPLIED) : fixTime * 1000;
     }
 
     int lonE7() {
-        return getInt(LON);
+        return lonE7(page, at);
+    }
+
+    static int lonE7(byte[] page, int at) {
+        return (int) INT.get(page, at + LON);
     }
 
     int latE7() {
-        return getInt(LAT);
+        return latE7(page, at);
+    }
+
+    static int latE7(byte[] page, int at) {
+        return (int) INT.get(page, at + LAT);
     }
 
     /** As in {@link ObjectState#speedMicros}. */
     int speedMicros() {
-        return getInt(SPEED);
+        return speedMicros(page, at);
+    }
+
+    static int speedMicros(byte[] page, int at) {
+        return (int) INT.get(page, at + SPEED);
     }
 
     /** The number of its set in {@link LabelSets}. */
     int labels() {
-        return getInt(LABELS);
+        return labels(page, at);
+    }
+
+    static int labels(byte[] page, int at) {
+        return (int) INT.get(page, at + LABELS);
     }
 
     boolean isPresent(long snapshot) {
-        return state() == PLACED && getLong(EXPIRES) > snapshot;
+        return isPresent(page, at, snapshot);
+    }
+
+    static boolean isPresent(byte[] page, int at, long snapshot) {
+        return page[at + STATE] == PLACED && getLong(page, at + EXPIRES) > snapshot;
     }
 
     /** Since when it has been absent. A report with an old fix time may have expired before it came. */
@@ -120,10 +147,12 @@ final class ObjectRecord {
 
     /** Positive if that report is newer than the stored one, and 0 if it is the same. */
     int compareTo(long otherEpoch, long otherSeq) {
-        if (state() == UNREPORTED) {
-            return 1;
-        }
-        return otherEpoch != epoch() ? Long.compare(otherEpoch, epoch()) : Long.compare(otherSeq, seq());
+        return state() == UNREPORTED ? 1 : compare(page, at, otherEpoch, otherSeq);
+    }
+
+    private static int compare(byte[] page, int at, long otherEpoch, long otherSeq) {
+        long epoch = getLong(page, at + EPOCH);
+        return otherEpoch != epoch ? Long.compare(otherEpoch, epoch) : Long.compare(otherSeq, getLong(page, at + SEQ));
     }
 
     /** Gives a free slot to an unreported object without labels. */
@@ -138,26 +167,26 @@ final class ObjectRecord {
         INT.set(page, at + LABELS, number);
     }
 
-    void place(Row row, long applied, long expires) {
-        setOrder(row, applied, PLACED, row.fixTime * 1000 < applied ? row.fixTime + 1 : 0);
+    static void place(byte[] page, int at, Row row, long applied, long expires) {
+        setOrder(page, at, row, applied, PLACED, row.fixTime * 1000 < applied ? row.fixTime + 1 : 0);
         LONG.set(page, at + EXPIRES, expires);
         LONG.set(page, at + LON, pair(row.lonE7, row.latE7));
         LONG.set(page, at + SPEED, pair(row.speedMicros, row.headingE7));
     }
 
     void unplace(Row row, long applied) {
-        setOrder(row, applied, REMOVED, 0);
+        setOrder(page, at, row, applied, REMOVED, 0);
     }
 
-    void readReport(ObjectState into) {
-        into.seq = seq();
-        into.epoch = epoch();
-        into.reported = taken();
-        into.expires = getLong(EXPIRES);
-        into.lonE7 = lonE7();
-        into.latE7 = latE7();
-        into.speedMicros = speedMicros();
-        into.headingE7 = getInt(HEADING);
+    static void readReport(byte[] page, int at, ObjectState into) {
+        into.seq = getLong(page, at + SEQ);
+        into.epoch = getLong(page, at + EPOCH);
+        into.reported = taken(page, at);
+        into.expires = getLong(page, at + EXPIRES);
+        into.lonE7 = lonE7(page, at);
+        into.latE7 = latE7(page, at);
+        into.speedMicros = speedMicros(page, at);
+        into.headingE7 = (int) INT.get(page, at + HEADING);
     }
 
     /** All but the labels. */
@@ -188,14 +217,18 @@ final class ObjectRecord {
 
     /** Negative unless the report gave one that is earlier than its snapshot. */
     private long fixTime() {
-        return (getLong(STATE) >>> 16) - 1;
+        return fixTime(page, at);
     }
 
-    private void setOrder(Row row, long applied, int state, long fixTimeField) {
+    private static long fixTime(byte[] page, int at) {
+        return (getLong(page, at + STATE) >>> 16) - 1;
+    }
+
+    private static void setOrder(byte[] page, int at, Row row, long applied, int state, long fixTimeField) {
         LONG.set(page, at + SEQ, row.seq);
         LONG.set(page, at + EPOCH, row.epoch);
         LONG.set(page, at + APPLIED, applied);
-        LONG.set(page, at + STATE, fixTimeField << 16 | idLength() << 8 | state);
+        LONG.set(page, at + STATE, fixTimeField << 16 | page[at + ID_LENGTH] << 8 | state);
     }
 
     private static long pair(int first, int second) {
@@ -203,7 +236,11 @@ final class ObjectRecord {
     }
 
     private long getLong(int field) {
-        return (long) LONG.get(page, at + field);
+        return getLong(page, at + field);
+    }
+
+    private static long getLong(byte[] page, int offset) {
+        return (long) LONG.get(page, offset);
     }
 
     private int getInt(int field) {

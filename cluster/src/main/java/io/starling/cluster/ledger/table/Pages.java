@@ -56,13 +56,17 @@ final class Pages implements IdIndex.Names {
     }
 
     ObjectRecord recordOrBlank(int slot) {
-        return (slot & (CHUNK_SLOTS - 1)) < capacity(slot >>> CHUNK_BITS) ? record(slot) : new ObjectRecord(blank, 0);
+        return takesMemory(slot) ? record(slot) : new ObjectRecord(blank, 0);
+    }
+
+    boolean takesMemory(int slot) {
+        return (slot & (CHUNK_SLOTS - 1)) < capacity(slot >>> CHUNK_BITS);
     }
 
     /** Comes before every change of a record. */
     void beforeChange(int slot) {
-        if (imaged) {
-            images.forEach(image -> image.keep(slot));
+        for (int i = 0; imaged && i < images.size(); i++) {
+            images.get(i).keep(slot);
         }
     }
 
@@ -117,7 +121,7 @@ final class Pages implements IdIndex.Names {
     /** The bytes from one record of this page to the next, or 0 if it takes no memory. */
     int stride(int page) {
         int slot = page * PAGE_SLOTS;
-        return (slot & (CHUNK_SLOTS - 1)) < capacity(slot >>> CHUNK_BITS) ? strides[slot >>> CHUNK_BITS] : 0;
+        return takesMemory(slot) ? strides[slot >>> CHUNK_BITS] : 0;
     }
 
     /** A view of the page's records. */
@@ -150,12 +154,12 @@ final class Pages implements IdIndex.Names {
 
     @Override
     public int idLength(int slot) {
-        return record(slot).idLength();
+        return chunk(slot)[at(slot) + ObjectRecord.ID_LENGTH];
     }
 
     @Override
     public byte[] idBytes(int slot) {
-        return chunks[slot >>> CHUNK_BITS];
+        return chunk(slot);
     }
 
     @Override
@@ -163,7 +167,13 @@ final class Pages implements IdIndex.Names {
         return at(slot) + ObjectRecord.ID;
     }
 
-    private int at(int slot) {
+    /** The array that holds the record of a slot that takes memory. */
+    byte[] chunk(int slot) {
+        return chunks[slot >>> CHUNK_BITS];
+    }
+
+    /** Where it starts there. */
+    int at(int slot) {
         return (slot & (CHUNK_SLOTS - 1)) * strides[slot >>> CHUNK_BITS];
     }
 

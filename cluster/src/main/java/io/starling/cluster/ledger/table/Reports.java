@@ -28,21 +28,20 @@ final class Reports {
      * for any other. It is {@link #update} with one look at the record.
      */
     boolean move(Table table, int slot, Row row, byte[] bytes) {
-        ObjectRecord record = table.pages.record(slot);
+        byte[] page = table.pages.chunk(slot);
+        int at = table.pages.at(slot);
         long snapshot = table.snapshot;
         long expires = expiry(row, snapshot);
-        if (!record.hasId(bytes, row.idOffset, row.idLength)
-                || !record.isPresent(snapshot)
-                || record.compareTo(row.epoch, row.seq) <= 0
+        if (!ObjectRecord.isMovedBy(page, at, row, bytes, snapshot)
                 || expires <= snapshot
                 || changesTags(table, slot, row, bytes)) {
             return false;
         }
-        deriveSpeed(table, slot, row);
-        int oldLonE7 = record.lonE7();
-        int oldLatE7 = record.latE7();
+        deriveSpeed(page, at, row, snapshot);
+        int oldLonE7 = ObjectRecord.lonE7(page, at);
+        int oldLatE7 = ObjectRecord.latE7(page, at);
         table.beforeChange(slot);
-        record.place(row, snapshot, expires);
+        ObjectRecord.place(page, at, row, snapshot, expires);
         if (watcher != null) {
             watcher.placed(table.key(slot), false, true, oldLonE7, oldLatE7);
         }
@@ -60,7 +59,7 @@ final class Reports {
         if (slot == IdIndex.ABSENT) {
             exceptions.refuse();
         } else {
-            deriveSpeed(table, slot, row);
+            deriveSpeed(table.pages.chunk(slot), table.pages.at(slot), row, table.snapshot);
             place(table, slot, row, table.snapshot, expiry(row, table.snapshot), retags && row.hasPayload);
         }
     }
@@ -84,7 +83,7 @@ final class Reports {
         int oldLonE7 = record.lonE7();
         int oldLatE7 = record.latE7();
         table.beforeChange(slot);
-        record.place(row, applied, expires);
+        ObjectRecord.place(record.page, record.at, row, applied, expires);
         if (watcher == null) {
             return;
         }
@@ -113,14 +112,18 @@ final class Reports {
         return row.ttlMicros == 0 ? ObjectState.NEVER : taken(row, snapshot) + row.ttlMicros;
     }
 
-    private static void deriveSpeed(Table table, int slot, Row row) {
+    private static void deriveSpeed(byte[] page, int at, Row row, long snapshot) {
         if (row.speedMicros == ObjectState.NO_SPEED) {
-            row.speedMicros = ~derivedSpeed(table, slot, row, taken(row, table.snapshot));
+            row.speedMicros = ObjectRecord.isPresent(page, at, snapshot)
+                    ? ~derivedSpeed(page, at, row, taken(row, snapshot))
+                    : ~0;
         }
     }
 
     private static boolean changesTags(Table table, int slot, Row row, byte[] bytes) {
-        return row.hasPayload && !table.labels(slot).hasTags(bytes, row.payloadOffset, row.payloadLength);
+        return row.hasPayload
+                && !LabelSet.hasTags(
+                        table.labelSets.idBytes(table.labelsNumber(slot)), bytes, row.payloadOffset, row.payloadLength);
     }
 
     /** Whether the report is newer than the stored one. If not, this gives it its outcome. */
@@ -147,18 +150,16 @@ final class Reports {
     }
 
     /** Micrometres a second from the stored place to the row's. Every JVM gives the same. */
-    private static int derivedSpeed(Table table, int slot, Row row, long taken) {
-        ObjectRecord last = table.pages.record(slot);
-        if (!last.isPresent(table.snapshot)) {
-            return 0;
+    private static int derivedSpeed(byte[] page, int at, Row row, long taken) {
+        long micros = taken - ObjectRecord.taken(page, at);
+        if (micros <= 0) {
+            int last = ObjectRecord.speedMicros(page, at);
+            return Math.max(last, ~last);
         }
-        if (taken <= last.taken()) {
-            return Math.max(last.speedMicros(), ~last.speedMicros());
-        }
-        double apartE7 = Math.abs((double) row.lonE7 - last.lonE7());
+        double apartE7 = Math.abs((double) row.lonE7 - ObjectRecord.lonE7(page, at));
         double east = Math.min(apartE7, TURN_E7 - apartE7) * Trig.cos(row.latE7);
-        double north = (double) row.latE7 - last.latE7();
+        double north = (double) row.latE7 - ObjectRecord.latE7(page, at);
         double meters = Math.sqrt(east * east + north * north) * Sphere.METERS_PER_E7;
-        return (int) Math.min(meters * 1e12 / (double) (taken - last.taken()), Limits.STORED_SPEED * 1e6);
+        return (int) Math.min(meters * 1e12 / (double) micros, Limits.STORED_SPEED * 1e6);
     }
 }

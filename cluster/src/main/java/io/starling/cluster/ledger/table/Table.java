@@ -120,19 +120,20 @@ public final class Table implements ShardWatcher.Contents {
 
     @Override
     public int lonE7(int slot, long atSnapshot) {
-        ObjectRecord record = pages.recordOrBlank(slot);
-        return record.isPresent(atSnapshot) ? record.lonE7() : ABSENT;
+        return pages.takesMemory(slot) && ObjectRecord.isPresent(pages.chunk(slot), pages.at(slot), atSnapshot)
+                ? ObjectRecord.lonE7(pages.chunk(slot), pages.at(slot))
+                : ABSENT;
     }
 
     @Override
     public int latE7(int slot) {
-        return pages.recordOrBlank(slot).latE7();
+        return pages.takesMemory(slot) ? ObjectRecord.latE7(pages.chunk(slot), pages.at(slot)) : 0;
     }
 
     @Override
     public void readReport(int slot, ObjectState into) {
         into.key = key(slot);
-        pages.record(slot).readReport(into);
+        ObjectRecord.readReport(pages.chunk(slot), pages.at(slot), into);
     }
 
     @Override
@@ -176,8 +177,11 @@ public final class Table implements ShardWatcher.Contents {
     }
 
     LabelSet labels(int found) {
-        return labelSets.get(
-                found == IdIndex.ABSENT ? LabelSets.EMPTY : pages.record(found).labels());
+        return labelSets.get(labelsNumber(found));
+    }
+
+    int labelsNumber(int found) {
+        return found == IdIndex.ABSENT ? LabelSets.EMPTY : ObjectRecord.labels(pages.chunk(found), pages.at(found));
     }
 
     /** Returns whether that changed the tags or the marks. */

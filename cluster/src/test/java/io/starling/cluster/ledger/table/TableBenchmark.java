@@ -60,6 +60,7 @@ final class TableBenchmark {
     private long snapshot = 1_800_000_000_000_000L;
     private long seq;
     private long packNanos;
+    private long applyGarbage;
 
     private TableBenchmark(Fleet fleet) {
         this.fleet = fleet;
@@ -80,6 +81,7 @@ final class TableBenchmark {
             }
         }
         long heap = heapBytes() - heapBefore;
+
         long[] pack = new long[CUTS];
         long[] apply = new long[CUTS];
         for (int cut = 0; cut < CUTS; cut++) {
@@ -90,13 +92,14 @@ final class TableBenchmark {
 
         Arrays.sort(pack);
         Arrays.sort(apply);
-        return "pack %d, apply %d ns a row (quartiles %d and %d); %d bytes an id"
+        return "pack %d, apply %d ns a row (quartiles %d and %d); %d bytes an id; garbage %d bytes a row"
                 .formatted(
                         pack[CUTS / 2] / CUT_ROWS,
                         apply[CUTS / 2] / CUT_ROWS,
                         apply[CUTS / 4] / CUT_ROWS,
                         apply[CUTS * 3 / 4] / CUT_ROWS,
-                        heap / TABLES / IDS);
+                        heap / TABLES / IDS,
+                        applyGarbage / CUT_ROWS);
     }
 
     private long timeCut() {
@@ -111,11 +114,14 @@ final class TableBenchmark {
         for (int i = 0; i < otherWork.length; i += 8) {
             otherWork[i]++;
         }
-        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        var thread = ManagementFactory.getPlatformMXBean(com.sun.management.ThreadMXBean.class);
+        long allocated = thread.getCurrentThreadAllocatedBytes();
+        long start = thread.getCurrentThreadCpuTime();
         for (int shard = 0; shard < TABLES; shard++) {
             applier.apply(tables.get(shard), new TestEntries(steps.get(shard), 0), snapshot);
         }
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+        applyGarbage = thread.getCurrentThreadAllocatedBytes() - allocated;
+        return thread.getCurrentThreadCpuTime() - start;
     }
 
     private ByteString pack(int shard, IntStream ids) {

@@ -202,9 +202,12 @@ class TableTest {
     void idsDifferByAnyOneByte() {
         for (int length = 1; length <= Limits.ID_BYTES; length++) {
             for (int at = 0; at < length + 2; at++) {
-                byte[] other = new byte[length + 2];
-                other[at] = 1;
-                assertThat(Ids.equal(new byte[length], 0, other, 1, length)).isEqualTo(at == 0 || at > length);
+                for (int lead : List.of(0, 8)) {
+                    byte[] other = new byte[lead + length + 2];
+                    other[lead + at] = 1;
+                    assertThat(Ids.equal(new byte[lead + length], lead, other, lead + 1, length))
+                            .isEqualTo(at == 0 || at > length);
+                }
             }
         }
     }
