@@ -195,7 +195,7 @@ public final class QueryGateway implements Actor, QueryPort {
 
     private void publish() {
         long beganNanos = env.nanos();
-        plans.publish();
+        plans.publishFollowed();
         oneShots.reply();
         if (newsDue || (news && hosts.areLevel())) {
             news = false;

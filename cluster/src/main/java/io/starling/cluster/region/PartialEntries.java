@@ -68,6 +68,9 @@ public final class PartialEntries {
 
     /** A cursor, which starts before the first entry. */
     public static final class Reader {
+        private static final int LINE_BYTES = 64;
+        private static final int FETCHED_BYTES = 48 << 10;
+
         private byte[] bytes = EMPTY;
         private int at;
         private int next;
@@ -97,6 +100,16 @@ public final class PartialEntries {
             }
             next = at + size();
             return true;
+        }
+
+        /** Reads a byte of each line that lies a little ahead, since each entry's length leads to the next. */
+        public long fetch() {
+            long sum = 0;
+            int last = Math.min(end, next + FETCHED_BYTES);
+            for (int line = next; line < last; line += LINE_BYTES) {
+                sum += bytes[line];
+            }
+            return sum;
         }
 
         public long part() {

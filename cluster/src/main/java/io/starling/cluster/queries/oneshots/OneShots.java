@@ -9,6 +9,7 @@ import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.Pace;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.queries.plans.Touched;
 import io.starling.cluster.region.QueryRoom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class OneShots implements Audience {
     private final Plans plans;
     private final QueryRoom room;
     private final Pace pace;
+    private final Touched touched = new Touched();
     private final DoubleConsumer seconds;
     private final DoubleConsumer failures;
     private final Set<OneShot> pending = new LinkedHashSet<>();
@@ -100,6 +102,7 @@ public final class OneShots implements Audience {
 
     /** Replies to those whose outcome is known. */
     public void reply() {
+        plans.publish(this);
         while (!decided.isEmpty()) {
             OneShot shot = decided.remove();
             if (!shot.failure.isEmpty()) {
@@ -149,6 +152,11 @@ public final class OneShots implements Audience {
     @Override
     public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
         throw new IllegalStateException("A one-shot query got a change after its answer");
+    }
+
+    @Override
+    public Touched touched() {
+        return touched;
     }
 
     @Override

@@ -10,6 +10,16 @@ public interface Audience {
     /** Turns the exact result of the query with this number into that at a later snapshot. */
     void onChange(int number, long snapshot, byte[] change, int offset, int length);
 
+    Touched touched();
+
+    /** Comes when the first of its plans is touched. */
+    default void onTouched() {}
+
+    /** The newest snapshot of all the hosts of its live plans, if that is one and the same. Else 0. */
+    default long levelAt() {
+        return 0;
+    }
+
     Pace pace();
 
     /** What its plans are charged to. */

@@ -66,7 +66,7 @@ final class PartTable {
     long fetched;
 
     private final IntArrayList free = new IntArrayList();
-    private final int[] thoughtful = new int[1024];
+    private final int[] batch = new int[256];
     private @Nullable Plan[] plans = {};
     private @Nullable Route[] routes = {};
     private @Nullable Audience[] audiences = {};
@@ -261,22 +261,31 @@ final class PartTable {
         rows[at(part, SHORTCUT)] = CLOSED;
     }
 
-    /** Reads what the entries ahead will need, in loops so short that the cache misses overlap. */
-    void fetch(PartialEntries.Reader entry) {
+    /**
+     * Reads what the next entries will need, in loops so short that the cache misses overlap.
+     *
+     * @return how many entries that was
+     */
+    int fetch(PartialEntries.Reader ahead) {
+        long read = ahead.fetch();
         int count = 0;
-        long read = 0;
-        while (entry.next()) {
-            int part = PartIds.slot(entry.part());
-            read += audiences[part] == null ? 1 : 0;
-            thoughtful[count] = part;
-            count = (count + (rows[at(part, SHORTCUT)] >>> 31)) & (thoughtful.length - 1);
+        while (count < batch.length && ahead.next()) {
+            batch[count++] = PartIds.slot(ahead.part());
         }
+        int closed = 0;
         for (int i = 0; i < count; i++) {
-            Plan plan = plans[thoughtful[i]];
+            int part = batch[i];
+            read += audiences[part] == null ? 1 : 0;
+            batch[closed] = part;
+            closed += rows[at(part, SHORTCUT)] >>> 31;
+        }
+        for (int i = 0; i < closed; i++) {
+            Plan plan = plans[batch[i]];
             read += plan == null ? 0 : plan.number + plan.floor + plan.chargedBytes + (plan.merge == null ? 0 : 1);
-            read += routes[thoughtful[i]] == null ? 1 : 0;
+            read += routes[batch[i]] == null ? 1 : 0;
         }
         fetched += read;
+        return count;
     }
 
     /** Returns false if the entry needs thought. So do the part's later ones then, until its shortcut is opened again. */

@@ -81,6 +81,9 @@ public abstract class Plan {
     /** No object in any other box is as near as this. */
     double clearMeters;
 
+    /** The least of that and its parts' reaches, when it was last judged in full. */
+    double leastReachMeters;
+
     /** How many times in a row it has found too few members to tell how far to look. */
     byte blindTries;
 

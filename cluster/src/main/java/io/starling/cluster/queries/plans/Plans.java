@@ -47,6 +47,7 @@ public final class Plans implements Hosts.Listener {
     private final DearPlans dear;
     private final IdQueries idQueries;
     private final PartialEntries.Reader entry = new PartialEntries.Reader();
+    private final PartialEntries.Reader ahead = new PartialEntries.Reader();
     private final List<Notice> notices = new ArrayList<>();
     private int serial;
 
@@ -143,10 +144,13 @@ public final class Plans implements Hosts.Listener {
 
     @Override
     public void onEntries(long snapshot, ByteString entries) {
-        table.fetch(entry.open(entries));
-        for (entry.open(entries); entry.next(); ) {
-            if (!table.pass(snapshot, entry)) {
-                onEntry(snapshot);
+        entry.open(entries);
+        ahead.open(entries);
+        for (int count = table.fetch(ahead); count > 0; count = table.fetch(ahead)) {
+            for (int i = 0; i < count && entry.next(); i++) {
+                if (!table.pass(snapshot, entry)) {
+                    onEntry(snapshot);
+                }
             }
         }
     }
@@ -179,10 +183,10 @@ public final class Plans implements Hosts.Listener {
         migration.onCut(publisher);
     }
 
-    /** Places some of the plans that wait, and returns whether there is more to do at once. */
+    /** Places some of the plans that wait, and returns whether more do. */
     public boolean placeSome() {
         placer.placeSome(PARTS_PER_TURN, publisher::onPlaced);
-        return placer.hasWaiting() || publisher.hasTouched();
+        return placer.hasWaiting();
     }
 
     /** Adds to the orders that are about to leave. Returns whether first results will need more cuts. */
@@ -192,8 +196,17 @@ public final class Plans implements Hosts.Listener {
     }
 
     /** After this, every live reader has all changes up to the newest snapshot that its hosts have in common. */
-    public void publish() {
-        publisher.publishTouched();
+    public void publishAll() {
+        publisher.publishAll();
+    }
+
+    /** The same for one audience. */
+    public void publish(Audience audience) {
+        publisher.publish(audience);
+    }
+
+    /** The same for the queries by id. */
+    public void publishFollowed() {
         idQueries.publish();
     }
 

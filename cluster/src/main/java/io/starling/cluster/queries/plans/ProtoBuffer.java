@@ -49,6 +49,13 @@ public final class ProtoBuffer {
         header(field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED, length);
     }
 
+    /** Returns where in {@link #array} the caller must write this many bytes. */
+    public int extend(int length) {
+        reserve(length);
+        size += length;
+        return size - length;
+    }
+
     public void append(byte[] source, int offset, int length) {
         reserve(length);
         System.arraycopy(source, offset, bytes, size, length);

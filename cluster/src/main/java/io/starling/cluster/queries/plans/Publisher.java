@@ -10,6 +10,7 @@ import io.starling.cluster.region.PartialEntries;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -40,8 +41,7 @@ final class Publisher {
     /** By the number of the host. */
     private final Int2ObjectMap<List<Plan>> awaiting = new Int2ObjectLinkedOpenHashMap<>();
 
-    /** The plans that may have something to publish. It is often made anew, as G1 makes a store into an old one dear. */
-    private List<Plan> touched = new ArrayList<>();
+    private final ArrayDeque<Audience> withTouched = new ArrayDeque<>();
 
     /** @param mayNarrow whether there is time to place a plan again that is exact, but reaches too far */
     Publisher(Placer placer, Reach reach, Predicate<Plan> mayNarrow) {
@@ -80,7 +80,7 @@ final class Publisher {
         }
         if (passes) {
             table.apply(part, entry);
-            conclude(plan, snapshot, entry.bytes(), entry.changeOffset(), entry.changeLength());
+            conclude(plan, snapshot, false, entry.bytes(), entry.changeOffset(), entry.changeLength());
             return true;
         }
         Backlog backlog = backlogs.of(plan);
@@ -101,12 +101,16 @@ final class Publisher {
     void touch(Plan plan) {
         if (!plan.queuedToPublish) {
             plan.queuedToPublish = true;
+            Touched touched = plan.audience.touched();
+            if (touched.isEmpty()) {
+                plan.audience.onTouched();
+            }
             touched.add(plan);
+            if (!touched.listed) {
+                touched.listed = true;
+                withTouched.add(plan.audience);
+            }
         }
-    }
-
-    boolean hasTouched() {
-        return !touched.isEmpty();
     }
 
     /** A plan that has kept all its parts may be able to publish at once. */
@@ -137,18 +141,31 @@ final class Publisher {
     }
 
     /** After this, every live reader has all changes up to the newest snapshot that its hosts have in common. */
-    void publishTouched() {
-        if (touched.isEmpty()) {
+    void publishAll() {
+        while (!withTouched.isEmpty()) {
+            Audience audience = withTouched.remove();
+            audience.touched().listed = false;
+            publish(audience);
+        }
+    }
+
+    /** The same for one audience. */
+    void publish(Audience audience) {
+        if (audience.touched().isEmpty()) {
             return;
         }
-        List<Plan> plans = touched;
-        touched = new ArrayList<>(plans.size());
+        long levelAt = audience.levelAt();
+        List<Plan> plans = audience.touched().take();
         for (int from = 0; from < plans.size(); from += BATCH) {
-            List<Plan> batch = plans.subList(from, Math.min(plans.size(), from + BATCH));
-            fetch(batch);
-            for (int i = 0; i < batch.size(); i++) {
-                batch.get(i).queuedToPublish = false;
-                advance(batch.get(i));
+            int to = Math.min(plans.size(), from + BATCH);
+            fetch(plans, from, to);
+            for (int i = from; i < to; i++) {
+                Plan plan = plans.get(i);
+                plan.queuedToPublish = false;
+                if (plan.isLive() && backlogs.oldest(plan) == levelAt) {
+                    publishAt(plan, levelAt);
+                }
+                advance(plan);
             }
         }
     }
@@ -171,23 +188,15 @@ final class Publisher {
     }
 
     /** Each pass follows one reference, so that the misses overlap. */
-    private void fetch(List<Plan> plans) {
+    private void fetch(List<Plan> plans, int from, int to) {
         long read = 0;
-        for (int i = 0; i < plans.size(); i++) {
-            Plan plan = plans.get(i);
-            read += plan.merge == null ? 0 : plan.merge.size();
-            read += plan.firstPart == NONE
-                    ? 0
-                    : table.count(plan.firstPart)
-                            + frontier.reported(plan.firstPart).newest();
+        for (int i = from; i < to; i++) {
+            NearestMerge merge = plans.get(i).merge;
+            read += merge == null ? 0 : merge.size();
         }
-        for (int i = 0; i < plans.size(); i++) {
-            Plan plan = plans.get(i);
-            read += plan.merge == null ? 0 : plan.merge.fetch();
-            int second = plan.parts > 1 ? table.next(plan.firstPart) : NONE;
-            read += second == NONE
-                    ? 0
-                    : table.count(second) + frontier.reported(second).newest();
+        for (int i = from; i < to; i++) {
+            NearestMerge merge = plans.get(i).merge;
+            read += merge == null ? 0 : merge.fetch();
         }
         table.fetched += read;
     }
@@ -231,8 +240,13 @@ final class Publisher {
         return Math.max(from, Math.max(plan.floor, plan.exactAt));
     }
 
-    /** Applies entries to the parts, and to the merge or else the net change. */
-    private void applyThrough(Plan plan, long snapshot) {
+    /**
+     * Applies entries to the parts, and to the merge or else the net change.
+     *
+     * @return whether all were whole, and of parts that are not displaced
+     */
+    private boolean applyThrough(Plan plan, long snapshot) {
+        boolean usual = true;
         Backlog backlog = backlogs.of(plan);
         NearestMerge merge = plan.merge;
         for (int at = 0; at < backlog.size(); at = Backlog.after(held)) {
@@ -241,6 +255,7 @@ final class Publisher {
                 continue;
             }
             table.apply(part, held);
+            usual &= table.isWhole(part) && !table.isDisplaced(part);
             if (merge == null) {
                 netChange.add(held);
             } else if (!table.isDisplaced(part)) {
@@ -248,11 +263,12 @@ final class Publisher {
                 merge.apply(part, changeReader, Reach.mostMembers(plan.search.k));
             }
         }
+        return usual;
     }
 
     private void publishAt(Plan plan, long snapshot) {
         Backlog backlog = backlogs.of(plan);
-        applyThrough(plan, snapshot);
+        boolean usual = applyThrough(plan, snapshot) && plan.isLive();
         change.clear(KEPT_CHANGE_BYTES);
         if (plan.state() == Plan.State.STARTING && plan.exactAt == 0) {
             change.varintField(Change.RESET_FIELD_NUMBER, 1);
@@ -261,7 +277,7 @@ final class Publisher {
             netChange.fold(backlog.bytes(), plan.search.moves, change);
         }
         removeThrough(plan, snapshot);
-        conclude(plan, snapshot, change.array(), 0, change.size());
+        conclude(plan, snapshot, usual, change.array(), 0, change.size());
     }
 
     private void removeThrough(Plan plan, long snapshot) {
@@ -272,13 +288,17 @@ final class Publisher {
         }
     }
 
-    /** The parts stand at the snapshot. A merge has yet to add its change to {@link #change}. */
-    private void conclude(Plan plan, long snapshot, byte[] bytes, int offset, int length) {
+    /**
+     * The parts stand at the snapshot. A merge has yet to add its change to {@link #change}.
+     *
+     * @param usual whether it is live and only members have changed, so that its parts need no look
+     */
+    private void conclude(Plan plan, long snapshot, boolean usual, byte[] bytes, int offset, int length) {
         if (snapshot < plan.floor) {
             Invariant.check(false, "A query's result would go back from the snapshot %d to %d", plan.floor, snapshot);
         }
         plan.floor = snapshot;
-        boolean whole = frontier.isWhole(plan);
+        boolean whole = usual || frontier.isWhole(plan);
         if (!whole) {
             placer.pause(plan, snapshot);
         }
@@ -287,7 +307,7 @@ final class Publisher {
         } else if (!plan.search.isNearest()) {
             deliver(plan, snapshot, bytes, offset, length, !whole);
         } else if (whole) {
-            concludeNearest(plan, snapshot, bytes, offset, length);
+            concludeNearest(plan, snapshot, usual, bytes, offset, length);
         }
     }
 
@@ -306,9 +326,9 @@ final class Publisher {
         deliver(plan, snapshot, change.array(), 0, change.size(), !whole);
     }
 
-    private void concludeNearest(Plan plan, long snapshot, byte[] bytes, int offset, int length) {
+    private void concludeNearest(Plan plan, long snapshot, boolean usual, byte[] bytes, int offset, int length) {
         boolean explored = plan.exploring;
-        Reach.Verdict verdict = reach.judge(plan, table);
+        Reach.Verdict verdict = reach.judge(plan, table, usual);
         NearestMerge merge = plan.merge;
         if (verdict == Reach.Verdict.UNCERTAIN) {
             placer.interrupt(plan, snapshot, Upset.WIDENED);

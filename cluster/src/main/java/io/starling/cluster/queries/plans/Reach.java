@@ -96,20 +96,23 @@ final class Reach {
         }
     }
 
-    /** Judges a plan whose parts are whole at one snapshot, and sets its ideal reach. */
-    Verdict judge(Plan plan, PartTable table) {
+    /**
+     * Judges a plan whose parts are whole at one snapshot, and sets its ideal reach.
+     *
+     * @param usual whether only members of parts that are not displaced have changed since it was last exact
+     */
+    Verdict judge(Plan plan, PartTable table, boolean usual) {
         Search search = plan.search;
-        // What a part with k members has left out comes after those k.
-        double clearMeters = plan.clearMeters;
-        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-            if (table.count(part) > 0 && table.isDisplaced(part)) {
-                return Verdict.UNCERTAIN;
-            }
-            clearMeters = table.count(part) < search.k ? Math.min(clearMeters, table.reachMeters(part)) : clearMeters;
-        }
         NearestMerge merge = plan.merge;
         int count = merge == null ? table.count(plan.firstPart) : merge.size();
         double horizonMeters = merge == null ? Double.POSITIVE_INFINITY : merge.horizonMeters();
+        double clearMeters = plan.leastReachMeters;
+        if (!usual || merge == null || count < search.k || merge.meters(search.k - 1) > clearMeters) {
+            clearMeters = clearMeters(plan, table);
+        }
+        if (Double.isNaN(clearMeters)) {
+            return Verdict.UNCERTAIN;
+        }
         if (count < search.k && horizonMeters == Double.POSITIVE_INFINITY) {
             boolean exact = clearMeters >= search.limitMeters;
             plan.idealMeters = exact ? search.limitMeters : widened(plan, clearMeters, count);
@@ -136,6 +139,22 @@ final class Reach {
         return merge != null && (overfull || plan.reachMeters > WASTEFUL * plan.idealMeters)
                 ? Verdict.EXACT_BUT_WASTEFUL
                 : Verdict.EXACT;
+    }
+
+    /** No object that the parts have not reported is among the k nearest within this. NaN if a displaced part has some. */
+    private static double clearMeters(Plan plan, PartTable table) {
+        double clearMeters = plan.clearMeters;
+        plan.leastReachMeters = clearMeters;
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            if (table.count(part) > 0 && table.isDisplaced(part)) {
+                return Double.NaN;
+            }
+            plan.leastReachMeters = Math.min(plan.leastReachMeters, table.reachMeters(part));
+            if (table.count(part) < plan.search.k) { // Else what it has left out comes after those k.
+                clearMeters = Math.min(clearMeters, table.reachMeters(part));
+            }
+        }
+        return clearMeters;
     }
 
     /** The count within a reach drifts by about its square root. */

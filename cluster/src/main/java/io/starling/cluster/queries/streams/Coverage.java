@@ -66,16 +66,16 @@ final class Coverage {
         }
     }
 
-    /** Whether all the stream's hosts have come equally far. */
-    boolean isLevel() {
+    /** How far all the stream's hosts have come, if they have come equally far. Else 0. */
+    long levelAt() {
         long newest = 0;
         for (Tie tie : ties.values()) {
             if (tie.count > 0 && newest != 0 && tie.newest() != newest) {
-                return false;
+                return 0;
             }
             newest = tie.count > 0 ? tie.newest() : newest;
         }
-        return true;
+        return newest;
     }
 
     /** The newest snapshot that any of the stream's hosts has reported, or the given one if it has none. */

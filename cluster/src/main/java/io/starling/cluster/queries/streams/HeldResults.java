@@ -1,7 +1,9 @@
 package io.starling.cluster.queries.streams;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import io.starling.api.Fields;
+import io.starling.api.Varints;
 import io.starling.api.v1.Result;
 import io.starling.api.v1.WatchFrame;
 import io.starling.cluster.queries.plans.ProtoBuffer;
@@ -139,12 +141,19 @@ final class HeldResults {
     private static void write(ProtoBuffer buffer, int number, byte[] change, int offset, int length, boolean more) {
         int numberBytes = CodedOutputStream.computeUInt32Size(Result.NUMBER_FIELD_NUMBER, number);
         int moreBytes = more ? CodedOutputStream.computeBoolSize(Result.MORE_FIELD_NUMBER, true) : 0;
-        buffer.beginField(WatchFrame.RESULTS_FIELD_NUMBER, numberBytes + ProtoBuffer.fieldBytes(length) + moreBytes);
-        buffer.varintField(Result.NUMBER_FIELD_NUMBER, number);
-        buffer.beginField(Result.CHANGE_FIELD_NUMBER, length);
-        buffer.append(change, offset, length);
+        int resultBytes = numberBytes + ProtoBuffer.fieldBytes(length) + moreBytes;
+        int at = buffer.extend(ProtoBuffer.fieldBytes(resultBytes));
+        byte[] bytes = buffer.array();
+        bytes[at] = WatchFrame.RESULTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+        at = Varints.put(bytes, at + 1, resultBytes);
+        bytes[at] = Result.NUMBER_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+        at = Varints.put(bytes, at + 1, number);
+        bytes[at] = Result.CHANGE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+        at = Varints.put(bytes, at + 1, length);
+        System.arraycopy(change, offset, bytes, at, length);
         if (more) {
-            buffer.varintField(Result.MORE_FIELD_NUMBER, 1);
+            bytes[at + length] = Result.MORE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+            bytes[at + length + 1] = 1;
         }
     }
 }

@@ -4,6 +4,7 @@ import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.QueryPort;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,16 +40,21 @@ final class Inbox implements QueryPort.Stream {
         if (!begun.getAndSet(true) && request.getEager()) {
             streams.mailbox.post(() -> stream().becomeEager());
         }
-        List<Operation> checked = request.getOpsList().stream()
-                .map(op -> Operation.of(op, streams.searches, nowNanos))
-                .toList();
-        long bytes = checked.stream().mapToLong(Operation::heapBytes).sum();
+        List<Operation> checked = new ArrayList<>(request.getOpsCount());
+        long bytes = 0;
+        boolean onlyPings = true;
+        for (WatchOp op : request.getOpsList()) {
+            Operation operation = Operation.of(op, streams.searches, nowNanos);
+            checked.add(operation);
+            bytes += operation.heapBytes();
+            onlyPings &= op.hasPing();
+        }
         if (!hold(bytes)) {
             hold(-bytes);
             streams.mailbox.post(() -> streams.end(
                     stream(),
                     "The node has no room for more waiting watches. Send them more slowly, or give it more heap."));
-        } else if (checked.stream().allMatch(op -> op.kind() == WatchOp.OpCase.PING)) {
+        } else if (onlyPings) {
             streams.mailbox.postQuietly(() -> streams.accept(stream(), checked));
         } else {
             streams.mailbox.post(() -> streams.accept(stream(), checked));

@@ -49,9 +49,13 @@ public final class Streams {
     final Mailbox mailbox;
     final Searches searches;
 
+    /** Keeps the compiler from dropping the reads that only fill the cache. */
+    long fetched;
+
     private final Env env;
     private final Timeline timeline;
     private final ReadBarrier barrier;
+    private final Plans plans;
     private final Watches watches;
     private final HeldResults.Spares spares = new HeldResults.Spares();
 
@@ -73,6 +77,7 @@ public final class Streams {
     public Streams(Env env, Mailbox mailbox, Timeline timeline, ReadBarrier barrier, Plans plans, long heapBytes) {
         this.env = env;
         this.mailbox = mailbox;
+        this.plans = plans;
         searches = plans.searches;
         this.timeline = timeline;
         this.barrier = barrier;
@@ -138,7 +143,8 @@ public final class Streams {
     public void sendLevel() {
         long now = env.nanos();
         withNews.removeIf(stream -> {
-            if (!stream.outlet.results.isEmpty() && stream.isLevel()) {
+            if (!(stream.outlet.results.isEmpty() && stream.touched().isEmpty()) && stream.isLevel()) {
+                plans.publish(stream);
                 offerFrames(stream, now);
                 stream.listed = stream.isHoldingNews();
             }
@@ -148,6 +154,7 @@ public final class Streams {
 
     /** Sends frames to each stream that has news or has waited long enough. */
     public void sendAll() {
+        plans.publishAll();
         long now = env.nanos();
         long paceNanos = Math.min(HEARTBEAT_NANOS, open.size() * PROGRESS_NANOS_PER_STREAM);
         for (WatchStream stream : open) {
@@ -289,6 +296,7 @@ public final class Streams {
             done += query.weight();
         }
         long bytes = 0;
+        fetched += stream.fetchQueries(share - done);
         while (done < share
                 && !stream.operations.isEmpty()
                 && barrier.hasPassed(stream.operations.getFirst().arrivedNanos())) {

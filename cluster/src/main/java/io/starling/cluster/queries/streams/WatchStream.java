@@ -4,12 +4,14 @@ import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.Pace;
 import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.queries.plans.Touched;
 import io.starling.cluster.region.QueryRoom;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +51,7 @@ final class WatchStream implements Audience {
     private final Timeline timeline;
     private final Streams all;
     private final Pace pace;
+    private final Touched touched = new Touched();
     private final Map<String, StandingQuery> byName = new HashMap<>();
     private final List<@Nullable StandingQuery> byNumber = new ArrayList<>();
     private final IntArrayList freeNumbers = new IntArrayList(0);
@@ -80,6 +83,17 @@ final class WatchStream implements Audience {
     @Nullable
     StandingQuery find(String name) {
         return byName.get(name);
+    }
+
+    /** Looks up the queries of its next operations, in a loop so short that the cache misses overlap. */
+    long fetchQueries(int most) {
+        long sum = 0;
+        Iterator<Operation> next = operations.iterator();
+        for (int left = most; left > 0 && next.hasNext(); left--) {
+            StandingQuery query = byName.get(next.next().name());
+            sum += query == null ? 0 : query.version + query.bytes();
+        }
+        return sum;
     }
 
     StandingQuery numbered(int number) {
@@ -138,12 +152,12 @@ final class WatchStream implements Audience {
 
     /** Whether it expects no more for its newest snapshot. In order, a first result must not be overtaken either. */
     boolean isLevel() {
-        return (progression instanceof Eager || answered == queries()) && coverage.isLevel();
+        return (progression instanceof Eager || answered == queries()) && coverage.levelAt() != 0;
     }
 
     /** A stream in order may hold results back, which the next host to report can release. */
     boolean isHoldingNews() {
-        return isReading() && outlet.hasNews();
+        return isReading() && (outlet.hasNews() || !touched.isEmpty());
     }
 
     private void onResult() {
@@ -166,6 +180,21 @@ final class WatchStream implements Audience {
     public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
         progression.add(number, snapshot, change, offset, length, false, false);
         onResult();
+    }
+
+    @Override
+    public Touched touched() {
+        return touched;
+    }
+
+    @Override
+    public void onTouched() {
+        onResult();
+    }
+
+    @Override
+    public long levelAt() {
+        return coverage.levelAt();
     }
 
     @Override
