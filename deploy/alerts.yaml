@@ -67,6 +67,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A peer of {{ $labels.instance }} does not keep up. Its log names the peer."
+      - alert: StarlingCertificateExpiring
+        expr: starling_tls_certificate_expiry_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left."
+      - alert: StarlingCertificateNearlyExpired
+        expr: starling_tls_certificate_expiry_seconds - time() < 3 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "When the {{ $labels.certificate }} certificate of {{ $labels.instance }} expires, no new connection works."
       - alert: StarlingSubscriberSlow
         expr: starling_slow_streams > 0
         for: 10m

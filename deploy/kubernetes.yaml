@@ -1,4 +1,4 @@
-# Five nodes, all gateways, in the namespace "starling". First make the secret, as in docs/operations.md.
+# Five nodes in the namespace "starling"; any number will do. First make the secret, as in docs/operations.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -19,8 +19,6 @@ metadata:
   namespace: starling
 spec:
   selector: {app: starling}
-  # Changes to an HTTP watch stream must reach the node that holds it.
-  sessionAffinity: ClientIP
   ports:
     - {name: api, port: 7000}
 ---
@@ -44,8 +42,8 @@ spec:
   replicas: 5
   # The first node is not ready until the other seeds are up.
   podManagementPolicy: Parallel
-  # Gives a restarted node time to catch up before the next one stops.
-  minReadySeconds: 30
+  # Lets a restarted node's compiler warm up, and its work come back, before the next one stops.
+  minReadySeconds: 15
   selector:
     matchLabels: {app: starling}
   template:
@@ -89,8 +87,10 @@ spec:
           ports:
             - {name: api, containerPort: 7000}
             - {name: nodes, containerPort: 7100}
+          # As /readyz, but a restarted node passes only once its own copies and vote have caught up. A rollout and the
+          # disruption budget wait for that.
           readinessProbe:
-            httpGet: {path: /readyz, port: api, scheme: HTTPS}
+            httpGet: {path: /settledz, port: api, scheme: HTTPS}
             periodSeconds: 2
           resources:
             requests: {cpu: "4", memory: 4Gi}

@@ -47,7 +47,11 @@ class ProcessesIT extends EndToEnd {
         starling.run("up --nodes 3 --dir cluster --port " + port);
         assertHoldsAll("http://127.0.0.1:" + (port + 2), "");
 
-        assertDeployFilesUseRealMetrics();
+        var served = new StringBuilder();
+        for (int node = 0; node < 3; node++) {
+            served.append(get("http://127.0.0.1:" + (port + node) + "/metrics").body());
+        }
+        assertThat(served).contains(deployedMetrics(false));
 
         String status = "status --timeout 60 --server 127.0.0.1:" + port;
         awaitExitCode(status, 0);
@@ -82,6 +86,10 @@ class ProcessesIT extends EndToEnd {
                 .isEqualTo(403);
         assertThat(post(server + "/v1/query", "not-one-of-the-tokens", ALL).statusCode())
                 .isEqualTo(401);
+        HttpRequest scrape = HttpRequest.newBuilder(URI.create(server + "/metrics"))
+                .header("Authorization", "Bearer " + starling.token("read"))
+                .build();
+        assertThat(http.send(scrape, HttpResponse.BodyHandlers.ofString()).body()).contains(deployedMetrics(true));
 
         for (Process node : List.of(gateway, seed)) {
             node.destroy();
@@ -95,20 +103,16 @@ class ProcessesIT extends EndToEnd {
         }
     }
 
-    private void assertDeployFilesUseRealMetrics() throws Exception {
-        var served = new StringBuilder();
-        for (int node = 0; node < 3; node++) {
-            served.append(get("http://127.0.0.1:" + (port + node) + "/metrics").body());
-        }
-        for (String file : List.of("alerts.yaml", "grafana-dashboard.json")) {
-            String text = Files.readString(Path.of(System.getProperty("starling.home"), "deploy", file));
-            List<String> used = Pattern.compile("starling_\\w+")
-                    .matcher(text)
-                    .results()
-                    .map(MatchResult::group)
-                    .toList();
-            assertThat(served).as(file).contains(used);
-        }
+    /** The metrics that the alerts and the dashboard name: those that only nodes with TLS have, or the others. */
+    private static List<String> deployedMetrics(boolean ofTls) throws Exception {
+        Path deploy = Path.of(System.getProperty("starling.home"), "deploy");
+        return Pattern.compile("starling_\\w+")
+                .matcher(Files.readString(deploy.resolve("alerts.yaml"))
+                        + Files.readString(deploy.resolve("grafana-dashboard.json")))
+                .results()
+                .map(MatchResult::group)
+                .filter(name -> name.startsWith("starling_tls_") == ofTls)
+                .toList();
     }
 
     private HttpResponse<String> get(String url) throws Exception {
