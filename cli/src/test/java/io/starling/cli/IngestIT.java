@@ -61,7 +61,7 @@ class IngestIT extends EndToEnd {
 
             sendWave(0);
             Process first = starling.start(ingest);
-            while (committed() < WAVE) {
+            while (committed("starling") < WAVE) {
                 assertThat(first.isAlive()).as(starling.output()).isTrue();
                 Thread.sleep(50);
             }
@@ -71,13 +71,15 @@ class IngestIT extends EndToEnd {
             sendWave(1);
             sendOddRecords();
             Thread.sleep(2000);
-            assertThat(committed()).as("offsets while nothing has an outcome").isEqualTo(WAVE);
+            assertThat(committed("starling"))
+                    .as("offsets while nothing has an outcome")
+                    .isEqualTo(WAVE);
             first.destroyForcibly().waitFor();
 
             starling.run(up);
             sendWave(2);
             Process second = starling.start(ingest);
-            while (committed() == WAVE) {
+            while (committed("starling") == WAVE) {
                 assertThat(second.isAlive()).as(starling.output()).isTrue();
                 Thread.sleep(10);
             }
@@ -85,10 +87,34 @@ class IngestIT extends EndToEnd {
             second.destroyForcibly().waitFor();
             starling.run(ingest + " --until-caught-up");
 
-            assertThat(committed()).isEqualTo(records);
+            assertThat(committed("starling")).isEqualTo(records);
             checkObjects(server);
             checkBadRecords(broker);
+            sharesAndHandsOnPartitions(ingest.replace("--kafka-config client.properties", "--group pair"));
         }
+    }
+
+    private void sharesAndHandsOnPartitions(String ingest) throws Exception {
+        Process leaving = starling.start(ingest);
+        Process staying = starling.start(ingest);
+        while (!starling.output().matches("(?s).*Reading \\[fixes-\\d].*")) {
+            Thread.sleep(50);
+        }
+        sendWave(4);
+        leaving.destroy();
+        leaving.waitFor();
+        sendWave(5);
+        while (committed("pair") < records) {
+            assertThat(staying.isAlive()).as(starling.output()).isTrue();
+            Thread.sleep(50);
+        }
+        staying.destroy();
+        staying.waitFor();
+        assertThat(starling.output().lines().filter(line -> line.matches("\\d+ applied.*")))
+                .as("the summaries of the runs that were not killed")
+                .hasSize(3);
+        assertThat(starling.run("query --circle 10,50,50000 --count --timeout 60 --server 127.0.0.1:" + starling.port))
+                .contains("\"count\":" + 6 * WAVE + "}");
     }
 
     private void checkObjects(String server) {
@@ -167,8 +193,8 @@ class IngestIT extends EndToEnd {
         return "{\"op\":\"update\",\"id\":\"" + id + "\",\"seq\":1,\"lon\":10,\"lat\":" + lat + more + "}";
     }
 
-    private long committed() throws Exception {
-        return admin.listConsumerGroupOffsets("starling").partitionsToOffsetAndMetadata().get().values().stream()
+    private long committed(String group) throws Exception {
+        return admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().values().stream()
                 .mapToLong(OffsetAndMetadata::offset)
                 .sum();
     }

@@ -89,7 +89,8 @@ class ProcessesIT extends EndToEnd {
         HttpRequest scrape = HttpRequest.newBuilder(URI.create(server + "/metrics"))
                 .header("Authorization", "Bearer " + starling.token("read"))
                 .build();
-        assertThat(http.send(scrape, HttpResponse.BodyHandlers.ofString()).body()).contains(deployedMetrics(true));
+        assertThat(http.send(scrape, HttpResponse.BodyHandlers.ofString()).body())
+                .contains(deployedMetrics(true));
 
         for (Process node : List.of(gateway, seed)) {
             node.destroy();
