@@ -18,34 +18,41 @@ import org.jspecify.annotations.Nullable;
  * that all regions which load at the same time share each pass, whenever they came.
  */
 final class Loader {
-    /** A step reads about so many slots, or so many bytes of objects: a millisecond or two of work. */
-    private static final int SLOTS_PER_STEP = 50_000;
+    /** A step reads or writes about so much: a millisecond or two of work. */
+    private static final int BYTES_PER_STEP = 1 << 20;
 
-    private static final int BYTES_PER_STEP = 2 << 20;
+    /** What it costs to look at a slot, and to send a region a run, in bytes of rows. */
+    private static final int SLOT_BYTES = 16;
 
-    /** What a region costs in a run, even if it gets nothing. */
-    private static final int SLOTS_PER_TAKER = 10;
+    private static final int RUN_BYTES = 512;
+
+    private static final int NO_TAKER = Integer.MAX_VALUE;
 
     private final @Nullable ShardFeed[] feeds;
     private final List<Target> loading = new ArrayList<>();
     private final ObjectState stored = new ObjectState();
     private final BoxTree.Batch batch = new BoxTree.Batch();
     private final RowSorter sorter = new RowSorter();
+
+    /** Of the regions that were loading when the targets last changed. */
+    private Routes routes = new Routes(List.of());
+
+    /** By target, the first slot that it takes in this run. */
+    private int[] fromSlots = {};
+
     private boolean served;
     private int shard;
-    private int slotsLeft;
     private int bytesLeft;
-
-    /** The number is that of its piece. */
-    private record Taker(Target target, int number, int fromSlot) {}
 
     Loader(@Nullable ShardFeed[] feeds) {
         this.feeds = feeds;
     }
 
-    void onTargets(List<Target> all) {
+    void onTargets(List<Target> numbered) {
         loading.clear();
-        loading.addAll(all);
+        numbered.stream().filter(target -> target.lacking() != 0).forEach(loading::add);
+        routes = new Routes(loading);
+        fromSlots = new int[numbered.size()];
     }
 
     boolean hasTargets() {
@@ -58,9 +65,9 @@ final class Loader {
     /** Returns whether any region has got something. The others wait for a shard, or for their host. */
     boolean step() {
         served = false;
-        slotsLeft = SLOTS_PER_STEP;
-        bytesLeft = BYTES_PER_STEP;
-        for (int tried = 0; tried < Shards.COUNT && slotsLeft > 0 && bytesLeft > 0; tried++) {
+        // Many regions make a longer step, or their messages would be most of the work.
+        bytesLeft = BYTES_PER_STEP + RUN_BYTES * loading.size();
+        for (int tried = 0; tried < Shards.COUNT && bytesLeft > 0; tried++) {
             ShardFeed feed = feeds[shard];
             if (feed == null || load(feed)) {
                 shard = (shard + 1) % Shards.COUNT;
@@ -72,31 +79,28 @@ final class Loader {
     /** Returns whether there is no more to do in this shard for now. */
     private boolean load(ShardFeed feed) {
         long snapshot = feed.history.reached();
-        List<Taker> takers = new ArrayList<>();
-        for (Target target : loading) {
-            if (Masks.has(target.lacking(), shard)
-                    && snapshot != 0
-                    && target.subscription.isAt(shard, snapshot)
-                    && target.subscription.outbox.hasRoomForContents()) {
-                takers.add(new Taker(target, sorter.addPieces(1), target.loaded.nextSlot(shard)));
-            }
-        }
-        if (takers.isEmpty()) {
+        List<Target> takers = loading.stream()
+                .filter(target -> Masks.has(target.lacking(), shard)
+                        && target.subscription.isAt(shard, snapshot)
+                        && target.subscription.outbox.hasRoomForContents())
+                .toList();
+        if (takers.isEmpty() || snapshot == 0) {
             return true;
         }
-        int end = scan(feed.contents, snapshot, takers);
+        Arrays.fill(fromSlots, NO_TAKER);
+        takers.forEach(taker -> fromSlots[taker.number] = taker.loaded.nextSlot(shard));
+        sorter.addPieces(fromSlots.length);
+        int end = scan(feed.contents, snapshot);
         handOut(takers, snapshot, end, feed.contents.slots());
-        slotsLeft -= SLOTS_PER_TAKER * takers.size();
+        bytesLeft -= RUN_BYTES * takers.size();
         served = true;
         return end >= feed.contents.slots();
     }
 
     /** Puts present objects into the takers that hold their places, and returns the first slot that it has not read. */
-    private int scan(Contents contents, long snapshot, List<Taker> takers) {
-        var routes = new Routes(takers, taker -> taker.target.box, Taker::number);
-        int[] fromSlots = takers.stream().mapToInt(Taker::fromSlot).toArray();
+    private int scan(Contents contents, long snapshot) {
         int first = Arrays.stream(fromSlots).min().orElseThrow();
-        while (first < contents.slots() && slotsLeft > 0 && bytesLeft > 0) {
+        while (first < contents.slots() && bytesLeft > 0) {
             int count = Math.min(BoxTree.Batch.PLACES, contents.slots() - first);
             for (int i = 0; i < count; i++) {
                 batch.set(i, contents.lonE7(first + i, snapshot), contents.latE7(first + i));
@@ -112,7 +116,7 @@ final class Loader {
                 }
             }
             first += done;
-            slotsLeft -= done;
+            bytesLeft -= SLOT_BYTES * done;
         }
         return first;
     }
@@ -125,22 +129,23 @@ final class Loader {
         bytesLeft -= Math.max(bytes, Objects.requireNonNull(stored.labels).size() / 4);
     }
 
-    private void handOut(List<Taker> takers, long snapshot, int end, int slots) {
+    private void handOut(List<Target> takers, long snapshot, int end, int slots) {
         var rows = new byte
                 [takers.stream().mapToInt(taker -> sorter.sizeOf(taker.number)).sum()];
         int at = 0;
-        for (Taker taker : takers) {
+        for (Target taker : takers) {
+            int from = fromSlots[taker.number];
             int size = sorter.sizeOf(taker.number);
             sorter.place(taker.number, at);
-            if (taker.fromSlot < end || end >= slots) {
+            if (from < end || end >= slots) {
                 FeedRows.Builder run = FeedRows.newBuilder()
-                        .setRegion(taker.target.region)
+                        .setRegion(taker.region)
                         .setSnapshot(snapshot)
                         .setRows(UnsafeByteOperations.unsafeWrap(rows, at, size))
                         .setShard(shard)
                         .setNextSlot(end < slots ? end : 0)
-                        .setShare(slots == 0 ? 1 : (float) (end - taker.fromSlot) / slots);
-                taker.target.subscription.add(taker.target, run.build());
+                        .setShare(slots == 0 ? 1 : (float) (end - from) / slots);
+                taker.subscription.add(taker, run.build());
             }
             at += size;
         }

@@ -4,8 +4,6 @@ import io.starling.cluster.env.BoxTree;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
 
 /** Finds the regions that hold a place. The globe is cut into cells that no region's edge crosses. */
 final class Routes {
@@ -19,24 +17,23 @@ final class Routes {
     private static final int COUNT = 4;
     private static final int HOLDERS = 5;
 
-    private final BoxTree<?> tree;
+    private final BoxTree<Target> tree;
 
     /** For each cell: its edges, how many regions hold it, and their numbers. A cell is known by where that starts. */
     private final int[] cells;
 
     private final int[] cellByLeaf;
 
-    <T> Routes(List<T> regions, Function<T, Box> boxOf, ToIntFunction<T> numberOf) {
-        var built = new BoxTree<>(regions, boxOf);
+    Routes(List<Target> targets) {
+        tree = new BoxTree<>(targets, target -> target.box);
         var all = IntArrayList.of(1, 1, 0, 0, 0);
-        tree = built;
-        cellByLeaf = new int[built.leaves().size()];
+        cellByLeaf = new int[tree.leaves().size()];
         for (int leaf = 0; leaf < cellByLeaf.length; leaf++) {
-            Box box = built.leaves().get(leaf).cell();
-            List<T> holders = built.leaves().get(leaf).items();
+            Box box = tree.leaves().get(leaf).cell();
+            List<Target> holders = tree.leaves().get(leaf).items();
             cellByLeaf[leaf] = all.size();
             all.addElements(all.size(), new int[] {box.west(), box.south(), box.east(), box.north(), holders.size()});
-            holders.forEach(holder -> all.add(numberOf.applyAsInt(holder)));
+            holders.forEach(holder -> all.add(holder.number));
         }
         cells = all.toIntArray();
     }

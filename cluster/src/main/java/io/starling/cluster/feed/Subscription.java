@@ -134,7 +134,9 @@ final class Subscription {
         contents.add(run);
         outbox.onGathered(run);
         hasNews = true;
-        findWhole();
+        if (run.getNextSlot() == 0) {
+            findWhole();
+        }
     }
 
     /** Ends it without a word, since the host has opened another. */

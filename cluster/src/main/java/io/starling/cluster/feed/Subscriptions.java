@@ -40,7 +40,7 @@ final class Subscriptions {
     }
 
     static Routes routesOf(List<Subscription> sessions) {
-        return new Routes(targetsOf(sessions), target -> target.box, target -> target.number);
+        return new Routes(targetsOf(sessions));
     }
 
     private static List<Target> targetsOf(List<Subscription> sessions) {

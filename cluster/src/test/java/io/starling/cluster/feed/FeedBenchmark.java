@@ -101,12 +101,21 @@ final class FeedBenchmark implements RegionSink {
     }
 
     private String run() {
+        long loadingNanos = 0;
+        while (!hosts.values().stream()
+                .allMatch(host -> host.regions.stream().allMatch(region -> region.isFilledBy(snapshot)))) {
+            publish();
+            read();
+            long began = System.nanoTime();
+            world.runFor(World.millis(1));
+            loadingNanos += System.nanoTime() - began;
+        }
         for (long end = System.nanoTime() + 4_000_000_000L; System.nanoTime() < end; ) {
             publish();
             read();
             world.runFor(World.millis(roundMillis));
         }
-        return "Warm: " + measure(false) + " Cold: " + measure(true);
+        return "Loading: " + loadingNanos / 1_000_000 + " ms. Warm: " + measure(false) + " Cold: " + measure(true);
     }
 
     private String measure(boolean cold) {
