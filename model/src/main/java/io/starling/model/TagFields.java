@@ -13,6 +13,7 @@ public final class TagFields {
     private final long[] ranges = new long[Limits.TAGS];
 
     private int count;
+    private int encodedBytes;
     private boolean withinLimits;
 
     TagFields() {}
@@ -29,17 +30,23 @@ public final class TagFields {
         return (int) ranges[tag];
     }
 
+    /** Their length as the fields of a message, with tags of one byte. */
+    public int encodedBytes() {
+        return encodedBytes;
+    }
+
     /** If not, the ranges mean nothing. */
     boolean isWithinLimits() {
         return withinLimits;
     }
 
     /** Reads a {@link Tags}, and throws {@link Cursor.Broken} if it is none. */
-    void read(Fields message) {
+    void read(byte[] bytes, int from, int to) {
         count = 0;
+        encodedBytes = 0;
         withinLimits = true;
         int given = 0;
-        for (message.inside(field); field.next(); ) {
+        for (field.open(bytes, from, to); field.next(); ) {
             if (field.number() != Tags.VALUES_FIELD_NUMBER || field.type() != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
                 continue;
             }
@@ -66,7 +73,10 @@ public final class TagFields {
                 high = middle;
             }
         }
-        System.arraycopy(ranges, low, ranges, low + 1, count++ - low);
+        for (int later = count++; later > low; later--) {
+            ranges[later] = ranges[later - 1];
+        }
+        encodedBytes += to - from + (to - from < 128 ? 2 : 3);
         ranges[low] = (long) from << Integer.SIZE | to;
     }
 }

@@ -39,7 +39,9 @@ public final class Utf8 {
 
     private static boolean isAscii(byte[] text, int from, int to) {
         long allBits = 0;
-        if (to - from < Long.BYTES) {
+        if (to - from < Long.BYTES && to > from && to >= Long.BYTES) {
+            allBits = word(text, to - Long.BYTES) >>> (Long.SIZE - Byte.SIZE * (to - from));
+        } else if (to - from < Long.BYTES) {
             for (int at = from; at < to; at++) {
                 allBits |= text[at];
             }

@@ -17,7 +17,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -37,7 +36,7 @@ public final class WriteFields {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final Fields field = new Fields();
-    /** By field number. */
+    /** By field number, and left over from an earlier write unless present. */
     private final long[] numbers = new long[TYPES.length];
 
     private final TagFields tags = new TagFields();
@@ -62,7 +61,7 @@ public final class WriteFields {
         present = 0;
         idStart = from;
         idEnd = from;
-        Arrays.fill(numbers, 0);
+
         try {
             for (field.open(bytes, readShortFields(bytes, from, to), to);
                     field.next();
@@ -78,40 +77,58 @@ public final class WriteFields {
     }
 
     /**
-     * Reads the id and the numbers, in any order, up to the first field that is anything else or comes too near the end.
-     * It keeps its place in a register, which {@link Fields} cannot. Returns where it stopped.
+     * Reads the numbers, the id and short tags, in any order, up to the first field that is anything else. It keeps its
+     * place in a register, which {@link Fields} cannot. Returns where it stopped.
      */
     private int readShortFields(byte[] bytes, int from, int to) {
         int at = from;
         int seen = 0;
-        while (to - at > Long.BYTES) {
+        while (at < to && bytes.length - at > Long.BYTES) {
             int tag = bytes[at];
             int number = tag >> 3 & 15;
             long word = (long) WORD.get(bytes, at + 1);
+            int end;
             if (tag != SHORT_TAGS[number]) {
                 break;
             } else if ((tag & 7) == WireFormat.WIRETYPE_FIXED64) {
                 numbers[number] = word;
-                at += 1 + Long.BYTES;
+                end = at + 1 + Long.BYTES;
             } else if ((tag & 7) == WireFormat.WIRETYPE_VARINT && Varints.length(word) <= Long.BYTES) {
                 numbers[number] = Varints.value(word);
-                at += 1 + Varints.length(word);
-            } else if (number == Write.ID_FIELD_NUMBER && (byte) word >= 0 && (byte) word <= to - at - 2) {
-                readId(bytes, at + 2, at + 2 + (byte) word);
-                at = idEnd;
+                end = at + 1 + Varints.length(word);
             } else {
+                end = at + 2 + (byte) word;
+                if ((byte) word < 0
+                        || end > to
+                        || (seen & 1 << number) != 0
+                        || !readTexts(number, bytes, at + 2, end)) {
+                    break;
+                }
+            }
+            if (end > to) {
                 break;
             }
             seen |= 1 << number;
+            at = end;
         }
         present = seen;
         return at;
     }
 
+    /** Returns whether the field is the id or the tags. */
+    private boolean readTexts(int number, byte[] bytes, int from, int to) {
+        if (number == Write.ID_FIELD_NUMBER) {
+            readId(bytes, from, to);
+        } else if (number == Write.TAGS_FIELD_NUMBER) {
+            readTags(bytes, from, to);
+        }
+        return number == Write.ID_FIELD_NUMBER || number == Write.TAGS_FIELD_NUMBER;
+    }
+
     /** Phones send -1 for a speed or heading that they do not know. */
     private void dropIfUnknown(int number) {
         if (real(number) == -1) {
-            numbers[number] = 0;
+
             present &= ~(1 << number);
         }
     }
@@ -134,11 +151,11 @@ public final class WriteFields {
     }
 
     public int getOpValue() {
-        return (int) numbers[Write.OP_FIELD_NUMBER];
+        return (int) whole(Write.OP_FIELD_NUMBER);
     }
 
     public long getEpoch() {
-        return numbers[Write.EPOCH_FIELD_NUMBER];
+        return whole(Write.EPOCH_FIELD_NUMBER);
     }
 
     public boolean hasSeq() {
@@ -146,7 +163,7 @@ public final class WriteFields {
     }
 
     public long getSeq() {
-        return numbers[Write.SEQ_FIELD_NUMBER];
+        return whole(Write.SEQ_FIELD_NUMBER);
     }
 
     public boolean hasLon() {
@@ -214,7 +231,7 @@ public final class WriteFields {
     }
 
     public long getFixTime() {
-        return numbers[Write.FIX_TIME_FIELD_NUMBER];
+        return whole(Write.FIX_TIME_FIELD_NUMBER);
     }
 
     public boolean hasForget() {
@@ -286,17 +303,17 @@ public final class WriteFields {
             throw new Cursor.Broken("it has field " + field.number() + " twice");
         }
         switch (field.number()) {
-            case Write.TAGS_FIELD_NUMBER -> readTags();
+            case Write.TAGS_FIELD_NUMBER -> readTags(bytes(), field.start(), field.end());
             case Write.FORGET_FIELD_NUMBER -> forget = Forget.parseFrom(content());
             case Write.MARK_FIELD_NUMBER -> mark = Mark.parseFrom(content());
             default -> stored = StoredObject.parseFrom(content());
         }
     }
 
-    private void readTags() {
-        tagsStart = field.start();
-        tagsEnd = field.end();
-        tags.read(field);
+    private void readTags(byte[] bytes, int from, int to) {
+        tagsStart = from;
+        tagsEnd = to;
+        tags.read(bytes, from, to);
     }
 
     private ByteString content() {
@@ -308,6 +325,10 @@ public final class WriteFields {
     }
 
     private double real(int number) {
-        return Double.longBitsToDouble(numbers[number]);
+        return Double.longBitsToDouble(whole(number));
+    }
+
+    private long whole(int number) {
+        return has(number) ? numbers[number] : 0;
     }
 }

@@ -3,13 +3,62 @@ package io.starling.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteRulesTest {
+    /** The quick reader looks ahead, so what lies behind a write must not matter, nor the order of its fields. */
+    @Test
+    void aWriteReadsAlikeWhateverFollowsIt() {
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 20_000; round++) {
+            var fields = new ArrayList<>(List.of(
+                    Write.newBuilder().setId("c".repeat(random.nextInt(1, 12)) + (random.nextBoolean() ? "é" : "")),
+                    Write.newBuilder().setSeq(random.nextLong() >>> random.nextInt(64)),
+                    Write.newBuilder().setFixTime(random.nextLong() >> random.nextInt(64)),
+                    Write.newBuilder().setLon(random.nextDouble()),
+                    Write.newBuilder()
+                            .setTags(
+                                    Tags.newBuilder().addValues("free").addValues("é".repeat(random.nextInt(1, 64))))));
+            Collections.shuffle(fields, new Random(round));
+            ByteString whole = ByteString.copyFrom(
+                    fields.stream().map(field -> field.build().toByteString()).toList());
+            byte[] bytes = Arrays.copyOf(whole.toByteArray(), whole.size() + random.nextInt(10));
+            int length = random.nextBoolean() ? whole.size() : random.nextInt(whole.size());
+            try {
+                Write parsed = Write.parseFrom(whole.substring(0, length));
+                WriteFields read = new WriteFields().read(bytes, 0, length);
+                assertThat(List.of(
+                                read.getId(),
+                                read.getSeq(),
+                                read.getFixTime(),
+                                read.getLon(),
+                                read.hasTags() ? read.tags().encodedBytes() : 0))
+                        .isEqualTo(List.of(
+                                parsed.getId(),
+                                parsed.getSeq(),
+                                parsed.getFixTime(),
+                                parsed.getLon(),
+                                parsed.getTags().getSerializedSize()));
+            } catch (InvalidProtocolBufferException cutShort) {
+                assertThatThrownBy(() -> new WriteFields().read(bytes, 0, length))
+                        .isInstanceOf(BadInput.class);
+            }
+        }
+    }
+
     @Test
     void aSpeedOrHeadingOfMinusOneIsAbsent() throws TextFormat.ParseException {
         var write = WriteFields.of(TextFormat.parse("id:'a' seq:1 lon:-1 lat:2 speed:-1 heading:-1", Write.class));

@@ -21,7 +21,7 @@ final class Stepper {
     private static final int SLICE_BYTES = 512 << 10;
 
     /** A mark's expiry takes about as long as so many bytes of rows. */
-    private static final int BYTES_PER_EXPIRY = 256;
+    private static final int BYTES_PER_EXPIRY = 64;
 
     private final Env env;
     private final Copies copies;
@@ -102,7 +102,7 @@ final class Stepper {
     private void applySlice(ArrayDeque<Copy> queue) {
         List<Job> jobs = new ArrayList<>();
         long bytes = 0;
-        while (!queue.isEmpty() && bytes < 2L * env.cores() * SLICE_BYTES) {
+        while (!queue.isEmpty() && (bytes < 2L * env.cores() * SLICE_BYTES || jobs.size() < env.cores())) {
             Copy copy = queue.removeFirst();
             if (copies.get(copy.shard) == copy && !copy.stranded) {
                 bytes += plan(copy, jobs);

@@ -14,11 +14,11 @@ import java.nio.ByteOrder;
  *
  * <pre>
  * head:    flags 1 (the op in the low bits), the id's length 1, seq 6, lon 4, lat 4, speed 4, heading 4, ttl 4
- * then:    the id, and as the flags say: epoch 8 and seq 8, ttl 8, fix time 8, a payload's length 4 and the payload
+ * then:    the id, and as the flags say: epoch 8 and seq 8, ttl 8, fix time 8, a payload's length 1 or 4 and the payload
  * payload: an update's tags as a LabelRecord, a Mark with sorted lists, a StoredObject or a Forget
  * </pre>
  *
- * A usual report is a head and an id, so it is found and read without a branch. What an op lacks is 0, and a forget's
+ * The numbers of a usual report all lie in the head, so it is read in a few words. What an op lacks is 0, and a forget's
  * id means nothing.
  */
 public final class Row {
@@ -43,6 +43,8 @@ public final class Row {
     static final int WIDE_TTL = 16;
     static final int FIX_TIME = 32;
     static final int PAYLOAD = 64;
+    static final int WIDE_PAYLOAD = 128;
+    static final int MOST_NARROW_PAYLOAD = 255;
 
     private static final int OP = 7;
     private static final int HALF_TURN_E7 = 1_800_000_000;
@@ -91,9 +93,13 @@ public final class Row {
         if (idLength < 1 || idLength > Limits.ID_BYTES) {
             return -1;
         }
-        int end = (bytes[row] & ~OP) == 0
-                ? row + ID + idLength
-                : endOfRest(bytes, bytes[row], row + ID + idLength, limit);
+        int end = row + ID + idLength;
+        int flags = bytes[row] & ~OP;
+        if (flags == PAYLOAD && end < limit) {
+            end += 1 + Byte.toUnsignedInt(bytes[end]);
+        } else if (flags != 0) {
+            end = endOfRest(bytes, flags, end, limit);
+        }
         return end <= limit ? end : -1;
     }
 
@@ -101,6 +107,8 @@ public final class Row {
         int end = from + (flags & WIDE_ORDER) * 2 + (flags & WIDE_TTL) / 2 + (flags & FIX_TIME) / 4;
         if ((flags & PAYLOAD) == 0) {
             return end;
+        } else if ((flags & WIDE_PAYLOAD) == 0) {
+            return end < limit ? end + 1 + Byte.toUnsignedInt(bytes[end]) : Integer.MAX_VALUE;
         }
         int length = end + Integer.BYTES <= limit ? (int) INT.get(bytes, end) : -1;
         return length >= 0 && length <= limit - end ? end + Integer.BYTES + length : Integer.MAX_VALUE;
@@ -165,8 +173,9 @@ public final class Row {
         }
         if ((flags & PAYLOAD) != 0) {
             hasPayload = true;
-            payloadLength = (int) INT.get(bytes, at);
-            payloadOffset = at + Integer.BYTES;
+            boolean wide = (flags & WIDE_PAYLOAD) != 0;
+            payloadLength = wide ? (int) INT.get(bytes, at) : Byte.toUnsignedInt(bytes[at]);
+            payloadOffset = at + (wide ? Integer.BYTES : 1);
         }
     }
 

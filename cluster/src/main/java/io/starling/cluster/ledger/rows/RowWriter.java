@@ -25,7 +25,7 @@ public final class RowWriter {
     private static final int MOST_FIXED_BYTES = 128;
 
     private static final int USUAL_ROW_BYTES = 64;
-    private static final int MOST_TAG_BYTES = 3 + Limits.TAG_BYTES;
+
     private static final int TAG_FIELD = Member.TAGS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     private byte[] bytes;
@@ -82,13 +82,18 @@ public final class RowWriter {
 
     private void putReport(int row, WriteFields write) {
         int speedMicros = write.hasSpeed()
-                ? (int) Math.round(Math.min(write.getSpeed(), Limits.STORED_SPEED) * 1e6)
+                ? (int) micros(write.getSpeed() < Limits.STORED_SPEED ? write.getSpeed() : Limits.STORED_SPEED)
                 : ObjectState.NO_SPEED;
         int headingE7 = Degrees.toE7(write.getHeading() - 360 * pastHalfTurn(write.getHeading()));
         Row.INT.set(bytes, row + Row.PLACE, Degrees.toE7(write.getLon()));
         Row.INT.set(bytes, row + Row.PLACE + Integer.BYTES, Degrees.toE7(write.getLat()));
         Row.INT.set(bytes, row + Row.MOTION, speedMicros);
         Row.INT.set(bytes, row + Row.MOTION + Integer.BYTES, write.hasHeading() ? headingE7 : ObjectState.NO_HEADING);
+    }
+
+    /** Rounds the millionths of a number that is not negative. */
+    private static long micros(double units) {
+        return (long) (units * 1e6 + 0.5);
     }
 
     /** 1 or 0, without a branch, which would be guessed wrong for every other report. */
@@ -108,7 +113,7 @@ public final class RowWriter {
 
     private int putTimes(int row, WriteFields write) {
         int flags = 0;
-        long ttlMicros = write.hasTtlSeconds() ? Math.max(1, Math.round(write.getTtlSeconds() * 1e6)) : 0;
+        long ttlMicros = write.hasTtlSeconds() ? Math.max(1, micros(write.getTtlSeconds())) : 0;
         Row.INT.set(bytes, row + Row.TTL, (int) ttlMicros);
         if (ttlMicros >>> Integer.SIZE != 0) {
             flags |= Row.WIDE_TTL;
@@ -151,28 +156,41 @@ public final class RowWriter {
     }
 
     private int putTags(byte[] source, TagFields tags) {
-        reserve(Integer.BYTES + tags.count() * MOST_TAG_BYTES);
-        int start = size + Integer.BYTES;
-        int at = start;
+        int flags = beginPayload(tags.encodedBytes());
+        int at = size;
         for (int tag = 0; tag < tags.count(); tag++) {
             int length = tags.end(tag) - tags.start(tag);
             bytes[at] = TAG_FIELD;
             at = Varints.put(bytes, at + 1, length);
-            System.arraycopy(source, tags.start(tag), bytes, at, length);
+            copy(source, tags.start(tag), at, length);
             at += length;
         }
-        Row.INT.set(bytes, size, at - start);
         size = at;
-        return Row.PAYLOAD;
+        return flags;
     }
 
     private int putMessage(MessageLite message) {
         ByteString payload = message.toByteString();
-        reserve(Integer.BYTES + payload.size());
-        Row.INT.set(bytes, size, payload.size());
-        payload.copyTo(bytes, size + Integer.BYTES);
-        size += Integer.BYTES + payload.size();
-        return Row.PAYLOAD;
+        int flags = beginPayload(payload.size());
+        payload.copyTo(bytes, size);
+        size += payload.size();
+        return flags;
+    }
+
+    private int beginPayload(int length) {
+        reserve(Integer.BYTES + length + Long.BYTES);
+        Row.INT.set(bytes, size, length);
+        size += length <= Row.MOST_NARROW_PAYLOAD ? 1 : Integer.BYTES;
+        return length <= Row.MOST_NARROW_PAYLOAD ? Row.PAYLOAD : Row.PAYLOAD | Row.WIDE_PAYLOAD;
+    }
+
+    /** A short text goes as one word, for which there is room behind it. */
+    private void copy(byte[] source, int from, int at, int length) {
+        if (length <= Long.BYTES && from + Long.BYTES <= source.length) {
+            Row.LONG.set(bytes, at, (long) Row.LONG.get(source, from));
+        } else {
+            System.arraycopy(source, from, bytes, at, length);
+        }
     }
 
     private void putLong(long value) {

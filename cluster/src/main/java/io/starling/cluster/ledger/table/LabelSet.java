@@ -102,7 +102,7 @@ final class LabelSet {
 
     /** When the first of its marks expires, or {@link ObjectState#NEVER}. */
     long due() {
-        return least(LabelRecord.MARK_EXPIRES_FIELD_NUMBER, ObjectState.NEVER);
+        return hasMarks() ? least(LabelRecord.MARK_EXPIRES_FIELD_NUMBER, ObjectState.NEVER) : ObjectState.NEVER;
     }
 
     long keptFrom() {

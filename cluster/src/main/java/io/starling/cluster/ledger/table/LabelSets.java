@@ -70,8 +70,15 @@ final class LabelSets implements IdIndex.Names {
     /** Returns the set's number, which stays valid until it is released. */
     int hold(LabelSet set) {
         int known = find(set);
-        int number = known != IdIndex.ABSENT ? known : add(set);
-        copies.count(set, holders[number]++, 1);
+        return holdAgain(known != IdIndex.ABSENT ? known : add(set));
+    }
+
+    /** Adds a holder to a set that is in use, and returns its number. */
+    int holdAgain(int number) {
+        if (SetCopies.mayCount(holders[number])) {
+            copies.count(get(number), holders[number], 1);
+        }
+        holders[number]++;
         return number;
     }
 
@@ -79,7 +86,9 @@ final class LabelSets implements IdIndex.Names {
         if (number == EMPTY) {
             return;
         }
-        copies.count(get(number), --holders[number], -1);
+        if (SetCopies.mayCount(--holders[number])) {
+            copies.count(get(number), holders[number], -1);
+        }
         if (holders[number] == 0) {
             count(get(number), -1);
             index.remove(number);

@@ -2,13 +2,16 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.model.ObjectState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Takes marks off their objects when their time has come. It is a binary heap of each object's earliest such time. */
 final class MarkExpiry {
     private static final int LEAST_ENTRIES = 16;
+
+    /** If over one slot in so many is due, a pass over all is quicker than drawing them from the heap. */
+    private static final int DRAWN_PARTS = 16;
 
     private long[] times = {};
     private int[] slots = {};
@@ -17,8 +20,10 @@ final class MarkExpiry {
     /** For each slot, its place in the heap plus one, or 0. */
     private int[] places = {};
 
-    void onChange(int slot, LabelSet after) {
-        long due = after.hasMarks() ? after.due() : ObjectState.NEVER;
+    private record Successor(int number, long due) {}
+
+    /** Takes when the slot's first mark expires now, or {@link ObjectState#NEVER}. */
+    void onChange(int slot, long due) {
         int place = slot < places.length ? places[slot] - 1 : -1;
         if (place < 0 && due != ObjectState.NEVER) {
             makeRoom(slot);
@@ -39,11 +44,18 @@ final class MarkExpiry {
             return false;
         }
         // Marks that expire together were often added together, and then share their sets.
-        var afterByBefore = new IdentityHashMap<byte[], LabelSet>();
+        var successors = new Int2ObjectOpenHashMap<Successor>();
         for (int slot : takeDue(snapshot)) {
-            LabelSet after =
-                    afterByBefore.computeIfAbsent(table.labels(slot).bytes, set -> new LabelSet(set).at(snapshot));
-            table.relabel(slot, after, snapshot, watcher);
+            int before = table.labelsNumber(slot);
+            Successor known = successors.get(before);
+            if (known == null) {
+                LabelSet after = table.labelSets.get(before).at(snapshot);
+                table.relabel(slot, after, snapshot, watcher);
+                successors.put(before, new Successor(table.labelsNumber(slot), after.due()));
+            } else {
+                table.replaceLabels(slot, table.labelSets.holdAgain(known.number), known.due);
+                table.tellLabels(slot, snapshot, watcher);
+            }
         }
         if (size == 0) {
             times = new long[0];
@@ -71,11 +83,27 @@ final class MarkExpiry {
     /** In the order of the slots, which is that of their records in memory. */
     private int[] takeDue(long snapshot) {
         int[] due = new int[countDue(snapshot)];
-        for (int i = 0; i < due.length; i++) {
-            due[i] = slots[0];
-            onChange(slots[0], LabelSet.EMPTY);
+        if (due.length < places.length / DRAWN_PARTS) {
+            for (int i = 0; i < due.length; i++) {
+                due[i] = slots[0];
+                onChange(slots[0], ObjectState.NEVER);
+            }
+            Arrays.sort(due);
+            return due;
         }
-        Arrays.sort(due);
+        long[] earlierTimes = times;
+        times = new long[size - due.length];
+        slots = new int[times.length];
+        size = 0;
+        for (int slot = 0, found = 0; slot < places.length; slot++) {
+            long time = places[slot] == 0 ? ObjectState.NEVER : earlierTimes[places[slot] - 1];
+            places[slot] = 0;
+            if (time <= snapshot) {
+                due[found++] = slot;
+            } else if (time != ObjectState.NEVER) {
+                sift(size++, slot, time);
+            }
+        }
         return due;
     }
 

@@ -163,7 +163,7 @@ final class ObjectRecord {
         System.arraycopy(id, offset, page, at + ID, length);
     }
 
-    void setLabels(int number) {
+    static void setLabels(byte[] page, int at, int number) {
         INT.set(page, at + LABELS, number);
     }
 

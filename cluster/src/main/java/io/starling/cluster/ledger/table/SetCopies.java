@@ -13,9 +13,13 @@ final class SetCopies {
     private long setBytes;
     private long labels;
 
+    static boolean mayCount(int otherHolders) {
+        return otherHolders >= 1 && otherHolders < MOST_COPIES;
+    }
+
     /** What a set with so many holders gains in weight by one more. */
     static int weightOfNext(LabelSet set, int holders) {
-        return holders >= 1 && holders < MOST_COPIES ? Growth.weightOfCopy(set.shownBytes(), set.count()) : 0;
+        return mayCount(holders) ? Growth.weightOfCopy(set.shownBytes(), set.count()) : 0;
     }
 
     /** Counts a holder in with a sign of 1, or out with -1. The set has so many others. */

@@ -186,22 +186,30 @@ public final class Table implements ShardWatcher.Contents {
 
     /** Returns whether that changed the tags or the marks. */
     boolean setLabels(int slot, LabelSet after) {
-        beforeChange(slot);
-        ObjectRecord record = pages.record(slot);
-        int number = record.labels();
-        LabelSet before = labelSets.get(number);
-        record.setLabels(labelSets.hold(after));
-        labelSets.release(number);
-        markExpiry.onChange(slot, after);
+        boolean shows = !after.showsTheSameAs(labels(slot));
+        replaceLabels(slot, labelSets.hold(after), after.due());
+        return shows;
+    }
 
-        return !after.showsTheSameAs(before);
+    /** Takes the number of a set that is held for the slot, and when its first mark expires. */
+    void replaceLabels(int slot, int number, long due) {
+        beforeChange(slot);
+        labelSets.release(labelsNumber(slot));
+        ObjectRecord.setLabels(pages.chunk(slot), pages.at(slot), number);
+        markExpiry.onChange(slot, due);
     }
 
     /** Sets the labels of an object that stays where it is, and tells the watcher if that shows at this time. */
     void relabel(int slot, LabelSet after, long micros, @Nullable ShardWatcher watcher) {
-        ObjectRecord record = pages.record(slot);
-        if (setLabels(slot, after) && watcher != null && record.isPresent(micros)) {
-            watcher.placed(key(slot), true, true, record.lonE7(), record.latE7());
+        if (setLabels(slot, after)) {
+            tellLabels(slot, micros, watcher);
+        }
+    }
+
+    void tellLabels(int slot, long micros, @Nullable ShardWatcher watcher) {
+        int lonE7 = lonE7(slot, micros);
+        if (watcher != null && lonE7 != ABSENT) {
+            watcher.placed(key(slot), true, true, lonE7, latE7(slot));
         }
     }
 

@@ -158,7 +158,7 @@ public final class TableImage implements AutoCloseable {
                         && number >= 0
                         && number < labels.size(),
                 "a record is out of range");
-        record.setLabels(LabelSets.EMPTY);
+        ObjectRecord.setLabels(record.page, record.at, LabelSets.EMPTY);
         table.setLabels(slot, labels.get(number));
         table.index.add(slot);
         table.ids++;

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 /** Makes up entries, with ids of every length, late reports, and marks that are retried or share a key. */
 final class RandomWrites {
     /** UTF-16 and UTF-8 order the last two differently. */
-    private static final List<String> LABELS = List.of("free", "free-of-charge", "\uFF21", "\uD83D\uDE95");
+    private static final List<String> LABELS =
+            List.of("free", "free-of-charge", "x".repeat(127), "x".repeat(128), "\uFF21", "\uD83D\uDE95");
 
     private final SplittableRandom random;
     private final List<Write> marks = new ArrayList<>();

@@ -31,6 +31,8 @@ final class TableBenchmark {
 
     private static final Map<String, Fleet> FLEETS = new TreeMap<>(Map.of(
             "rush",
+            new Fleet(36, 1, true, true, false),
+            "no-tags",
             new Fleet(36, 1, false, true, false),
             "no-speed",
             new Fleet(36, 1, false, false, false),
@@ -52,6 +54,7 @@ final class TableBenchmark {
     private final SplittableRandom random = new SplittableRandom(1);
     private final boolean[][] free = new boolean[TABLES][IDS];
     private final RowWriter writer = new RowWriter(ENTRY_ROWS);
+    private final byte[] request = new byte[1 << 20];
     private final WriteFields fields = new WriteFields();
     private final Applier applier = new Applier(new Changes());
     private final List<Table> tables =
@@ -126,10 +129,13 @@ final class TableBenchmark {
 
     private ByteString pack(int shard, IntStream ids) {
         byte[][] writes = ids.mapToObj(id -> update(shard, id).toByteArray()).toArray(byte[][]::new);
+        for (int i = 0, at = 0; i < writes.length; at += writes[i++].length) {
+            System.arraycopy(writes[i], 0, request, at, writes[i].length);
+        }
         long start = System.nanoTime();
         writer.clear();
-        for (byte[] write : writes) {
-            WriteRules.check(fields.read(write, 0, write.length));
+        for (int i = 0, at = 0; i < writes.length; at += writes[i++].length) {
+            WriteRules.check(fields.read(request, at, at + writes[i].length));
             writer.add(fields);
         }
         packNanos += System.nanoTime() - start;
