@@ -18,8 +18,8 @@ record Machine(int cores, long memoryMb) {
     private static final int ENOUGH_CENTRAL_CORES = 4;
     private static final long LEAST_HEAP_MB = 768;
 
-    /** Room for a fifth of the full load. A heap that must grow to it collects all the while. Idle, it is not touched. */
-    private static final long FIRST_HEAP_MB = 1200;
+    /** It spares a load's first seconds some markings. Idle, it is not touched. */
+    private static final long FIRST_HEAP_MB = 640;
 
     static Machine current() {
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();

@@ -1,6 +1,5 @@
 package io.starling.server.process;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.consensus.RaftConsensus;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
@@ -15,7 +14,6 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +36,7 @@ public final class NodeProcess {
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
 
-        OldGeneration.follow(Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("marking", true)));
+        HeapSizer.start();
 
         settings = config.settings();
         Optional<Path> tlsFolder = config.security().tlsFolder();

@@ -1,0 +1,52 @@
+package io.starling.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class HeapSizerTest {
+    private static final long MB = 1 << 20;
+    private static final long YOUNG = 200 * MB;
+
+    private final HeapSizer sizer = new HeapSizer(YOUNG, 400 * MB);
+    private long heap = 400 * MB;
+    private long limit = Long.MAX_VALUE;
+    private long old;
+
+    @Test
+    void theHeapGrowsInFewStepsAndThenComesDownToTheData() {
+        int markings = 0;
+        for (int second = 0; second < 30; second++) {
+            markings += run(1, 100 * MB);
+            assertThat(heap - old).isGreaterThanOrEqualTo(YOUNG);
+        }
+        assertThat(markings).isLessThanOrEqualTo(6);
+        assertThat(run(100, 0)).isLessThanOrEqualTo(1);
+        assertThat(heap).isLessThanOrEqualTo(YOUNG + old * 5 / 4);
+
+        old = 100 * MB;
+        assertThat(run(100, 0)).isEqualTo(1);
+        assertThat(heap).isLessThanOrEqualTo(400 * MB);
+    }
+
+    @Test
+    void aFullHeapIsMarkedOnlyWhenThereIsMoreToFind() {
+        limit = heap;
+        old = 300 * MB;
+        assertThat(run(100, 0)).isEqualTo(1);
+        assertThat(run(40, MB)).isEqualTo(1);
+    }
+
+    /** Returns the markings. */
+    private int run(int seconds, long growth) {
+        int markings = 0;
+        for (int i = 0; i < seconds; i++) {
+            old += growth;
+            OptionalLong wanted = sizer.review(old, heap);
+            heap = Math.min(limit, wanted.orElse(heap));
+            markings += wanted.isPresent() ? 1 : 0;
+        }
+        return markings;
+    }
+}
