@@ -45,8 +45,15 @@ final class Intake {
     void onBatches(Address from, Envelope envelope) {
         WriteBatches message = envelope.getLedger().getBatches();
         boolean direct = from.slot() == Address.WRITES;
+        if (direct && message.getNextInNanos() > 0) {
+            dueNanos.put(from.node(), env.nanos() + message.getNextInNanos());
+        } else if (direct) {
+            dueNanos.removeLong(from.node());
+        }
+        if (message.getBatchesCount() == 0 && gathering.isSet()) {
+            gather();
+        }
         for (WriteBatch part : message.getBatchesList()) {
-
             boolean decided = Backlog.isDecided(part.getWriter(), part.getOpened(), part.getNumber(), backlog.head());
             Batch batch = decided || (!isFull() && !log.isFull()) ? backlog.add(part) : null;
             if (batch == null) {
@@ -56,9 +63,6 @@ final class Intake {
             if (direct && batch.message == null && message.getBatchesCount() == 1) {
                 batch.message = envelope;
                 batch.loggedBy = log.nextSync();
-            }
-            if (direct) {
-                dueNanos.put(part.getGateway(), env.nanos() + message.getNextInNanos());
             }
             if (!decided) {
                 gather();

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class WriteRouter implements Actor, WritePort {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Requests come unevenly, so a gateway is expected in each round until so many in a row have had no batch. */
+    private static final int MOST_EMPTY_BEATS = 3;
+
     private final Env env;
     private final Lease lease = new Lease();
     private final ShardMap shardMap = new ShardMap();
@@ -47,6 +50,8 @@ public final class WriteRouter implements Actor, WritePort {
     private long step;
     /** The last batch that a beat has named. */
     private long sent;
+
+    private int emptyBeats = MOST_EMPTY_BEATS;
 
     private boolean barrierWanted;
     private boolean watched;
@@ -171,8 +176,12 @@ public final class WriteRouter implements Actor, WritePort {
                 .setWatched(watched)
                 .setRefusing(inbox.keepsRefusing(now));
         writer.describe(beat, handedNanos);
-        beat.setContinues(cutter != null && (barrierWanted || beat.getSent() != sent));
+        emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;
         sent = beat.getSent();
+        if (emptyBeats > 0 && emptyBeats <= MOST_EMPTY_BEATS) {
+            writer.sendNothing(emptyBeats < MOST_EMPTY_BEATS);
+        }
+        beat.setContinues(cutter != null && (barrierWanted || emptyBeats < MOST_EMPTY_BEATS));
         if (cutter != null) {
             var message = CutMessage.newBuilder()
                     .setCluster(cluster)
