@@ -9,6 +9,7 @@ import io.starling.cluster.wire.ImageAsk;
 import io.starling.cluster.wire.ImageChunk;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -96,7 +97,9 @@ final class ImageFetcher {
                 .orElse(null);
         if (fetch == null) {
             return;
-        } else if (chunk.getPartsCount() == 0 || (chunk.getAfter() > 0 && chunk.getStep() != fetch.step)) {
+        } else if (chunk.getPartsCount() == 0
+                || contradictsSteps(chunk)
+                || (chunk.getAfter() > 0 && chunk.getStep() != fetch.step)) {
             giveUp(fetch);
             return;
         }
@@ -112,6 +115,14 @@ final class ImageFetcher {
         } else {
             ask(fetch);
         }
+    }
+
+    private boolean contradictsSteps(ImageChunk chunk) {
+        Step known = backlog.step(chunk.getStep());
+        return known != null
+                ? known.getSnapshot() != chunk.getSnapshot()
+                : (chunk.getStep() < backlog.head().getNumber())
+                        != (chunk.getSnapshot() < backlog.head().getSnapshot());
     }
 
     void tick() {

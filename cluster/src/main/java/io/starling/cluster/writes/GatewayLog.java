@@ -123,11 +123,12 @@ final class GatewayLog {
 
     /** For a beat without a batch, which the ledger nodes would else wait for before they sync. */
     void sendNothing(boolean continues) {
-        var message = WriteBatches.newBuilder()
-                .setNextInNanos(continues ? rhythm.followingRoundNanos() - env.nanos() : 0);
+        var message =
+                WriteBatches.newBuilder().setNextInNanos(continues ? rhythm.followingRoundNanos() - env.nanos() : 0);
         shardMap.shardsByNode()
                 .keySet()
-                .forEach(node -> Mail.toLedger(env, node, LedgerMessage.newBuilder().setBatches(message)));
+                .forEach(node ->
+                        Mail.toLedger(env, node, LedgerMessage.newBuilder().setBatches(message)));
     }
 
     /** A connection may have broken, or the copies may have moved. It waits twice as long each time, but for a move. */

@@ -41,9 +41,12 @@ final class HeapSizer {
         var flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (pool.getName().equals("G1 Old Gen")
-                    && Boolean.parseBoolean(flags.getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
+                    && Boolean.parseBoolean(
+                            flags.getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
                 var sizer = new HeapSizer(
-                        Math.min(MOST_YOUNG_BYTES, Long.parseLong(flags.getVMOption("MaxNewSize").getValue())),
+                        Math.min(
+                                MOST_YOUNG_BYTES,
+                                Long.parseLong(flags.getVMOption("MaxNewSize").getValue())),
                         Runtime.getRuntime().totalMemory());
                 Runnable look = () -> {
                     long oldBytes = pool.getUsage().getUsed();
@@ -66,8 +69,10 @@ final class HeapSizer {
         long slackBytes = Math.max(LEAST_SLACK_BYTES, oldBytes / 8) + Math.min(SECONDS_AHEAD * growthBytes, oldBytes);
         long wantedBytes = oldBytes + youngBytes + slackBytes;
         // A heap at its limit stays tight, and is not marked again for next to nothing.
-        boolean tight = heapBytes < oldBytes + youngBytes + growthBytes && oldBytes - leastOldBytes > LEAST_SLACK_BYTES / 2;
-        boolean roomy = heapBytes > Math.max(firstHeapBytes, wantedBytes) + slackBytes && secondsSinceMarking > SECONDS_AHEAD;
+        boolean tight =
+                heapBytes < oldBytes + youngBytes + growthBytes && oldBytes - leastOldBytes > LEAST_SLACK_BYTES / 2;
+        boolean roomy =
+                heapBytes > Math.max(firstHeapBytes, wantedBytes) + slackBytes && secondsSinceMarking > SECONDS_AHEAD;
         if (!tight && !roomy) {
             return OptionalLong.empty();
         }
