@@ -20,7 +20,7 @@ import java.util.Map;
  */
 public final class Forwarder implements Actor {
     private static final long LEAST_WAIT_MICROS = 4_000;
-    private static final long MOST_WAIT_MICROS = 60_000;
+    private static final long MOST_WAIT_MICROS = 50_000;
 
     /** A sender this far behind the newest one has failed, or has nothing more to say. */
     private static final long FORGET_MICROS = 500_000;
@@ -32,8 +32,9 @@ public final class Forwarder implements Actor {
 
     public Forwarder(Env env) {
         this.env = env;
-        toHosts = new Round();
-        fromHosts = new Round();
+        // Orders come a while before the feeds, and would wake a host once more if they did not wait for those.
+        toHosts = new Round(1);
+        fromHosts = new Round(0.5);
     }
 
     @Override
@@ -55,9 +56,15 @@ public final class Forwarder implements Actor {
         private final Bundles bundles = new Bundles(env);
         private final Timer patience = new Timer(env, this::send);
         private final Map<Address, Long> reached = new LinkedHashMap<>();
+        private final double patienceShare;
         private long common;
         private long waitMicros = LEAST_WAIT_MICROS;
         private boolean moved;
+
+        /** Takes for what share of the time between snapshots a late sender holds the others' parcels. */
+        Round(double patienceShare) {
+            this.patienceShare = patienceShare;
+        }
 
         void add(Address from, Bundle bundle) {
             Parcels.read(
@@ -76,8 +83,7 @@ public final class Forwarder implements Actor {
                 reached.values().removeIf(snapshot -> newest - snapshot > FORGET_MICROS);
                 long least = Collections.min(reached.values());
                 if (least > common) {
-                    // A late sender holds the others' parcels for half the time between snapshots.
-                    waitMicros = Math.max(LEAST_WAIT_MICROS, Math.min(MOST_WAIT_MICROS, (least - common) / 2));
+                    waitMicros = Math.max(LEAST_WAIT_MICROS, Math.min(MOST_WAIT_MICROS, (long) (patienceShare * (double) (least - common))));
                     send();
                 }
                 common = least;
