@@ -19,6 +19,9 @@ public final class FeedPublisher implements ShardWatcher {
     /** New sessions and contents take a quarter of the thread's time at most. Those that come meanwhile share a pass. */
     private static final int REST_PER_WORK = 3;
 
+    /** A few milliseconds of catching up. A round that waited for much more would put other hosts behind in turn. */
+    private static final int MISSED_CHANGES_PER_STEP = 40_000;
+
     private final Env env;
     private final @Nullable ShardFeed[] feeds = new ShardFeed[Shards.COUNT];
     private final Subscriptions subscriptions;
@@ -32,6 +35,9 @@ public final class FeedPublisher implements ShardWatcher {
     private final Buffer changes = new Buffer();
 
     private final IntArrayList starts = new IntArrayList();
+
+    /** Catching up goes round the shards, so that none waits for ever. */
+    private int nextShard;
 
     private long restedNanos;
     private boolean stepScheduled;
@@ -85,7 +91,7 @@ public final class FeedPublisher implements ShardWatcher {
             synchronized (newSnapshots) {
                 newSnapshots.add(snapshot);
             }
-            routers[feed.thread].route(feed, subscriptions.of(shard), subscriptions.routes());
+            routers[feed.thread].route(feed, subscriptions.of(shard), subscriptions.routes(), false);
         }
         feed.history.trim();
     }
@@ -126,42 +132,49 @@ public final class FeedPublisher implements ShardWatcher {
     }
 
     private void scheduleStep() {
-        if (!stepScheduled && (subscriptions.haveChanged() || loader.hasTargets())) {
+        if (!stepScheduled && (subscriptions.haveChanged() || loader.hasTargets() || subscriptions.anyBehind())) {
             stepScheduled = true;
             env.schedule(Math.max(STEP_GAP_NANOS, restedNanos - env.nanos()), this::step);
         }
     }
 
-    /** Resumes new sessions, and sends a bounded amount of contents. */
+    /** Takes in new sessions, and sends a bounded amount of missed changes and of contents. */
     private void step() {
         stepScheduled = false;
         long beganNanos = env.nanos();
         if (subscriptions.haveChanged()) {
             sendAll(); // What has been gathered goes by the targets' old numbers.
-            resume(subscriptions.relist());
+            subscriptions.relist();
+            loader.onTargets(subscriptions.targets());
+            for (Router router : routers) {
+                router.onTargets(subscriptions.targets());
+            }
         }
+        catchUp(subscriptions.behind());
         boolean served = loader.hasTargets() && loader.step();
         sendAll();
         restedNanos = env.nanos() + REST_PER_WORK * (env.nanos() - beganNanos);
         // Regions that wait for a shard or for their host are looked at again after the next cut or message.
-        if (served || subscriptions.haveChanged()) {
+        if (served || subscriptions.haveChanged() || subscriptions.anyBehind()) {
             scheduleStep();
         }
     }
 
     /** Their own tree is small, so the pass over the history is cheap for the many changes that concern none of them. */
-    private void resume(List<Subscription> sessions) {
-        loader.onTargets(subscriptions.targets());
-        for (Router router : routers) {
-            router.onTargets(subscriptions.targets());
+    private void catchUp(List<Subscription> sessions) {
+        if (sessions.isEmpty()) {
+            return;
         }
         Routes own = sessions.size() == subscriptions.listed().size()
                 ? subscriptions.routes()
                 : Subscriptions.routesOf(sessions);
-        for (ShardFeed feed : feeds) {
-            if (feed != null) {
-                routers[0].route(feed, sessions, own);
-            }
+        long read = 0;
+        for (int turn = 0; turn < Shards.COUNT && read < MISSED_CHANGES_PER_STEP; turn++) {
+            int shard = nextShard;
+            nextShard = (shard + 1) % Shards.COUNT;
+            ShardFeed feed = feeds[shard];
+            read += feed == null ? 0 : routers[0].route(feed, sessions, own, true);
+            sessions.forEach(session -> session.onCaughtUp(shard));
         }
     }
 

@@ -70,7 +70,7 @@ final class Inflow {
         }
         FeedData data = message.getData();
         Bytes changes = session.changesOf(data);
-        sources.onAsked(changes == null ? session.shards : session.pendingShards(), env.nanos());
+        sources.onAsked(changes == null ? session.shards : session.pendingShards() | data.getBehind(), env.nanos());
         if (changes != null) {
             Changes.deliver(changes.array(), changes.from(), changes.to(), regions);
             take(session, data);

@@ -44,26 +44,32 @@ final class Router {
         nextSlots = new int[numbered.size()];
     }
 
-    /** Brings the subscribers up to the reached snapshot, in one pass however many of them are behind. */
-    void route(ShardFeed feed, List<Subscription> subscribers, Routes routes) {
+    /**
+     * Brings subscribers up to the reached snapshot in one pass, and returns how many changes that read.
+     *
+     * @param catchingUp whether those are among them that lack earlier snapshots' changes too
+     */
+    long route(ShardFeed feed, List<Subscription> subscribers, Routes routes, boolean catchingUp) {
         History history = feed.history;
         long from = history.end();
         Arrays.fill(nextSlots, 0);
         for (int i = 0; i < subscribers.size(); i++) {
             Subscription subscriber = subscribers.get(i);
-            long first = subscriber.advance(feed.shard, history);
+            long first = subscriber.advance(feed.shard, history, catchingUp);
             if (first < history.end()) {
                 from = Math.min(from, first);
                 subscriber.tellNeeds(feed.shard, first, firstChanges, nextSlots);
             }
         }
-        if (from < history.end()) {
+        long read = history.end() - from;
+        if (read > 0) {
             begin(history.reached());
         }
         for (; from < history.end(); from += changes.size()) {
             history.read(from, changes);
             route(feed, from, routes);
         }
+        return read;
     }
 
     /** Adds the heads of the subscriber's pieces to the message, and leaves room for their rows. */

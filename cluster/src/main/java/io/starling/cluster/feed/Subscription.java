@@ -49,6 +49,9 @@ final class Subscription {
     /** The shards that all targets have in full. */
     private long whole;
 
+    /** The shards of which the host may have missed changes. It gets those between the rounds, a few shards at a time. */
+    private long behind;
+
     private boolean hasNews;
 
     /** Unless 0, the gathered rows hold the changes of earlier snapshots as if they were this one's. */
@@ -93,8 +96,21 @@ final class Subscription {
         return through[shard] == snapshot;
     }
 
-    /** Moves on to the snapshot that the history has reached, and returns the first change that must be routed for that. */
-    long advance(int shard, History history) {
+    /** The shards that it can catch up in now. */
+    long behind() {
+        return outbox.isFull() ? 0 : behind & shards;
+    }
+
+    void onCaughtUp(int shard) {
+        behind &= ~Masks.of(shard);
+    }
+
+    /**
+     * Moves on to the snapshot that the history has reached, and returns the first change that must be routed for that.
+     *
+     * @param catchingUp whether that may be a change of an earlier snapshot
+     */
+    long advance(int shard, History history, boolean catchingUp) {
         long from = through[shard];
         if (!Masks.has(shards, shard) || from >= history.reached() || outbox.isFull()) {
             return NO_CHANGE;
@@ -107,7 +123,10 @@ final class Subscription {
                 return NO_CHANGE;
             }
             first = history.firstAfter(from);
-            if (history.isEarlier(first)) {
+            if (history.isEarlier(first) && !catchingUp) {
+                onBehind(shard);
+                return NO_CHANGE;
+            } else if (history.isEarlier(first)) {
                 onSkip(history.reached());
             }
         }
@@ -150,7 +169,8 @@ final class Subscription {
             return;
         }
         gone |= overflowed ? shards : 0;
-        FeedData.Builder data = FeedData.newBuilder().setGone(gone).setAmendment(amendment);
+        FeedData.Builder data =
+                FeedData.newBuilder().setGone(gone).setBehind(behind & shards).setAmendment(amendment);
         for (int i = 0; i < snapshots.size(); i++) {
             data.addSnapshots(snapshots.getLong(i));
         }
@@ -168,6 +188,10 @@ final class Subscription {
 
     private synchronized void onGone(int shard) {
         gone |= Masks.of(shard);
+    }
+
+    private synchronized void onBehind(int shard) {
+        behind |= Masks.of(shard);
     }
 
     private synchronized void onSkip(long snapshot) {
@@ -195,6 +219,7 @@ final class Subscription {
         }
         everWanted |= added;
         shards |= added;
+        behind = shards;
         Map<Long, Target> kept = new HashMap<>();
         targets.forEach(target -> kept.put(target.region, target));
         targets.clear();

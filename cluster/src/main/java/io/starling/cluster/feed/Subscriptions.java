@@ -106,8 +106,21 @@ final class Subscriptions {
         }
     }
 
-    /** Returns the sessions that are new or amended. */
-    List<Subscription> relist() {
+    /** The listed sessions that have missed changes, and can take them now. */
+    List<Subscription> behind() {
+        return listed.stream().filter(session -> session.behind() != 0).toList();
+    }
+
+    boolean anyBehind() {
+        for (int i = 0; i < listed.size(); i++) {
+            if (listed.get(i).behind() != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void relist() {
         List<Subscription> resumed = resuming.values().stream()
                 .filter(session -> session.equals(byHost.get(session.host)))
                 .toList();
@@ -126,7 +139,6 @@ final class Subscriptions {
         }
         targets = targetsOf(listed);
         routes = routesOf(listed);
-        return resumed;
     }
 
     private void resume(Subscription subscription) {

@@ -115,13 +115,19 @@ final class Planner {
     private void planMembers(Reconfiguration.Builder change, long timeMicros, long nowNanos) {
         membership.plan(change, views.relays()::relayOf, timeMicros, nowNanos);
         gateways.admit(change);
-        if (change.getRemovedCount() > 0
-                || !change.getJoinedList().stream().map(NodeRecord::getPeer).allMatch(configuration::isMember)) {
+        if (change.getRemovedCount() > 0 || change.getJoinedList().stream().anyMatch(this::comesOrGoes)) {
             membersChangedNanos = nowNanos;
         }
         if (restarted && roll.of(self).isEmpty() && isAllNew(change)) {
             change.setOutage(Configuration.STARTING);
         }
+    }
+
+    private boolean comesOrGoes(NodeRecord next) {
+        NodeRecord before = configuration.member(Configuration.name(next));
+        return before == null
+                || !before.getPeer().equals(next.getPeer())
+                || (before.getHealth() == NodeRecord.Health.SILENT) != (next.getHealth() == NodeRecord.Health.SILENT);
     }
 
     private void planDuties(Reconfiguration.Builder change, CutNews news, Advice.Builder advice, long nowNanos) {
@@ -132,6 +138,7 @@ final class Planner {
         Situation situation = situation(news, nowNanos);
         gateways.plan(change, situation);
         replicas.plan(change, news, situation);
+        views.relays().plan(change, situation);
         regions.plan(change, views.relays(), nowNanos);
         outage.review(change, regions.round);
         advice.setRoom(fullness.room()).addAllVoters(voters.wanted(situation));

@@ -83,7 +83,8 @@ public final class Forwarder implements Actor {
                 reached.values().removeIf(snapshot -> newest - snapshot > FORGET_MICROS);
                 long least = Collections.min(reached.values());
                 if (least > common) {
-                    waitMicros = Math.max(LEAST_WAIT_MICROS, Math.min(MOST_WAIT_MICROS, (long) (patienceShare * (double) (least - common))));
+                    waitMicros = Math.max(LEAST_WAIT_MICROS, Math.min(MOST_WAIT_MICROS, (long)
+                            (patienceShare * (double) (least - common))));
                     send();
                 }
                 common = least;

@@ -8,6 +8,7 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.RegionRecord;
+import io.starling.cluster.wire.RelayChoices;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.ShardRecord;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class Configuration {
     private List<NodeRecord> gateways = List.of();
     private Losses losses = Losses.getDefaultInstance();
     private Format1End format1 = Format1End.getDefaultInstance();
+    private RelayChoices relays = RelayChoices.getDefaultInstance();
     private long cluster;
     private long version;
     private long lastRegion;
@@ -68,6 +70,7 @@ public final class Configuration {
                 .setLedgerNodes(ledgerNodes)
                 .setLosses(losses)
                 .setFormat1(format1)
+                .setRelays(relays)
                 .addAllJoined(members.values())
                 .addAllRegions(regions.values());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -85,6 +88,7 @@ public final class Configuration {
         ledgerNodes = change.hasLedgerNodes() ? change.getLedgerNodes() : ledgerNodes;
         losses = change.hasLosses() ? change.getLosses() : losses;
         format1 = change.hasFormat1() ? change.getFormat1() : format1;
+        relays = change.hasRelays() ? change.getRelays() : relays;
         change.getDroppedRegionsList().forEach(regions::remove);
         change.getRegionsList().forEach(region -> regions.put(region.getRegion().getId(), region));
         if (change.getRemovedCount() + change.getJoinedCount() > 0) {
@@ -159,6 +163,11 @@ public final class Configuration {
     /** Its step is 0 unless the shards have yet to leave format 1. */
     public Format1End format1() {
         return format1;
+    }
+
+    /** The node that was last chosen to relay for each group. */
+    public Map<String, String> relayByGroup() {
+        return relays.getRelayByGroupMap();
     }
 
     /** 0 until the cluster is founded. */

@@ -292,6 +292,35 @@ class FeedTest {
         assertThat(regions.get(lastId).lost).isFalse();
     }
 
+    @Test
+    void aHostThatWasLongAwayCatchesUpInSlicesAndStaysWithItsSources() {
+        startWithoutChanges(6_400);
+        onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
+        cutFor(10);
+        changesPerCut = 6_000;
+        LEDGERS.forEach(ledger -> world.network().cut(ledger, "host"));
+        world.node("host").pause();
+        cutFor(100);
+        List<Long> behind = new ArrayList<>();
+        List<String> subscribed = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            if (from.node().equals("a") && message.getFeed().getData().getBehind() != 0) {
+                behind.add(message.getFeed().getData().getBehind());
+            } else if (message.getFeed().hasSubscribe()) {
+                subscribed.add(to.node());
+            }
+            return message;
+        });
+        world.network().heal();
+        cut();
+        world.node("host").resume();
+        cutFor(15);
+
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(behind).hasSizeGreaterThan(2);
+        assertThat(subscribed).containsExactlyInAnyOrderElementsOf(LEDGERS);
+    }
+
     private void startWithoutChanges(int keys) {
         start(1);
         changesPerCut = 0;

@@ -1,19 +1,50 @@
 package io.starling.cluster.manager;
 
+import static io.starling.cluster.manager.TestCluster.ledgerNodes;
 import static io.starling.cluster.manager.TestCluster.loadedNodes;
+import static io.starling.cluster.manager.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.Relay;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RelaysTest {
     private static final int NODES = 110;
+
+    @Test
+    void aLostRelayChangesNoOtherGroupsRelayAndTheLeaderRelaysForNone() {
+        var cluster = new TestCluster(3, TestCluster::name, node -> "z" + node % 3);
+        IntStream.range(3, 150).forEach(node -> cluster.start(node, node < 24 ? 2 : 1));
+        Map<String, String> relayByNode = new TreeMap<>();
+        cluster.world.network().tap((from, to, message) -> {
+            for (Relay group : message.getMember().getPoll().getView().getRelaysList()) {
+                group.getNodesList().forEach(node -> relayByNode.put(node, group.getRelay()));
+            }
+            return message;
+        });
+        cluster.await(s -> s.getNodesCount() == 150 && s.getProblemsCount() == 0);
+        cluster.world.runFor(World.millis(3_000));
+        ClusterStatus status = cluster.await(s -> s.getProblemsCount() == 0);
+        ledgerNodes(status).forEach(relayByNode::remove);
+        assertThat(relayByNode).hasSizeGreaterThan(100).doesNotContainValue(status.getLeader());
+        String lost = relayByNode.get(name(149));
+        Map<String, String> others = new TreeMap<>(relayByNode);
+        others.values().removeIf(lost::equals);
+
+        cluster.world.node(lost).crash();
+        cluster.world.runFor(World.millis(1_500));
+
+        assertThat(relayByNode).containsAllEntriesOf(others).doesNotContainValue(lost);
+    }
 
     @Test
     void manyHostsAreReachedThroughAFewRelaysThatMayFail() {

@@ -1,11 +1,15 @@
 package io.starling.cluster.manager.roles;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.Relay;
+import io.starling.cluster.wire.RelayChoices;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Divides the region nodes into groups, and chooses the node that relays for each.
@@ -26,35 +31,30 @@ public final class Relays {
     /** For fewer nodes, a relay saves less than its two hops cost. */
     private static final int LEAST_GROUP = 4;
 
+    private final Configuration configuration;
+    private final List<Group> groups;
+    private final Map<String, String> relayByGroup;
     private final List<Relay> all = new ArrayList<>();
     private final Map<String, Relay> byNode = new HashMap<>();
     private final Map<String, String> groupByNode = new HashMap<>();
 
-    /** A node relays for as many groups as it has threads for regions. */
-    private final Map<String, Integer> groupsByRelay = new HashMap<>();
+    /** Its candidates are the nodes that may relay for it. */
+    private record Group(String name, List<NodeRecord> members, List<NodeRecord> candidates) {}
 
+    /** A group keeps its relay while that is fit, since a change loses the messages that are on their way. */
     public Relays(Configuration configuration) {
-        List<NodeRecord> nodes = configuration.members().stream()
-                .filter(node -> node.getHosts() > 0 && !isCentral(node, configuration))
-                .toList();
-        long listed = configuration.gateways().stream()
-                .filter(node -> node.getDuty() == NodeRecord.Duty.LISTED)
-                .count();
-        int central = configuration.ledgerNodes() + (int) Math.max(Gateways.LEAST, listed);
-        int zones = Math.max(1, Spread.count(configuration.recentMembers(), NodeRecord::getZone));
-        // A power of two, of numbers that a fault does not change, so that the groups seldom do.
-        int groupsPerZone = Integer.highestOneBit(Math.max(1, GROUPS_PER_CENTRAL_NODE * central / zones));
-        Map<String, List<NodeRecord>> groups = new TreeMap<>();
-        for (NodeRecord node : nodes) {
-            groups.computeIfAbsent(
-                            node.getZone() + "/" + hash(node.getMachine()) % groupsPerZone, key -> new ArrayList<>())
-                    .add(node);
+        this.configuration = configuration;
+        groups = divide(configuration);
+        relayByGroup = choose(Spread::isFit);
+        groups.forEach(this::add);
+    }
+
+    /** Records the choices. In calm times groups also move off the leader, and to larger nodes. */
+    public void plan(Reconfiguration.Builder change, Situation situation) {
+        Map<String, String> next = situation.calm() ? improve(situation.leader()) : relayByGroup;
+        if (!next.equals(configuration.relayByGroup())) {
+            change.setRelays(RelayChoices.newBuilder().putAllRelayByGroup(next));
         }
-        groups.values().removeIf(members -> members.size() < LEAST_GROUP);
-        Map<String, List<NodeRecord>> byZone = nodes.stream().collect(groupingBy(NodeRecord::getZone));
-        // Twins are in different zones if there are several, so there any node of the zone may relay.
-        groups.forEach((group, members) -> add(
-                group, members, zones > 1 ? byZone.getOrDefault(members.get(0).getZone(), members) : members));
     }
 
     public static boolean isCentral(NodeRecord node, Configuration configuration) {
@@ -82,27 +82,95 @@ public final class Relays {
         return groupByNode.getOrDefault(node, node);
     }
 
-    /** A slow node is reached directly, so that its group does not wait for it. Its link to the relay may be the cause. */
-    private void add(String group, List<NodeRecord> members, List<NodeRecord> candidates) {
-        Set<String> own = Set.copyOf(Spread.names(members));
-        NodeRecord relay = Collections.min(
-                candidates,
-                Comparator.<NodeRecord, Boolean>comparing(node -> !Spread.isFit(node))
-                        .thenComparing(
-                                node -> groupsByRelay.getOrDefault(Configuration.name(node), 0) >= node.getHosts())
+    private static List<Group> divide(Configuration configuration) {
+        List<NodeRecord> nodes = configuration.members().stream()
+                .filter(node -> node.getHosts() > 0 && !isCentral(node, configuration))
+                .toList();
+        long listed = configuration.gateways().stream()
+                .filter(node -> node.getDuty() == NodeRecord.Duty.LISTED)
+                .count();
+        int central = configuration.ledgerNodes() + (int) Math.max(Gateways.LEAST, listed);
+        int zones = Math.max(1, Spread.count(configuration.recentMembers(), NodeRecord::getZone));
+        // A power of two, of numbers that a fault does not change, so that the groups seldom do.
+        int perZone = Integer.highestOneBit(Math.max(1, GROUPS_PER_CENTRAL_NODE * central / zones));
+        Map<String, List<NodeRecord>> byZone = nodes.stream().collect(groupingBy(NodeRecord::getZone));
+        List<Group> groups = new ArrayList<>();
+        nodes.stream()
+                .collect(groupingBy(
+                        node -> node.getZone() + "/" + hash(node.getMachine()) % perZone, TreeMap::new, toList()))
+                .forEach((name, members) -> {
+                    // Twins are in different zones if there are several, so there any node of the zone may relay.
+                    List<NodeRecord> candidates =
+                            zones > 1 ? byZone.getOrDefault(members.get(0).getZone(), members) : members;
+                    if (members.size() >= LEAST_GROUP) {
+                        groups.add(new Group(name, members, candidates));
+                    }
+                });
+        return groups;
+    }
+
+    /** Keeps the recorded relays that are suitable, and gives the other groups the best that are left. */
+    private Map<String, String> choose(Predicate<NodeRecord> suitable) {
+        Map<String, String> chosen = new TreeMap<>();
+        for (Group group : groups) {
+            NodeRecord relay = configuration.member(configuration.relayByGroup().getOrDefault(group.name, ""));
+            if (relay != null
+                    && suitable.test(relay)
+                    && Spread.names(group.candidates).contains(Configuration.name(relay))) {
+                chosen.put(group.name, Configuration.name(relay));
+            }
+        }
+        for (Group group : groups) {
+            if (!chosen.containsKey(group.name)) {
+                chosen.put(group.name, Configuration.name(best(group, suitable, chosen.values())));
+            }
+        }
+        return chosen;
+    }
+
+    private Map<String, String> improve(String leader) {
+        Predicate<NodeRecord> suitable =
+                node -> Spread.isFit(node) && !Configuration.name(node).equals(leader);
+        Map<String, String> chosen = choose(suitable);
+        for (Group group : groups) {
+            NodeRecord present = configuration.member(chosen.getOrDefault(group.name, ""));
+            if (present != null && group.candidates.stream().anyMatch(node -> node.getHosts() > present.getHosts())) {
+                NodeRecord best = best(group, suitable, chosen.values());
+                if (best.getHosts() > present.getHosts() && suitable.test(best) && hasRoom(best, chosen.values())) {
+                    chosen.put(group.name, Configuration.name(best));
+                }
+            }
+        }
+        return chosen;
+    }
+
+    private static NodeRecord best(Group group, Predicate<NodeRecord> suitable, Collection<String> relays) {
+        List<String> taken = List.copyOf(relays);
+        return Collections.min(
+                group.candidates,
+                Comparator.<NodeRecord, Boolean>comparing(node -> !suitable.test(node))
+                        .thenComparing(node -> !hasRoom(node, taken))
                         .thenComparing(Spread.LARGEST)
-                        .thenComparing(Spread.among(own))
-                        .thenComparing(node -> groupsByRelay.getOrDefault(Configuration.name(node), 0))
+                        .thenComparing(node -> Collections.frequency(taken, Configuration.name(node)))
+                        .thenComparing(Spread.among(Set.copyOf(Spread.names(group.members))))
                         .thenComparingLong(NodeRecord::getAdmission));
-        groupsByRelay.merge(Configuration.name(relay), 1, Integer::sum);
-        Relay.Builder made = Relay.newBuilder().setRelay(Configuration.name(relay));
-        members.stream()
+    }
+
+    /** A node relays for as many groups as it has threads for regions. */
+    private static boolean hasRoom(NodeRecord node, Collection<String> relays) {
+        return Collections.frequency(relays, Configuration.name(node)) < node.getHosts();
+    }
+
+    /** A slow node is reached directly, so that its group does not wait for it. Its link to the relay may be the cause. */
+    private void add(Group group) {
+        Relay.Builder made = Relay.newBuilder().setRelay(relayByGroup.getOrDefault(group.name, ""));
+        group.members.stream()
                 .filter(node -> node.getHealth() != NodeRecord.Health.SLOW)
                 .forEach(node -> made.addNodes(Configuration.name(node)));
         Relay built = made.build();
         all.add(built);
         built.getNodesList().forEach(node -> byNode.put(node, built));
-        own.forEach(node -> groupByNode.put(node, group));
+        group.members.forEach(node -> groupByNode.put(Configuration.name(node), group.name));
     }
 
     private static int hash(String machine) {
