@@ -96,7 +96,7 @@ final class Batch {
 
     Slices encode(long requestNumber) {
         Slices request = Slices.of(
-                WriteRequest.newBuilder().setNumber(requestNumber).build().toByteArray());
+                WriteRequest.newBuilder().setNumber(requestNumber).setBriefReply(true).build().toByteArray());
         for (Run run : runs) {
             request.add(run.submission.encoded(), run.submission.start(run.from), run.submission.start(run.to));
         }

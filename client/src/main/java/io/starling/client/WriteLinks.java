@@ -46,6 +46,8 @@ final class WriteLinks {
         /** With {@code atOnce}, the fault was this gateway's own, so a retry need not wait. */
         void onReply(Batch batch, WriteReply reply, boolean atOnce);
 
+        void onAllApplied(Batch batch, long snapshot);
+
         /** The batch may have been applied. */
         void onLost(Batch batch, String reason);
 
@@ -229,6 +231,7 @@ final class WriteLinks {
             Request request = unanswered.get(reply.getNumber());
             Batch batch = request == null ? null : request.batch;
             if (batch != null
+                    && reply.getAllAppliedAt() == 0
                     && (reply.getOutcomesCount() != batch.size() || reply.getSnapshotsCount() != batch.size())) {
                 throw new IOException(reply.getOutcomesCount() + " outcomes for " + batch.size() + " writes");
             }
@@ -265,6 +268,11 @@ final class WriteLinks {
 
         /** A gateway that fails a whole request may be cut off, or have woken from a pause. Another is tried at once. */
         private void onReply(Batch batch, WriteReply reply) {
+            if (reply.getAllAppliedAt() != 0) {
+                done.reach(reply.getNumber());
+                listener.onAllApplied(batch, reply.getAllAppliedAt());
+                return;
+            }
             long now = loop.now();
             boolean failed = reply.getOutcomesList().stream()
                     .allMatch(outcome -> outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN);

@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import java.util.Arrays;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import java.util.BitSet;
@@ -8,26 +9,32 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of a list of writes, by their positions in it. See {@link WriteResult} for the meanings. */
 public final class WriteResults {
-    private final Outcome[] outcomes;
-    private final long[] snapshots;
+    private final int size;
+
+    /** Unless 0, every write was applied at this snapshot, and the lists are empty. */
+    private long allAppliedAt;
+
+    private Outcome[] outcomes = {};
+    private long[] snapshots = {};
     private final BitSet everUnknown = new BitSet(0);
     private @Nullable WriteDetail @Nullable [] details;
 
     WriteResults(int size) {
-        outcomes = new Outcome[size];
-        snapshots = new long[size];
+        this.size = size;
     }
 
     public int size() {
-        return outcomes.length;
+        return size;
     }
 
     public Outcome outcome(int index) {
-        return outcomes[index];
+        Objects.checkIndex(index, size);
+        return allAppliedAt != 0 ? Outcome.APPLIED : outcomes[index];
     }
 
     public long snapshot(int index) {
-        return snapshots[index];
+        Objects.checkIndex(index, size);
+        return allAppliedAt != 0 ? allAppliedAt : snapshots[index];
     }
 
     /** Whether an attempt ended as unknown. A write that then ends as superseded may have been visible meanwhile. */
@@ -39,8 +46,8 @@ public final class WriteResults {
         WriteDetail detail =
                 Objects.requireNonNullElse(details == null ? null : details[index], WriteDetail.getDefaultInstance());
         return new WriteResult(
-                outcomes[index],
-                snapshots[index],
+                outcome(index),
+                snapshot(index),
                 detail.getEpoch(),
                 detail.getSeq(),
                 detail.getError(),
@@ -52,7 +59,25 @@ public final class WriteResults {
         everUnknown.set(index);
     }
 
+    void setApplied(int from, int to, long snapshot) {
+        if (to - from == size) {
+            allAppliedAt = snapshot;
+        } else {
+            makeLists();
+            Arrays.fill(outcomes, from, to, Outcome.APPLIED);
+            Arrays.fill(snapshots, from, to, snapshot);
+        }
+    }
+
+    private void makeLists() {
+        if (outcomes.length < size) {
+            outcomes = new Outcome[size];
+            snapshots = new long[size];
+        }
+    }
+
     void set(int index, Outcome outcome, long snapshot, @Nullable WriteDetail detail) {
+        makeLists();
         outcomes[index] = outcome == Outcome.REFUSED && wasUnknown(index) ? Outcome.UNKNOWN : outcome;
         snapshots[index] = snapshot;
         if (detail != null) {

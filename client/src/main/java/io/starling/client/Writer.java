@@ -252,6 +252,15 @@ final class Writer implements WriteLinks.Listener {
     }
 
     @Override
+    public void onAllApplied(Batch batch, long snapshot) {
+        for (Batch.Run run : batch.runs) {
+            run.submission.results.setApplied(run.from, run.to, snapshot);
+            onSettled(run.submission, run.to - run.from);
+        }
+        conclude(batch, new Batch(0));
+    }
+
+    @Override
     public void onLost(Batch batch, String reason) {
         Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
         WriteDetail failure = error(reason);

@@ -79,11 +79,8 @@ final class MadeUpGateway extends StarlingGrpc.StarlingImplBase {
     @Override
     public StreamObserver<WriteRequest> write(StreamObserver<WriteReply> out) {
         return observer(request -> {
-            var reply = WriteReply.newBuilder().setNumber(request.getNumber());
-            for (int i = 0; i < request.getWritesCount(); i++) {
-                reply.addOutcomes(Outcome.APPLIED).addSnapshots(request.getNumber());
-            }
-            out.onNext(reply.build());
+            long number = request.getNumber();
+            out.onNext(WriteReply.newBuilder().setNumber(number).setAllAppliedAt(number).build());
         });
     }
 
