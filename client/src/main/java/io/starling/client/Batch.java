@@ -28,6 +28,9 @@ final class Batch {
     String failedAt = "";
 
     long notBeforeNanos;
+
+    /** As in {@link Submission}. */
+    boolean hasKeylessMark;
     /** Writes that follow each other in one submission. */
     static final class Run {
         final Submission submission;
@@ -62,6 +65,7 @@ final class Batch {
             runs.add(last);
         }
         last.to = to;
+        hasKeylessMark |= submission.hasKeylessMark;
         size += to - from;
         bytes += submission.start(to) - submission.start(from);
         oldestNanos = Math.min(oldestNanos, submission.submittedNanos);
@@ -95,8 +99,11 @@ final class Batch {
     }
 
     Slices encode(long requestNumber) {
-        Slices request = Slices.of(
-                WriteRequest.newBuilder().setNumber(requestNumber).setBriefReply(true).build().toByteArray());
+        Slices request = Slices.of(WriteRequest.newBuilder()
+                .setNumber(requestNumber)
+                .setBriefReply(true)
+                .build()
+                .toByteArray());
         for (Run run : runs) {
             request.add(run.submission.encoded(), run.submission.start(run.from), run.submission.start(run.to));
         }

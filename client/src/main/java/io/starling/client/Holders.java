@@ -45,6 +45,10 @@ final class Holders {
         return batch;
     }
 
+    boolean isHeldBy(long idHash, Batch batch) {
+        return batch.number != 0 && slots[find(idHash)] == (idHash << NUMBER_BITS | batch.number);
+    }
+
     /** Claims writes for as long as nobody is in their way. Returns the first that it did not. Then add those to it. */
     int claimWhileFree(Submission submission, int from, int to, Batch batch) {
         makeRoom(to - from, batch);

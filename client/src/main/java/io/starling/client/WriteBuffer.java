@@ -60,6 +60,8 @@ public final class WriteBuffer {
     /** The last write may get more fields, and lacks its length. */
     private boolean open;
 
+    private boolean hasKeylessMark;
+
     public WriteBuffer() {
         this(16);
     }
@@ -84,12 +86,14 @@ public final class WriteBuffer {
         }
         size = 0;
         end = 0;
+        hasKeylessMark = false;
         open = false;
     }
 
     /** Adds a write of any kind. */
     public WriteBuffer add(Write write) {
         begin(0);
+        hasKeylessMark |= write.hasMark() && write.getMark().getKey().isEmpty();
         int start = end;
         putMessage(write);
         page.idHashes[size - 1] = 0;
@@ -161,7 +165,7 @@ public final class WriteBuffer {
         complete();
         page.starts[size] = end;
         boolean lends = end >= LEAST_LENT_BYTES && end > bytes.length / 2;
-        return new Submission(lends ? page : page.copy(size), size, callback, nowNanos);
+        return new Submission(lends ? page : page.copy(size), size, hasKeylessMark, callback, nowNanos);
     }
 
     /** Starts a write that has room for so many bytes. */

@@ -1,8 +1,8 @@
 package io.starling.client;
 
-import java.util.Arrays;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -163,6 +163,9 @@ final class Writer implements WriteLinks.Listener {
             settle(submission, index, Outcome.INVALID, 0, error(cause));
             return;
         }
+        if (filling.hasKeylessMark && holders.isHeldBy(submission.idHash(index), filling)) {
+            seal(); // Or a retry would carry the mark out again after this write.
+        }
         Batch holder = holders.claim(submission.idHash(index), filling);
         if (holder == filling) {
             filling.add(submission, index);

@@ -7,6 +7,7 @@ import io.grpc.Status;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
+import io.starling.api.v1.WriteReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,40 @@ class WritesTest extends TwoGateways {
 
         assertThat(result.join().isApplied()).isTrue();
         assertThat(attemptNanos.get(1) - attemptNanos.get(0)).isGreaterThanOrEqualTo(900 * Loop.MILLI);
+    }
+
+    @Test
+    void repeatsNoKeylessMarkAfterALaterWriteToItsObject() {
+        Write release = Writes.releaseHeld(CAR.getId(), "claimed", "ride-1");
+        List<List<Write>> requests = new ArrayList<>();
+        first.onWrite = (request, replies) -> {
+            requests.add(request.getWritesList());
+            replies.onNext(reply(request, requests.size() == 1 ? Outcome.UNKNOWN : Outcome.APPLIED));
+        };
+        var settled = new CompletableFuture<WriteResults>();
+
+        connect(options(first).pinned(true)).write(List.of(release, CAR), settled::complete);
+        time.await(settled);
+
+        assertThat(requests).containsExactly(List.of(release), List.of(release), List.of(CAR));
+    }
+
+    @Test
+    void takesABriefReplyForEveryWriteOfItsRequest() {
+        first.onWrite = (request, replies) -> replies.onNext(WriteReply.newBuilder()
+                .setNumber(request.getNumber())
+                .setAllAppliedAt(request.getBriefReply() ? 7 : 0)
+                .build());
+        StarlingClient client = connect(options(first).pinned(true));
+        Write huge = CAR.toBuilder().setId("x".repeat(2 << 20)).build();
+        var partly = new CompletableFuture<WriteResults>();
+
+        var whole = client.write(CAR);
+        client.write(List.of(huge, CAR), partly::complete);
+
+        assertThat(time.await(whole).snapshot()).isEqualTo(7);
+        assertThat(time.await(partly).outcome(0)).isEqualTo(Outcome.INVALID);
+        assertThat(partly.join().get(1).snapshot()).isEqualTo(7);
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.starling.benchmarks.client;
 
 import io.grpc.stub.StreamObserver;
 import io.starling.api.v1.ClusterStatus;
-import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.StarlingGrpc;
@@ -80,7 +79,10 @@ final class MadeUpGateway extends StarlingGrpc.StarlingImplBase {
     public StreamObserver<WriteRequest> write(StreamObserver<WriteReply> out) {
         return observer(request -> {
             long number = request.getNumber();
-            out.onNext(WriteReply.newBuilder().setNumber(number).setAllAppliedAt(number).build());
+            out.onNext(WriteReply.newBuilder()
+                    .setNumber(number)
+                    .setAllAppliedAt(number)
+                    .build());
         });
     }
 
