@@ -1,5 +1,7 @@
 package io.starling.server.api.json;
 
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import static com.google.common.base.Preconditions.checkArgument;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,9 +10,10 @@ import java.util.stream.Collectors;
 /** The fields that one kind of JSON object may have. A set of them is an int with a bit for each. */
 final class FieldNames {
     private final List<String> names;
-    private final Map<String, Integer> bits = new HashMap<>();
+    private final Object2IntOpenHashMap<String> bits = new Object2IntOpenHashMap<>(4, 0.25f);
 
     FieldNames(String... names) {
+        checkArgument(names.length <= Integer.SIZE, "A set has no bits for %s names", names.length);
         this.names = List.of(names);
         for (int i = 0; i < names.length; i++) {
             bits.put(names[i], 1 << i);
@@ -19,7 +22,7 @@ final class FieldNames {
 
     /** Returns 0 for an unknown name. */
     int bit(String name) {
-        return bits.getOrDefault(name, 0);
+        return bits.getInt(name);
     }
 
     int setOf(String... some) {

@@ -1,5 +1,6 @@
 package io.starling.server.api.watch;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import io.starling.api.ChangeReader;
 import io.starling.server.api.json.ReadyMembers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -9,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** One standing query's {@link ReadyMembers} as they are now. */
 final class HeldResult {
     static final int NO_NEWS = -1;
+    static final int FETCH_STEPS = 4;
+
+    /** A whole line repeats them all. */
+    private static final int MOST_FETCHED = 12;
 
     private static final int QUERY_BYTES = 500;
     /** What a member costs beyond its own bytes. */
@@ -24,6 +29,39 @@ final class HeldResult {
      */
     record Wishes(
             String name, @Nullable Long version, boolean ranked, boolean measured, boolean moves, boolean changes) {}
+
+    /** Shows where a key's search starts. */
+    private static final class ByKey extends Int2ObjectOpenHashMap<byte[]> {
+        private static final long serialVersionUID = 1;
+
+        ByKey() {
+            super(0);
+        }
+
+        int fetchKey(int wanted) {
+            return key[HashCommon.mix(wanted) & mask];
+        }
+
+        byte @Nullable [] member(int slot) {
+            return (byte[]) ((Object[]) value)[slot];
+        }
+
+        int fetchMember(int wanted) {
+            return fetch(member(HashCommon.mix(wanted) & mask));
+        }
+
+        int fetchAll() {
+            int sum = 0;
+            for (int slot = 0; slot <= mask; slot++) {
+                sum += fetch(member(slot));
+            }
+            return sum;
+        }
+
+        private static int fetch(byte @Nullable [] member) {
+            return member == null ? 0 : member[0] + member[member.length / 2] + member[member.length - 1];
+        }
+    }
 
     final String name;
     final boolean ranked;
@@ -43,7 +81,7 @@ final class HeldResult {
     int count = ChangeReader.NO_COUNT;
 
     private final boolean measured;
-    private final Int2ObjectOpenHashMap<byte[]> byKey = new Int2ObjectOpenHashMap<>(0);
+    private final ByKey byKey = new ByKey();
     private long memberBytes;
 
     HeldResult(Wishes wishes, byte[] lineStart) {
@@ -62,6 +100,16 @@ final class HeldResult {
 
     Collection<byte[]> members() {
         return byKey.values();
+    }
+
+    /** Reads one step further on the way to a member, and returns anything. */
+    int fetch(int step, int key) {
+        return switch (step) {
+            case 0 -> news;
+            case 1 -> byKey.size() + lineStart.length;
+            case 2 -> byKey.fetchKey(key);
+            default -> changes || byKey.size() > MOST_FETCHED ? byKey.fetchMember(key) : byKey.fetchAll();
+        };
     }
 
     /** Applies the change at which the reader was opened, and notes what it replaces. */

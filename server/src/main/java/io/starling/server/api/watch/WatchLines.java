@@ -54,6 +54,7 @@ final class WatchLines {
 
     private final Budget.Account memory;
     private final Fields result = new Fields();
+    private final ResultSlice slice = new ResultSlice();
     private final ChangeReader change = new ChangeReader();
     private final ReadyMembers ready = new ReadyMembers();
     private final Newsroom newsroom = new Newsroom();
@@ -126,11 +127,20 @@ final class WatchLines {
                 default -> {}
             }
         }
-        for (Fields field = frames.open(index); field.next(); ) {
-            if (field.number() == WatchFrame.RESULTS_FIELD_NUMBER) {
-                onResult(output, field.inside(result), snapshot, stale);
+        Fields field = frames.open(index);
+        do {
+            slice.clear();
+            while (!slice.isFull() && field.next()) {
+                if (field.number() == WatchFrame.RESULTS_FIELD_NUMBER) {
+                    slice.add(field.inside(result), change);
+                }
             }
-        }
+            slice.prefetch(results);
+            for (int i = 0; i < slice.size(); i++) {
+                slice.open(i, field.bytes(), change);
+                onResult(output, slice.number(i), slice.hasMore(i), snapshot, stale);
+            }
+        } while (slice.isFull());
         return progress;
     }
 
@@ -188,18 +198,8 @@ final class WatchLines {
         return number >= 0 && number < results.length ? results[number] : null;
     }
 
-    private void onResult(LineOutput output, Fields field, long snapshot, boolean stale) throws IOException {
-        int number = 0;
-        boolean more = false;
-        change.open(field.bytes(), 0, 0);
-        while (field.next()) {
-            switch (field.number()) {
-                case Result.NUMBER_FIELD_NUMBER -> number = (int) field.value();
-                case Result.CHANGE_FIELD_NUMBER -> change.open(field.bytes(), field.start(), field.end());
-                case Result.MORE_FIELD_NUMBER -> more = field.value() != 0;
-                default -> {}
-            }
-        }
+    /** The reader of changes is at its change. */
+    private void onResult(LineOutput output, int number, boolean more, long snapshot, boolean stale) throws IOException {
         HeldResult held = numbered(number);
         if (held == null) {
             return; // The reader has dropped it, and the gateway had not heard yet.
