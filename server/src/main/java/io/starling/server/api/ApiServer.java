@@ -85,7 +85,7 @@ public final class ApiServer implements AutoCloseable {
         DoubleConsumer fullness =
                 setup.meters().gauge("caller_buffers_ratio", "The share of the buffers for callers that is in use.");
         GrpcService grpc = new GrpcService(ports, setup.access(), memory, workers);
-        var owners = new StreamOwners(setup.publicAddress(), ports.admin(), toNodes);
+        var owners = new StreamOwners(setup.publicAddress(), ports.admin(), tls);
         HttpApi http =
                 new HttpApi(ports, setup.access(), memory, workers, owners, setup.metricsText(), grpc::overHttp1);
         Standby standby = new Standby(ports.admin(), toNodes, workers, loops);

@@ -1,10 +1,9 @@
 package io.starling.server.api.json;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import static com.google.common.base.Preconditions.checkArgument;
-import java.util.HashMap;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The fields that one kind of JSON object may have. A set of them is an int with a bit for each. */

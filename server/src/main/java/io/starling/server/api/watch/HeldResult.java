@@ -1,8 +1,8 @@
 package io.starling.server.api.watch;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import io.starling.api.ChangeReader;
 import io.starling.server.api.json.ReadyMembers;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;

@@ -3,13 +3,13 @@ package io.starling.server.api.watch;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.cluster.port.AdminPort;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.WholeBody;
+import io.starling.server.net.Tls;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -36,11 +36,11 @@ public final class StreamOwners {
 
     private final String self;
     private final AdminPort admin;
-    private final @Nullable SslContext tls;
+    private final @Nullable Tls tls;
     private volatile Map<String, String> addresses = Map.of();
     private @Nullable HttpClient client;
 
-    public StreamOwners(String publicAddress, AdminPort admin, @Nullable SslContext tls) {
+    public StreamOwners(String publicAddress, AdminPort admin, @Nullable Tls tls) {
         self = nameOf(publicAddress);
         this.admin = admin;
         this.tls = tls;
@@ -81,7 +81,7 @@ public final class StreamOwners {
         addresses = known;
     }
 
-    private void post(Exchange exchange, String id, byte[] lines) {
+    private void post(Exchange exchange, String id, byte[] lines) throws IOException {
         String address = addresses.get(id.substring(0, OWNER_CHARS));
         if (address == null) {
             throw noSuchStream();
@@ -107,11 +107,11 @@ public final class StreamOwners {
     }
 
     /** It has a thread, and most nodes never need it. */
-    private synchronized HttpClient client() {
+    private synchronized HttpClient client() throws IOException {
         if (client == null) {
             var builder =
                     HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-            client = (tls == null ? builder : builder.sslContext(((JdkSslContext) tls).context())).build();
+            client = (tls == null ? builder : builder.sslContext(tls.toPublicPorts())).build();
         }
         return client;
     }

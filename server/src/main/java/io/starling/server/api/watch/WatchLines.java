@@ -6,7 +6,6 @@ import io.starling.api.ChangeReader;
 import io.starling.api.Fields;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
-import io.starling.api.v1.Result;
 import io.starling.api.v1.WatchFrame;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
@@ -199,7 +198,8 @@ final class WatchLines {
     }
 
     /** The reader of changes is at its change. */
-    private void onResult(LineOutput output, int number, boolean more, long snapshot, boolean stale) throws IOException {
+    private void onResult(LineOutput output, int number, boolean more, long snapshot, boolean stale)
+            throws IOException {
         HeldResult held = numbered(number);
         if (held == null) {
             return; // The reader has dropped it, and the gateway had not heard yet.
