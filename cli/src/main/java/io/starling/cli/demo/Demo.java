@@ -42,13 +42,13 @@ final class Demo {
 
     /** Returns the exit code. */
     int run(int mapPort, Consumer<URI> show) throws IOException, InterruptedException {
-        try (var door = new FrontDoor(mapPort, cluster.gateways())) {
+        try (var server = new DemoServer(mapPort, cluster.gateways())) {
             System.err.println("Starting " + cluster.gateways().size() + " nodes in " + cluster.folder());
             cluster.start();
             if (ending.isRequested()) {
                 return 1;
             }
-            play(door, show);
+            play(server, show);
         }
         Verdict verdict = oracle.finish();
         boolean right = verdict.wrong() == 0 && verdict.checked() > 0;
@@ -61,7 +61,7 @@ final class Demo {
         return right ? 0 : 1;
     }
 
-    private void play(FrontDoor door, Consumer<URI> show) throws IOException {
+    private void play(DemoServer server, Consumer<URI> show) throws IOException {
         ClientOptions options = ClientOptions.servers(cluster.gateways())
                 .retryFor(Duration.ZERO)
                 .timeout(PATIENCE);
@@ -70,12 +70,12 @@ final class Demo {
                 var commentary = new Commentary(cluster.gateways(), city, load.timeline(), oracle)) {
             load.prepare(System.err::println);
             var controls = new Controls(cluster, city, load, oracle);
-            door.open(controls);
+            server.open(controls);
             System.out.printf(
                     "%nThe live map is at %s%nCtrl-C stops the demo and deletes its data.%n"
                             + "Query it at %s. Write nothing: the checker would take your objects for errors.%n%n",
-                    door.address(), cluster.gateways().get(0));
-            show.accept(door.address());
+                    server.address(), cluster.gateways().get(0));
+            show.accept(server.address());
             load.run(System.currentTimeMillis(), second -> {
                 commentary.onSecond(second);
                 if (second + 1 == WARMUP_SECONDS) {

@@ -9,14 +9,14 @@ import java.util.List;
 
 /** Passes a WebSocket straight to a gateway, since the JDK's server cannot, and any other connection to that server. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
-final class Porch extends ByteToMessageDecoder {
+final class WebSocketSplitter extends ByteToMessageDecoder {
     private static final String WEB_SOCKET = "GET /v1/watch";
 
     private final String server;
     private final List<String> gateways;
     private boolean dialling;
 
-    Porch(String server, List<String> gateways) {
+    WebSocketSplitter(String server, List<String> gateways) {
         this.server = server;
         this.gateways = gateways;
     }

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Passes the page's requests to one gateway until that fails, because a stream is steered where it was opened. */
-final class Relay {
+final class GatewayProxy {
     private static final Set<String> HOP_HEADERS = Set.of("connection", "content-length", "transfer-encoding");
     private static final int CHUNKED = 0;
     private static final int NO_BODY = -1;
@@ -24,7 +24,7 @@ final class Relay {
     private final List<String> gateways;
     private final AtomicInteger current = new AtomicInteger();
 
-    Relay(List<String> gateways) {
+    GatewayProxy(List<String> gateways) {
         this.gateways = gateways;
     }
 

@@ -31,7 +31,7 @@ import java.util.concurrent.TimeUnit;
  * The demo's address. It serves the controls under {@code /demo/}, and passes all else on to a gateway. So no node has
  * any code that kills a node, and the page outlives whichever is killed.
  */
-final class FrontDoor implements AutoCloseable {
+final class DemoServer implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
     private static final String CONTROLS = "/demo/";
 
@@ -42,33 +42,33 @@ final class FrontDoor implements AutoCloseable {
     private final ExecutorService threads =
             new ThreadPoolExecutor(0, MOST_THREADS, 1, TimeUnit.MINUTES, new SynchronousQueue<>());
     private final HttpServer server;
-    private final EventLoopGroup loop = Sockets.newGroup("porch", 1);
-    private final Channel porch;
-    private final Relay relay;
+    private final EventLoopGroup loop = Sockets.newGroup("demo", 1);
+    private final Channel listener;
+    private final GatewayProxy proxy;
 
-    FrontDoor(int port, List<String> gateways) throws IOException {
+    DemoServer(int port, List<String> gateways) throws IOException {
         // Otherwise a short line of a stream can wait 40 ms for an ack, which the page would show as the cluster's
         // delay.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         server = HttpServer.create(new InetSocketAddress(InetAddresses.forString(HOST), 0), 0);
         String inner = HOST + ":" + server.getAddress().getPort();
         try {
-            porch = Sockets.listen(
+            listener = Sockets.listen(
                     new InetSocketAddress(server.getAddress().getAddress(), port),
                     loop,
                     Sockets.PUBLIC_LISTENER,
-                    channel -> channel.pipeline().addLast(new Porch(inner, gateways)));
+                    channel -> channel.pipeline().addLast(new WebSocketSplitter(inner, gateways)));
         } catch (IOException e) {
             server.stop(0);
             throw new IOException(
                     "Cannot listen on port " + port + ": " + Sockets.reason(e) + ". Choose another --port.", e);
         }
         server.setExecutor(threads);
-        relay = new Relay(gateways);
+        proxy = new GatewayProxy(gateways);
     }
 
     URI address() {
-        return URI.create("http://" + HOST + ":" + ((InetSocketAddress) porch.localAddress()).getPort() + "/");
+        return URI.create("http://" + HOST + ":" + ((InetSocketAddress) listener.localAddress()).getPort() + "/");
     }
 
     void open(Controls controls) {
@@ -93,7 +93,7 @@ final class FrontDoor implements AutoCloseable {
             fail(exchange, HTTP_FORBIDDEN, refusal.get());
         } else if (path.startsWith(CONTROLS)) {
             control(exchange, controls, path.substring(CONTROLS.length()));
-        } else if (!relay.pass(exchange)) {
+        } else if (!proxy.pass(exchange)) {
             fail(exchange, HTTP_UNAVAILABLE, "no node is running");
         }
     }
