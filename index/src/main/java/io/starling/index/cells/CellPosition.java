@@ -1,28 +1,18 @@
 package io.starling.index.cells;
 
-/** Where a cell is: in which grid, in which of its groups, and with what south-west corner and size as a power of 2. */
-record CellPosition(Grid grid, int cell, int group, long west, long south, int bits) {
+/** Where a cell is: in which grid, and with what south-west corner and size as a power of 2. */
+record CellPosition(Grid grid, int cell, long west, long south, int bits) {
     static CellPosition of(Cells cells, int cell) {
         long column = 0;
         long row = 0;
         int depth = 0;
-        int group = Grid.ALL_SPEEDS;
         int root = cell;
         for (; cells.parent(root) != Cells.NO_PARENT; root = cells.parent(root)) {
-            if (cells.parent(cells.parent(root)) == Cells.NO_PARENT) {
-                group = root % 4;
-            } else {
-                column |= (long) (root & 1) << depth;
-                row |= (long) (root >> 1 & 1) << depth++;
-            }
+            column |= (long) (root & 1) << depth;
+            row |= (long) (root >> 1 & 1) << depth++;
         }
         Grid grid = cells.gridAt(root);
         int bits = grid.frame.bits() - depth;
-        return new CellPosition(
-                grid, cell, group, grid.frame.west() + (column << bits), grid.frame.south() + (row << bits), bits);
-    }
-
-    boolean isRoot() {
-        return cell == grid.root;
+        return new CellPosition(grid, cell, grid.frame.west() + (column << bits), grid.frame.south() + (row << bits), bits);
     }
 }

@@ -54,8 +54,8 @@ public final class Cells {
         allocate(NO_PARENT); // No link may be 0.
     }
 
-    public Grid addGrid(Frame frame, double seconds, int selection) {
-        Grid grid = new Grid(allocate(NO_PARENT), frame, seconds, selection);
+    public Grid addGrid(Frame frame, int speedClass, double seconds, int selection) {
+        Grid grid = new Grid(allocate(NO_PARENT), frame, speedClass, seconds, selection);
         grids[grid.root / 4] = grid;
         tiles[grid.root / 4] = Tiles.NONE;
         return grid;
@@ -72,10 +72,8 @@ public final class Cells {
     }
 
     /** Returns where a path starts out in a grid, as an entry of its {@link Tiles}. It has no branch. */
-    public int entry(int root, int group, long path) {
-        int link = links[root];
-        int top = root ^ ((root ^ (link + group)) & -link >> 31);
-        return tiles[root >>> 2].entry(group, path, top << Tiles.DEPTH_BITS);
+    public int entry(int root, long path) {
+        return tiles[root >>> 2].entry(path, root << Tiles.DEPTH_BITS);
     }
 
     /** Brings the tables of all cells into the cache, if this many changes would meet most of their lines anyway. */

@@ -102,16 +102,16 @@ public final class Listings {
 
     /**
      * Notes the listings in a leaf that is about to divide or to be joined. A nearest query's cover holds for all the
-     * leaves of a group, so it can be handed on as it is. Other queries are listed afresh.
+     * leaves of a grid, so it can be handed on as it is. Other queries are listed afresh.
      */
-    void noteListingsOf(int leaf, boolean acrossGroups) {
+    void noteListingsOf(int leaf) {
         long[] words = cells.covers.words();
         for (int at = cells.covers.start(leaf); at < cells.covers.end(leaf); at += Cover.WORDS) {
             int ticket = Cover.ticket(words[at + 1]);
             if (cancelled.has(ticket) || !noted.add(ticket)) {
                 continue;
             }
-            if (acrossGroups || at < cells.covers.areasEnd(leaf)) {
+            if (at < cells.covers.areasEnd(leaf)) {
                 relisted.add(ticket);
             } else {
                 handedOn.add(words[at]);
@@ -137,7 +137,7 @@ public final class Listings {
     }
 
     private void handOn(CellPosition top, long centre, long shape) {
-        double radiusE7 = Math.sqrt((double) Cover.rim(shape)) + top.grid().marginE7(top.group(), shape);
+        double radiusE7 = Math.sqrt((double) Cover.rim(shape)) + top.grid().marginE7(shape);
         handOn(top.cell(), top.west(), top.south(), top.bits(), centre, shape, radiusE7);
     }
 

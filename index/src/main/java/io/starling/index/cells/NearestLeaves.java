@@ -12,7 +12,7 @@ public final class NearestLeaves {
     // A waiting cell's words.
     private static final int CELL_AND_BITS = 0;
     private static final int CORNER = 1;
-    private static final int MARGIN_AND_DRIFT = 2;
+    private static final int MARGIN_AND_GRID = 2;
     private static final int WORDS = 3;
 
     public final Centre centre = new Centre();
@@ -26,7 +26,7 @@ public final class NearestLeaves {
     private int end;
     private Frame frame = Frame.of(Box.GLOBE);
     private int leaf;
-    private boolean drifts;
+    private int grid;
 
     public NearestLeaves(Cells cells) {
         this.cells = cells;
@@ -42,17 +42,15 @@ public final class NearestLeaves {
         long path = around.path(place);
         double perSquareE7 = 0;
         for (Grid grid : grids) {
-            int first = cells.link(grid.root);
-            for (int group = 0; first > 0 && group < grid.groups(); group++) {
-                int cell = first + group;
-                int depth = 0;
-                while (cells.link(cell) > 0) {
-                    cell = cells.link(cell) + Frame.quarter(path, depth++);
-                }
-                // A leaf that is nearly empty has fuller siblings, or it would not be so small.
-                double side = (double) (1L << (around.bits() - depth));
-                perSquareE7 += (cells.count(cell) + Cells.JOINED_OBJECTS / 4.0) / (side * side);
+            int entry = cells.entry(grid.root, path);
+            int cell = entry >>> Tiles.DEPTH_BITS;
+            int depth = entry & Tiles.DEPTH_MASK;
+            while (cells.link(cell) > 0) {
+                cell = cells.link(cell) + Frame.quarter(path, depth++);
             }
+            // A leaf that is nearly empty has fuller siblings, or it would not be so small.
+            double side = (double) (1L << (around.bits() - depth));
+            perSquareE7 += depth == 0 ? 0 : (cells.count(cell) + Cells.JOINED_OBJECTS / 4.0) / (side * side);
         }
         return perSquareE7 == 0
                 ? Double.POSITIVE_INFINITY
@@ -64,16 +62,14 @@ public final class NearestLeaves {
         waiting.clear();
         end = 0;
         frame = grids[0].frame;
-        for (Grid grid : grids) {
-            int first = cells.link(grid.root);
-            if (first < 0) {
-                add(grid.root, frame.west(), frame.south(), frame.bits(), 0, 0);
-            }
-            for (int group = 0; first > 0 && group < grid.groups(); group++) {
-                float margin = (float) (1.0001 * grid.marginMeters(group, centre, bound, aheadSeconds));
-                long marginAndDrift = Packed.of(Float.floatToRawIntBits(margin), grid.topSpeed(group) > 0 ? 1 : 0);
+        for (int i = 0; i < grids.length; i++) {
+            int root = grids[i].root;
+            if (cells.link(root) < 0) {
+                add(root, frame.west(), frame.south(), frame.bits(), i, 0);
+            } else if (cells.link(root) > 0) {
+                float margin = (float) (1.0001 * grids[i].marginMeters(centre, bound, aheadSeconds));
                 centre.openWindow(bound + margin);
-                offer(first + group, frame.west(), frame.south(), frame.bits(), marginAndDrift, bound);
+                offer(root, frame.west(), frame.south(), frame.bits(), Packed.of(Float.floatToRawIntBits(margin), i), bound);
             }
         }
     }
@@ -83,22 +79,22 @@ public final class NearestLeaves {
         while (!waiting.isEmpty() && Float.intBitsToFloat(Packed.high(waiting.firstLong())) <= bound) {
             int at = Packed.low(waiting.dequeueLong());
             int cell = Packed.high(words[at + CELL_AND_BITS]);
-            long marginAndDrift = words[at + MARGIN_AND_DRIFT];
+            long marginAndGrid = words[at + MARGIN_AND_GRID];
             int link = cells.link(cell);
             if (link < 0) {
                 leaf = cell;
-                drifts = Packed.low(marginAndDrift) != 0;
+                grid = Packed.low(marginAndGrid);
                 return true;
             }
             int bits = Packed.low(words[at + CELL_AND_BITS]);
             long west = Place.lon(words[at + CORNER]);
             long south = Place.lat(words[at + CORNER]);
-            centre.openWindow(bound + margin(marginAndDrift));
+            centre.openWindow(bound + margin(marginAndGrid));
             for (int left = centre.quartersInWindow(west, south, bits--, frame); left != 0; left &= left - 1) {
                 int quarter = Integer.numberOfTrailingZeros(left);
                 long x = west + ((long) (quarter & 1) << bits);
                 long y = south + ((long) (quarter >> 1) << bits);
-                offer(link + quarter, x, y, bits, marginAndDrift, bound);
+                offer(link + quarter, x, y, bits, marginAndGrid, bound);
             }
         }
         return false;
@@ -108,12 +104,12 @@ public final class NearestLeaves {
         return leaf;
     }
 
-    /** Whether the leaf's objects may be elsewhere at the time that is looked to. */
-    public boolean drifts() {
-        return drifts;
+    /** Returns which of the grids the leaf is in. */
+    public int grid() {
+        return grid;
     }
 
-    private void offer(int top, long topWest, long topSouth, int topBits, long marginAndDrift, double bound) {
+    private void offer(int top, long topWest, long topSouth, int topBits, long marginAndGrid, double bound) {
         int cell = top;
         long west = topWest;
         long south = topSouth;
@@ -130,25 +126,25 @@ public final class NearestLeaves {
             south += (long) (quarter >> 1) << bits;
         }
         if (cells.link(cell) != 0) {
-            double chord = Math.sqrt(centre.leastSquaredChord(west, south, bits, frame)) - margin(marginAndDrift);
+            double chord = Math.sqrt(centre.leastSquaredChord(west, south, bits, frame)) - margin(marginAndGrid);
             if (chord <= bound) {
-                add(cell, west, south, bits, marginAndDrift, (float) chord);
+                add(cell, west, south, bits, marginAndGrid, (float) chord);
             }
         }
     }
 
-    private void add(int cell, long west, long south, int bits, long marginAndDrift, float chord) {
+    private void add(int cell, long west, long south, int bits, long marginAndGrid, float chord) {
         if (end == words.length) {
             words = Arrays.copyOf(words, 2 * end + WORDS);
         }
         words[end + CELL_AND_BITS] = Packed.of(cell, bits);
         words[end + CORNER] = Place.of((int) west, (int) south);
-        words[end + MARGIN_AND_DRIFT] = marginAndDrift;
+        words[end + MARGIN_AND_GRID] = marginAndGrid;
         waiting.enqueue(Packed.of(Math.max(0, Float.floatToRawIntBits(chord)), end));
         end += WORDS;
     }
 
-    private static float margin(long marginAndDrift) {
-        return Float.intBitsToFloat(Packed.high(marginAndDrift));
+    private static float margin(long marginAndGrid) {
+        return Float.intBitsToFloat(Packed.high(marginAndGrid));
     }
 }

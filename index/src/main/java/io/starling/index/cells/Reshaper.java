@@ -31,13 +31,11 @@ public final class Reshaper {
     public void insert(Grid grid, IntArrayList objects) {
         for (int i = 0; i < objects.size(); i++) {
             int slot = objects.getInt(i);
-            int cell = grid.root;
-            if (cells.link(cell) > 0) {
-                long path = grid.path(table.place(slot), table.motion(slot), track);
-                cell = cells.link(cell) + grid.group(table.motion(slot));
-                for (int depth = 0; cells.link(cell) > 0; depth++) {
-                    cell = cells.link(cell) + Frame.quarter(path, depth);
-                }
+            long path = grid.path(table.place(slot), table.motion(slot), track);
+            int entry = cells.entry(grid.root, path);
+            int cell = entry >>> Tiles.DEPTH_BITS;
+            for (int depth = entry & Tiles.DEPTH_MASK; cells.link(cell) > 0; depth++) {
+                cell = cells.link(cell) + Frame.quarter(path, depth);
             }
             cells.add(cell, slot, Motion.isMoving(table.motion(slot)));
         }
@@ -73,15 +71,11 @@ public final class Reshaper {
             int count = 0;
             for (int child = first; child < first + 4; child++) {
                 count = cells.copyMarked(child, objects, count);
-                listings.noteListingsOf(child, position.isRoot());
+                listings.noteListingsOf(child);
             }
             cells.join(cell);
             cells.setSlots(cell, objects, 0, count);
-            if (position.isRoot()) {
-                retile(position.grid());
-            } else {
-                cells.tiles(position.grid()).onJoined(cells, position);
-            }
+            cells.tiles(position.grid()).onJoined(cells, position);
             listings.relistAt(position);
         }
     }
@@ -106,13 +100,9 @@ public final class Reshaper {
             cells.setSlots(leaf, slots, 0, count);
             return;
         }
-        listings.noteListingsOf(leaf, position.isRoot());
-        if (position.isRoot()) {
-            divideBySpeed(grid, count);
-        } else {
-            findPaths(grid, 0, count);
-            place(leaf, 0, count, grid.frame.bits() - position.bits(), grid.frame.bits());
-        }
+        listings.noteListingsOf(leaf);
+        findPaths(grid, 0, count);
+        place(leaf, 0, count, grid.frame.bits() - position.bits(), grid.frame.bits());
         listings.relistAt(position);
     }
 
@@ -123,19 +113,6 @@ public final class Reshaper {
             paths = new long[slots.length];
         }
         return slots;
-    }
-
-    private void divideBySpeed(Grid grid, int count) {
-        for (int i = 0; i < count; i++) {
-            paths[i] = grid.group(table.motion(SlotLists.slot(slots[i])));
-        }
-        int first = cells.divide(grid.root);
-        int middle = partition(0, count, 2);
-        int[] ends = {0, partition(0, middle, 1), middle, partition(middle, count, 1), count};
-        for (int group = 0; group < grid.groups(); group++) {
-            findPaths(grid, ends[group], ends[group + 1]);
-            place(first + group, ends[group], ends[group + 1], 0, grid.frame.bits());
-        }
     }
 
     private void findPaths(Grid grid, int from, int to) {

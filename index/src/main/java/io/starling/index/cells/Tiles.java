@@ -8,10 +8,12 @@ import io.starling.model.geo.Place;
  * it less short.
  */
 public final class Tiles {
-    static final Tiles NONE = new Tiles(0, 0, 0, 0, 0, 0);
+    static final Tiles NONE = new Tiles(0, 0, 0, 0, 0);
 
-    /** An entry is a cell and, in this many bits, its depth below its group. */
-    public static final int DEPTH_BITS = 5;
+    /** An entry is a cell and, in this many bits, its depth. */
+    public static final int DEPTH_BITS = 6;
+
+    public static final int DEPTH_MASK = (1 << DEPTH_BITS) - 1;
 
     private static final int MOST_DEPTH = 30;
     private static final int OBJECTS_PER_TILE = 16;
@@ -23,52 +25,37 @@ public final class Tiles {
     private final int rows;
     private final int[] entries;
 
-    private Tiles(int depth, int firstColumn, int firstRow, int columns, int rows, int groups) {
+    private Tiles(int depth, int firstColumn, int firstRow, int columns, int rows) {
         this.depth = depth;
         this.firstColumn = firstColumn;
         this.firstRow = firstRow;
         this.columns = columns;
         this.rows = rows;
-        entries = new int[Math.max(1, groups * columns * rows)];
+        entries = new int[Math.max(1, columns * rows)];
     }
 
     static Tiles of(Cells cells, Grid grid) {
-        int first = cells.link(grid.root);
-        if (first <= 0) {
+        if (cells.link(grid.root) <= 0) {
             return NONE;
         }
         int deepest = Math.min(MOST_DEPTH, grid.frame.bits());
         int[] span = {Integer.MAX_VALUE, Integer.MAX_VALUE, -1, -1};
-        for (int group = 0; group < grid.groups(); group++) {
-            addCrowds(cells, first + group, 0, 0, deepest, span);
-        }
-        if (span[2] < 0) {
-            return NONE;
-        }
+        addCrowds(cells, grid.root, 0, 0, deepest, span);
         int shift = 0;
-        while ((double) count(span, 0, shift) * count(span, 1, shift) * grid.groups() * OBJECTS_PER_TILE
-                > grid.objects + OBJECTS_PER_TILE * grid.groups()) {
+        while ((double) count(span, 0, shift) * count(span, 1, shift) > 1 + (double) grid.objects / OBJECTS_PER_TILE) {
             shift++;
         }
-        var tiles = new Tiles(
-                deepest - shift,
-                span[0] >> shift,
-                span[1] >> shift,
-                count(span, 0, shift),
-                count(span, 1, shift),
-                grid.groups());
-        for (int group = 0; group < grid.groups(); group++) {
-            tiles.fill(cells, group, first + group, 0, 0, 0);
-        }
+        var tiles = new Tiles(deepest - shift, span[0] >> shift, span[1] >> shift, count(span, 0, shift), count(span, 1, shift));
+        tiles.fill(cells, grid.root, 0, 0, 0);
         return tiles;
     }
 
     /** Returns the entry for a path, or {@code otherwise} if no tile has it. It has no branch. */
-    public int entry(int group, long path, int otherwise) {
+    public int entry(long path, int otherwise) {
         int column = (int) (Integer.toUnsignedLong(Place.lon(path)) >>> (Integer.SIZE - depth)) - firstColumn;
         int row = (int) (Integer.toUnsignedLong(Place.lat(path)) >>> (Integer.SIZE - depth)) - firstRow;
         int within = (~(column | row) & (column - columns) & (row - rows)) >> 31;
-        return otherwise ^ ((otherwise ^ entries[((group * rows + row) * columns + column) & within]) & within);
+        return otherwise ^ ((otherwise ^ entries[(row * columns + column) & within]) & within);
     }
 
     /** Leads to a cell in place of those that were joined in it. */
@@ -78,11 +65,11 @@ public final class Tiles {
         if (cellDepth < depth) {
             int column = (int) ((cell.west() - frame.west()) >> cell.bits());
             int row = (int) ((cell.south() - frame.south()) >> cell.bits());
-            fill(cells, cell.group(), cell.cell(), cellDepth, column, row);
+            fill(cells, cell.cell(), cellDepth, column, row);
         }
     }
 
-    private void fill(Cells cells, int group, int cell, int cellDepth, int column, int row) {
+    private void fill(Cells cells, int cell, int cellDepth, int column, int row) {
         int shift = depth - cellDepth;
         int west = Math.max(0, (column << shift) - firstColumn);
         int east = Math.min(columns, ((column + 1) << shift) - firstColumn);
@@ -94,13 +81,13 @@ public final class Tiles {
         if (shift > 0 && cells.link(cell) > 0) {
             for (int quarter = 0; quarter < 4; quarter++) {
                 int child = cells.link(cell) + quarter;
-                fill(cells, group, child, cellDepth + 1, 2 * column + (quarter & 1), 2 * row + (quarter >> 1));
+                fill(cells, child, cellDepth + 1, 2 * column + (quarter & 1), 2 * row + (quarter >> 1));
             }
             return;
         }
         for (int y = south; y < north; y++) {
             for (int x = west; x < east; x++) {
-                entries[(group * rows + y) * columns + x] = cell << DEPTH_BITS | cellDepth;
+                entries[y * columns + x] = cell << DEPTH_BITS | cellDepth;
             }
         }
     }

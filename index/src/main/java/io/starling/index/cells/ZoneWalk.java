@@ -34,7 +34,7 @@ public final class ZoneWalk {
     private long[] rows = {};
     private int size;
 
-    // Of the group that is being walked.
+    // Of the grid that is being walked.
     private Frame frame = Frame.of(Box.GLOBE);
     private double marginMeters;
     private double squaredChord;
@@ -73,26 +73,18 @@ public final class ZoneWalk {
 
     /** Adds the leaves of a grid for the zone as it is now. */
     public void walk(Grid grid) {
-        int link = cells.link(grid.root);
-        if (link <= 0) {
-            aim(grid, Grid.ALL_SPEEDS);
+        aim(grid);
+        if (cells.link(grid.root) <= 0) {
             add(grid.root, zone.centre.place(), discShape, 0);
-            return;
-        }
-        for (int group = 0; group < grid.groups(); group++) {
-            aim(grid, group);
-            visit(link + group, frame.west(), frame.south(), frame.bits());
+        } else {
+            visit(grid.root, frame.west(), frame.south(), frame.bits());
         }
     }
 
     /** Adds those at or below one cell. */
     void walk(CellPosition position) {
-        if (position.isRoot()) {
-            walk(position.grid());
-        } else {
-            aim(position.grid(), position.group());
-            visit(position.cell(), position.west(), position.south(), position.bits());
-        }
+        aim(position.grid());
+        visit(position.cell(), position.west(), position.south(), position.bits());
     }
 
     /** Puts each row's cover in its leaf's list. */
@@ -105,13 +97,13 @@ public final class ZoneWalk {
         clear();
     }
 
-    private void aim(Grid grid, int group) {
+    private void aim(Grid grid) {
         frame = grid.frame;
-        marginMeters = grid.marginMeters(group, zone.centre, zone.meters, zone.aheadSeconds);
+        marginMeters = grid.marginMeters(zone.centre, zone.meters, zone.aheadSeconds);
         double chord = Centre.chord(zone.meters + marginMeters);
         squaredChord = chord * chord;
         zone.centre.openWindow(chord);
-        discShape = zone.shape(grid.strayMeters(group, zone.centre, zone.meters, zone.aheadSeconds));
+        discShape = zone.shape(grid.strayMeters(zone.centre, zone.meters, zone.aheadSeconds));
         lastEffortNanos = effort.nanos() + MOST_EFFORT_NANOS;
         smallE7 = zone.polygons == null ? 0 : zone.meters / Sphere.METERS_PER_E7 / 2;
     }

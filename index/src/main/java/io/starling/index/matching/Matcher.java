@@ -85,12 +85,12 @@ public final class Matcher {
         subject |= FROM | TO | reclassed * RECLASSED;
         boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0;
         for (int route : routes.of(labels, log.slot(change))) {
-            if (Routes.looksAhead(route)) {
+            if (Routes.speedClass(route) != Grid.ALL_SPEEDS) {
                 if (!stays || !Motion.areAlike(log.oldMotion(change), log.motion(change))) {
-                    visitAhead(cells.gridAt(Routes.root(route)), subject);
+                    visitAhead(route, subject);
                 }
             } else if (!stays) {
-                present.add(subject, route, 0, oldPath, 0, path);
+                present.add(subject, Routes.root(route), oldPath, path);
             }
         }
     }
@@ -107,27 +107,28 @@ public final class Matcher {
             return;
         }
         for (int route : routes.of(labels, log.slot(subject >>> FLAG_BITS))) {
-            Grid grid = cells.gridAt(Routes.root(route));
-            grid.objects += gain;
-            if (grid.looksAhead()) {
-                visitAhead(grid, subject);
+            if (Routes.speedClass(route) != Grid.ALL_SPEEDS) {
+                visitAhead(route, subject);
             } else {
-                present.add(subject, route, 0, frame.path(place), 0, frame.path(place));
+                cells.gridAt(Routes.root(route)).objects += gain;
+                present.add(subject, Routes.root(route), frame.path(place), frame.path(place));
             }
         }
     }
 
-    private void visitAhead(Grid grid, int subject) {
-        int change = subject >>> FLAG_BITS;
-        tracks.lay(change);
-        boolean from = (subject & FROM) != 0;
-        boolean to = (subject & TO) != 0;
-        ahead.add(
-                subject,
-                grid.root,
-                grid.group(from ? log.oldMotion(change) : log.motion(change)),
-                grid.frame.path((from ? tracks.oldTrack : tracks.track).placeIn(grid)),
-                grid.group(to ? log.motion(change) : log.oldMotion(change)),
-                grid.frame.path((to ? tracks.track : tracks.oldTrack).placeIn(grid)));
+    /** It is in the grid before and after only as far as it is in the grid's speed class. */
+    private void visitAhead(int route, int subject) {
+        tracks.lay(subject >>> FLAG_BITS);
+        boolean from = (subject & FROM) != 0 && tracks.oldClass == Routes.speedClass(route);
+        boolean to = (subject & TO) != 0 && tracks.speedClass == Routes.speedClass(route);
+        if (from || to) {
+            Grid grid = cells.gridAt(Routes.root(route));
+            grid.objects += (to ? 1 : 0) - (from ? 1 : 0);
+            ahead.add(
+                    subject & ~(from ? 0 : FROM) & ~(to ? 0 : TO),
+                    grid.root,
+                    grid.frame.path((from ? tracks.oldTrack : tracks.track).placeIn(grid)),
+                    grid.frame.path((to ? tracks.track : tracks.oldTrack).placeIn(grid)));
+        }
     }
 }

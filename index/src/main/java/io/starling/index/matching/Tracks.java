@@ -3,6 +3,7 @@ package io.starling.index.matching;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.Track;
 import io.starling.index.objects.ChangeLog;
+import io.starling.index.objects.Motion;
 import java.util.Arrays;
 
 /** The old and the new track of each change that visits a grid that looks ahead. They are laid once for all its grids. */
@@ -10,9 +11,11 @@ final class Tracks {
     /** In place of the rate of longitude: the track is not straight. */
     static final int CURVED = Integer.MIN_VALUE;
 
-    // The tracks of the change that was laid last.
+    // The tracks and the speed classes of the change that was laid last.
     final Track oldTrack = new Track();
     final Track track = new Track();
+    int oldClass;
+    int speedClass;
 
     private final ChangeLog log;
 
@@ -32,6 +35,8 @@ final class Tracks {
     void lay(int change) {
         if (laid != change) {
             laid = change;
+            oldClass = Motion.projectedClass(log.oldMotion(change));
+            speedClass = Motion.projectedClass(log.motion(change));
             if (4 * change >= rates.length) {
                 rates = Arrays.copyOf(rates, 4 * log.size());
             }

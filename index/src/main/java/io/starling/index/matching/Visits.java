@@ -22,23 +22,17 @@ final class Visits {
 
     static final int FLAG_BITS = 4;
 
-    private static final int GROUP_BITS = 2;
-    private static final int DEPTH_MASK = (1 << Tiles.DEPTH_BITS) - 1;
-
     private final Cells cells;
     private int size;
 
-    // By visit: the cell that it has got to, and how deep that is on its path.
+    // By visit. An entry is the cell that it has got to, and how deep that is on its path.
     private int[] subjects = {};
-    private int[] reached = {};
-    private int[] depths = {};
-    private int[] groups = {};
+    private int[] roots = {};
+    private int[] entries = {};
+    private int[] leaves = {};
     private long[] paths = {};
-
-    /** Where its old place starts out, as a tile's entry. It is negative if its new place starts out there too. */
-    private int[] oldEntries = {};
-
     private long[] oldPaths = {};
+
     private int[] going = {};
 
     Visits(Cells cells) {
@@ -54,21 +48,20 @@ final class Visits {
     }
 
     int[] leaves() {
-        return reached;
+        return leaves;
     }
 
     int leaf(int visit) {
-        return reached[visit];
+        return leaves[visit];
     }
 
-    /** For an object that is in the grid only before or only after, both groups and both paths are the same. */
-    void add(int subject, int root, int oldGroup, long oldPath, int group, long path) {
+    /** For an object that is in the grid only before or only after, both paths are the same. */
+    void add(int subject, int root, long oldPath, long path) {
         if (2 * size + 2 > subjects.length) {
             grow();
         }
         subjects[size] = subject;
-        reached[size] = root;
-        groups[size] = oldGroup << GROUP_BITS | group;
+        roots[size] = root;
         paths[size] = path;
         oldPaths[size++] = oldPath;
     }
@@ -76,44 +69,41 @@ final class Visits {
     /** Finds the leaves. An object that changes leaf gets a second visit, for the old one. */
     void descend() {
         int count = size;
-        for (int visit = 0; visit < count; visit++) {
-            int entry = cells.entry(reached[visit], groups[visit] & ((1 << GROUP_BITS) - 1), paths[visit]);
-            int oldEntry = cells.entry(reached[visit], groups[visit] >>> GROUP_BITS, oldPaths[visit]);
-            reached[visit] = entry >>> Tiles.DEPTH_BITS;
-            depths[visit] = entry & DEPTH_MASK;
-            oldEntries[visit] = oldEntry | (((entry ^ oldEntry) - 1) & Integer.MIN_VALUE);
-        }
         descend(0);
+        int end = count;
         for (int visit = 0; visit < count; visit++) {
             int subject = subjects[visit];
-            int oldEntry = oldEntries[visit];
-            int parted = Frame.sharedDepth(paths[visit], oldPaths[visit]) - depths[visit];
-            int apart = (~oldEntry | parted | -(subject & RECLASSED)) >>> 31;
-            subjects[size] = subject & ~TO;
-            reached[size] = (oldEntry & Integer.MAX_VALUE) >>> Tiles.DEPTH_BITS;
-            depths[size] = oldEntry & DEPTH_MASK;
-            paths[size] = oldPaths[visit];
-            size += apart;
+            int parted = Frame.sharedDepth(paths[visit], oldPaths[visit]) - (entries[visit] & Tiles.DEPTH_MASK);
+            int apart = (parted | -(subject & RECLASSED)) >>> 31;
+            subjects[end] = subject & ~TO;
+            roots[end] = roots[visit];
+            paths[end] = oldPaths[visit];
+            end += apart;
             subjects[visit] = subject & ~(apart * FROM);
         }
+        size = end;
         descend(count);
+        for (int visit = 0; visit < end; visit++) {
+            leaves[visit] = entries[visit] >>> Tiles.DEPTH_BITS;
+        }
     }
 
     /** Moves the objects between their leaves, and empties the batch. */
     void finish(ChangeLog log) {
         int leaving = select(FROM, 0);
         int all = select(TO, leaving);
+        int[] changed = entries;
         for (int i = 0; i < all; i++) {
-            depths[i] = reached[going[i]];
+            changed[i] = leaves[going[i]];
         }
-        cells.fetchSlots(depths, all);
+        cells.fetchSlots(changed, all);
         for (int i = 0; i < leaving; i++) {
             int change = subjects[going[i]] >>> FLAG_BITS;
-            cells.remove(reached[going[i]], log.slot(change), Motion.isMoving(log.oldMotion(change)));
+            cells.remove(changed[i], log.slot(change), Motion.isMoving(log.oldMotion(change)));
         }
         for (int i = leaving; i < all; i++) {
             int change = subjects[going[i]] >>> FLAG_BITS;
-            cells.add(reached[going[i]], log.slot(change), Motion.isMoving(log.motion(change)));
+            cells.add(changed[i], log.slot(change), Motion.isMoving(log.motion(change)));
         }
         size = 0;
     }
@@ -133,33 +123,38 @@ final class Visits {
         int count = size - from;
         for (int i = 0; i < count; i++) {
             going[i] = from + i;
+            entries[from + i] = cells.entry(roots[from + i], paths[from + i]);
         }
         while (count > 0) {
-            int left = 0;
-            for (int i = 0; i < count; i++) {
-                int visit = going[i];
-                int cell = reached[visit];
-                int depth = depths[visit];
-                int link = links[cell];
-                int divided = -link >> 31;
-                reached[visit] = cell ^ ((cell ^ (link + Frame.quarter(paths[visit], depth))) & divided);
-                depths[visit] = depth - divided;
-                going[left] = visit;
-                left -= divided;
-            }
-            count = left;
+            count = stepDown(links, count);
         }
+    }
+
+    /** Returns how many of those that were going are not yet known to be in a leaf. */
+    private int stepDown(int[] links, int count) {
+        int left = 0;
+        for (int i = 0; i < count; i++) {
+            int visit = going[i];
+            int entry = entries[visit];
+            int depth = entry & Tiles.DEPTH_MASK;
+            int link = links[entry >>> Tiles.DEPTH_BITS];
+            int divided = -link >> 31;
+            int next = (link + Frame.quarter(paths[visit], depth)) << Tiles.DEPTH_BITS | (depth + 1);
+            entries[visit] = entry ^ ((entry ^ next) & divided);
+            going[left] = visit;
+            left -= divided;
+        }
+        return left;
     }
 
     private void grow() {
         int room = 4 * size + 4;
         subjects = Arrays.copyOf(subjects, room);
-        reached = Arrays.copyOf(reached, room);
-        groups = Arrays.copyOf(groups, room);
-        depths = new int[room];
+        roots = Arrays.copyOf(roots, room);
         paths = Arrays.copyOf(paths, room);
-        oldEntries = new int[room];
         oldPaths = Arrays.copyOf(oldPaths, room);
+        entries = new int[room];
+        leaves = new int[room];
         going = new int[room + 1];
     }
 }

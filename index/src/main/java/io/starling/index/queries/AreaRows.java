@@ -6,6 +6,7 @@ import io.starling.model.geo.Edges;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sectors;
 import io.starling.model.geo.Sphere;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /**
  * The rows of circles and areas. Each has its count of members, and then a circle's measures, a short ring's corners, or
@@ -13,6 +14,7 @@ import io.starling.model.geo.Sphere;
  */
 final class AreaRows {
     private static final int MEMBERS_AND_CORNERS = QueryRows.HEAD_WORDS;
+    private static final int CONVEX = 1 << 16;
     private static final int RING = MEMBERS_AND_CORNERS + 1;
     private static final int SECTORS = RING;
     private static final int CENTRE = RING;
@@ -29,8 +31,10 @@ final class AreaRows {
         return Math.max(RADIUS + 1, RING + ring.length);
     }
 
+    /** It may reverse the ring. */
     void begin(int row, long[] ring) {
-        rows.words[row + MEMBERS_AND_CORNERS] = ring.length;
+        boolean convex = Edges.isConvexLeftwards(ring) || Edges.isConvexLeftwards(LongArrays.reverse(ring));
+        rows.words[row + MEMBERS_AND_CORNERS] = ring.length | (convex ? CONVEX : 0);
         System.arraycopy(ring, 0, rows.words, row + RING, ring.length);
     }
 
@@ -63,8 +67,11 @@ final class AreaRows {
 
     /** Judges two places against its ring. Adds 1 if the first is inside, and 2 if the second is. */
     int ringHoldsEach(int row, long first, long second) {
-        int end = row + RING + Packed.low(rows.words[row + MEMBERS_AND_CORNERS]);
-        return Edges.holdsEach(rows.words, row + RING, end, first, second);
+        int corners = Packed.low(rows.words[row + MEMBERS_AND_CORNERS]);
+        int start = row + RING;
+        return corners >= CONVEX
+                ? Edges.convexHoldsEach(rows.words, start, start + corners - CONVEX, first, second)
+                : Edges.holdsEach(rows.words, start, start + corners, first, second);
     }
 
     /** The same for a circle. */

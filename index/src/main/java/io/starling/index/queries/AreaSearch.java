@@ -36,6 +36,9 @@ final class AreaSearch {
     private final IntArrayList doubtful = new IntArrayList();
     private final IntArrayList leaves = new IntArrayList();
 
+    /** By grid of the plan, the objects in its leaves. */
+    private final IntArrayList met = new IntArrayList();
+
     private long mostEffortNanos;
 
     /** That of the query's cover. */
@@ -58,12 +61,12 @@ final class AreaSearch {
         settling.writer.reset();
         beginStep(query);
         if (objects <= PIECE_MEMBERS) {
-            if (query.plan.length > 1) {
+            if (query.hasOverlappingGrids()) {
                 dropRepeats();
             }
             judgeAll(query);
-            if (query.aheadSeconds > 0) {
-                plans.waste.onDrift(query.plan, query.aheadSeconds, objects, 2 * query.members());
+            for (int i = 0; i < query.plan.length; i++) {
+                plans.waste.onDrift(query.plan[i], query.aheadSeconds, met.getInt(i), query.members());
             }
         }
         if (inside.isEmpty() && doubtful.isEmpty()) {
@@ -143,8 +146,14 @@ final class AreaSearch {
 
     private void collect(AreaQuery query) {
         query.describe(walk.zone);
+        met.clear();
         for (Grid grid : query.plan) {
-            walk.walk(grid);
+            int row = walk.size();
+            int objects = 0;
+            for (walk.walk(grid); row < walk.size(); row++) {
+                objects += cells.count(walk.leaf(row));
+            }
+            met.add(objects);
         }
         collect(true, inside);
         collect(false, doubtful);

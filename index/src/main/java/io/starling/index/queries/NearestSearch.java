@@ -6,6 +6,7 @@ import io.starling.index.cells.Pile;
 import io.starling.index.objects.Fleet;
 import io.starling.index.selections.Waste;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /** Finds the objects nearest to a query's centre, from nothing. It reads the nearest leaves first, a few at a time. */
 final class NearestSearch {
@@ -28,8 +29,8 @@ final class NearestSearch {
     private final IntArrayList slots = new IntArrayList();
     private int waitingObjects;
 
-    /** The objects that were read from cells whose objects drift. */
-    private int drifters;
+    /** By grid of the plan, the objects that were read. */
+    private int[] met = {};
 
     NearestSearch(Settling settling, Plans plans) {
         this.settling = settling;
@@ -59,7 +60,8 @@ final class NearestSearch {
     private boolean run(NearestQuery query) {
         settling.budget.spend(Settling.SEARCH_NANOS);
         leaves.centre.moveTo(query.lonE7, query.latE7, query.cosLat);
-        drifters = 0;
+        met = met.length < query.plan.length ? new int[query.plan.length] : met;
+        Arrays.fill(met, 0, query.plan.length, 0);
         double meters = Math.min(query.limitMeters, leaves.guessMeters(query.plan, GUESS_ROOM * query.wanted));
         if (!search(query, meters)
                 || (meters < query.limitMeters
@@ -67,7 +69,9 @@ final class NearestSearch {
                         && !search(query, query.limitMeters))) {
             return false;
         }
-        waste.onDrift(query.plan, query.aheadSeconds, drifters, query.wanted);
+        for (int i = 0; i < query.plan.length; i++) {
+            waste.onDrift(query.plan[i], query.aheadSeconds, met[i], query.wanted);
+        }
         return true;
     }
 
@@ -77,14 +81,14 @@ final class NearestSearch {
         int batch = 2 * query.wanted + 48;
         while (leaves.next(shortlist.bound())) {
             Pile pile = cells.pile(leaves.leaf());
-            if (pile != null && !leaves.drifts()) {
+            if (pile != null && query.plan[leaves.grid()].topSpeed == 0) {
                 if (!takeFirst(pile, query)) {
                     return false;
                 }
             } else {
                 waitingLeaves.add(leaves.leaf());
                 waitingObjects += cells.count(leaves.leaf());
-                drifters += leaves.drifts() ? cells.count(leaves.leaf()) : 0;
+                met[leaves.grid()] += cells.count(leaves.leaf());
             }
             if (waitingObjects + slots.size() >= batch) {
                 if (!readWaiting(query)) {

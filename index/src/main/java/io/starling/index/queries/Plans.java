@@ -15,7 +15,6 @@ import io.starling.index.selections.Routes;
 import io.starling.index.selections.SelectionTree;
 import io.starling.index.selections.Waste;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 
 /** Keeps each query listed in the right grids, and the grids up to date. */
 final class Plans {
@@ -107,8 +106,8 @@ final class Plans {
 
     /** Gives the query the best plan that there is now. Returns false, and leaves it as it is, if that is not filled yet. */
     boolean replan(StandingQuery query) {
-        Grid[] plan = planner.plan(query.filter, query.aheadSeconds, settling.snapshot);
-        if (Arrays.equals(plan, query.plan)) {
+        Grid[] plan = planner.plan(query.filter, query.aheadSeconds, query.plan, settling.snapshot);
+        if (plan == query.plan) {
             return true;
         }
         for (Grid grid : plan) {

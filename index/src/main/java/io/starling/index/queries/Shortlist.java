@@ -164,7 +164,7 @@ final class Shortlist {
 
     /** Draws the bound in to the last wanted object. */
     private void narrow() {
-        if (query.plan.length > 1) {
+        if (query.hasOverlappingGrids()) {
             sortAndDropRepeats();
         } else {
             select(query.wanted - 1);

@@ -109,6 +109,11 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         return table.rows.is(row, QueryRows.EXACT);
     }
 
+    /** Whether an object can be in several grids of its plan. */
+    final boolean hasOverlappingGrids() {
+        return plan[0].selection != plan[plan.length - 1].selection;
+    }
+
     /** Whether it is partway through a first result. It then keeps its plan, since it relies on the hits from there. */
     boolean isGathering() {
         return false;

@@ -36,6 +36,7 @@ public final class Grids {
     private final Frame ahead;
     private int count;
     private long entries;
+    private boolean routesAreWrong;
 
     public Grids(Fleet fleet, Cells cells, Reshaper reshaper, SelectionTree tree, Routes routes) {
         this.fleet = fleet;
@@ -91,6 +92,10 @@ public final class Grids {
                 selection = selection.parent;
             }
         }
+        if (routesAreWrong) {
+            routesAreWrong = false;
+            routes.forgetAll();
+        }
     }
 
     /** About how many objects all grids hold together. */
@@ -98,8 +103,8 @@ public final class Grids {
         return entries;
     }
 
-    Grid add(Selection selection, double seconds, long snapshot) {
-        Grid grid = cells.addGrid(seconds > 0 ? ahead : present, seconds, selection.number);
+    Grid add(Selection selection, int speedClass, double seconds, long snapshot) {
+        Grid grid = cells.addGrid(speedClass == Grid.ALL_SPEEDS ? present : ahead, speedClass, seconds, selection.number);
         grid.wantedAt = snapshot;
         selection.grids.add(grid);
         count++;
@@ -156,6 +161,9 @@ public final class Grids {
 
     private void insert(Grid grid, IntArrayList slots, Budget budget) {
         forgetRoutes(slots);
+        if (grid.looksAhead()) {
+            slots.removeIf(slot -> !grid.takes(fleet.table.motion(slot)));
+        }
         reshaper.insert(grid, slots);
         entries += slots.size();
         budget.spend((long) NANOS_PER_OBJECT * slots.size());
@@ -167,8 +175,8 @@ public final class Grids {
             routes.setFilling(null, 0);
         }
         // Changes are not routed while there is no grid, so no route could be kept right.
-        if (count == 0 || !grid.filled || grid.objects > MANY_OBJECTS) {
-            routes.forgetAll();
+        if (count == 0 || !grid.filled || grid.looksAhead() || grid.objects > MANY_OBJECTS) {
+            routesAreWrong = true;
         } else {
             IntArrayList slots = new IntArrayList(grid.objects);
             cells.collect(grid.root, slots);

@@ -19,6 +19,7 @@ public final class Planner {
     private final SelectionTree tree;
     private final Grids grids;
     private final List<Selection> chosen = new ArrayList<>();
+    private final List<Grid> planned = new ArrayList<>();
     private boolean exact;
     private long snapshot;
 
@@ -28,16 +29,26 @@ public final class Planner {
         this.grids = grids;
     }
 
-    /** The grids may still have to be filled. */
-    public Grid[] plan(LabelFilter filter, double aheadSeconds, long atSnapshot) {
+    /** The grids may still have to be filled. It returns the query's present plan if that is still the best. */
+    public Grid[] plan(LabelFilter filter, double aheadSeconds, Grid[] present, long atSnapshot) {
         snapshot = atSnapshot;
         exact = true;
         chosen.clear();
         descend(tree.everything, filter, filter.alternatives.length == 0);
-        if (chosen.size() == 1) {
-            return gridOf(chosen.get(0), aheadSeconds).alone;
+        planned.clear();
+        for (int i = 0; i < chosen.size(); i++) {
+            if (aheadSeconds == 0) {
+                planned.add(gridOf(chosen.get(i), Grid.ALL_SPEEDS, 0));
+            }
+            for (int speedClass = 0; aheadSeconds > 0 && speedClass < Grid.SPEED_CLASSES; speedClass++) {
+                planned.add(gridOf(chosen.get(i), speedClass, aheadSeconds));
+            }
         }
-        return chosen.stream().map(each -> gridOf(each, aheadSeconds)).toArray(Grid[]::new);
+        boolean same = planned.size() == present.length;
+        for (int i = 0; same && i < present.length; i++) {
+            same = planned.get(i) == present[i];
+        }
+        return same ? present : planned.size() == 1 ? planned.get(0).alone : planned.toArray(Grid[]::new);
     }
 
     /** Whether every object in the last plan's grids matches the filter. */
@@ -107,18 +118,18 @@ public final class Planner {
         return false;
     }
 
-    /** Returns the grid whose time is nearest, of those that look ahead or else of those that do not. */
-    private Grid gridOf(Selection selection, double seconds) {
+    /** Returns the speed class's grid whose time is nearest. */
+    private Grid gridOf(Selection selection, int speedClass, double seconds) {
         Grid nearest = null;
         for (int i = 0; i < selection.grids.size(); i++) {
             Grid grid = selection.grids.get(i);
-            if (grid.looksAhead() == seconds > 0
+            if (grid.speedClass == speedClass
                     && (nearest == null || Math.abs(grid.seconds - seconds) < Math.abs(nearest.seconds - seconds))) {
                 nearest = grid;
             }
         }
         if (nearest == null) {
-            return grids.add(selection, seconds, snapshot);
+            return grids.add(selection, speedClass, seconds, snapshot);
         }
         nearest.wantedAt = snapshot;
         return nearest;

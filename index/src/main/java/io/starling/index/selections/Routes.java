@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers for each label set which grids have its objects. So a report costs the grids that its object is in, however
- * many tags, filters and grids the region has. A route is a grid's root, or its complement if the grid looks ahead.
+ * many tags, filters and grids the region has. A route is a grid's root and its speed class.
  */
 public final class Routes {
     private static final int[] UNKNOWN = {0};
+
+    private static final int CLASS_BITS = 3;
 
     private final SelectionTree tree;
     private final LabelSets sets;
@@ -32,12 +34,13 @@ public final class Routes {
         this.sets = sets;
     }
 
-    public static boolean looksAhead(int route) {
-        return route < 0;
+    /** Returns {@link Grid#ALL_SPEEDS} for a grid of the present. */
+    public static int speedClass(int route) {
+        return (route & ((1 << CLASS_BITS) - 1)) + Grid.ALL_SPEEDS;
     }
 
     public static int root(int route) {
-        return route ^ route >> 31;
+        return route >>> CLASS_BITS;
     }
 
     /** This comes before any of these changes is routed. */
@@ -107,7 +110,7 @@ public final class Routes {
     private void addRoutes(Selection selection, int set) {
         for (int i = 0; i < selection.grids.size(); i++) {
             Grid grid = selection.grids.get(i);
-            int route = grid.looksAhead() ? ~grid.root : grid.root;
+            int route = grid.root << CLASS_BITS | (grid.speedClass - Grid.ALL_SPEEDS);
             // A tag that is a mark too leads here twice.
             if ((grid.filled || grid == filling) && !found.contains(route)) {
                 found.add(route);

@@ -81,10 +81,12 @@ public final class SelectionTree {
         }
     }
 
-    /** Counts its objects if it has a grid, and else returns at least their number. */
+    /** Counts its objects if it has a grid for the present, and else returns at least their number. */
     int objects(Selection selection) {
-        if (!selection.grids.isEmpty() && selection.grids.get(0).filled) {
-            return selection.grids.get(0).objects;
+        for (int i = 0; i < selection.grids.size(); i++) {
+            if (selection.grids.get(i).filled && !selection.grids.get(i).looksAhead()) {
+                return selection.grids.get(i).objects;
+            }
         }
         return selection.parent == null ? fleet.size() : mostObjects(selection.parent, selection.lastCondition());
     }

@@ -20,6 +20,7 @@ public final class Waste {
     public static final long PERIOD_MICROS = 2_000_000;
 
     private static final int UPKEEP_PER_OBJECT = 5;
+    private static final int DRIFT_WEIGHT = 4;
     private static final int SLOTS_SCANNED_PER_UNIT = 3;
     private static final int PRICE_OF_A_GRID = 64;
 
@@ -67,18 +68,12 @@ public final class Waste {
         return false;
     }
 
-    /** Notes how many moving objects a query that looks ahead has met in grids of another time, to find some it wanted. */
-    public void onDrift(Grid[] plan, double aheadSeconds, int met, int wanted) {
+    /** Notes how many objects a query has met in a grid, perhaps of another time, to find some that it wanted. */
+    public void onDrift(Grid grid, double aheadSeconds, int met, int wanted) {
         // Even the right time would meet a few leaves. And each object that is met is also met by its later reports.
-        int amount = 2 * (met - 2 * wanted - 3 * Cells.MOST_OBJECTS);
-        for (int i = 0; amount > 0 && i < plan.length; i++) {
-            blame(plan[i], aheadSeconds, amount / plan.length);
-        }
-    }
-
-    private void blame(Grid grid, double aheadSeconds, int amount) {
+        int amount = DRIFT_WEIGHT * (met - wanted - Cells.MOST_OBJECTS);
         double gap = Math.abs(aheadSeconds - grid.seconds);
-        if (gap < LEAST_SECONDS_APART) {
+        if (grid.topSpeed == 0 || amount <= 0 || gap < LEAST_SECONDS_APART) {
             return;
         }
         // Queries share an account if their times are about as near to each other as they are to the grid's.
@@ -86,8 +81,8 @@ public final class Waste {
         int slice = (int) (aheadSeconds / LEAST_SECONDS_APART) >> scale << 4 | scale;
         Selection selection = tree.of(grid);
         int price = 2 * UPKEEP_PER_OBJECT * grid.objects + fleet.size() / SLOTS_SCANNED_PER_UNIT;
-        if (pays(selection, ~slice, amount, price)) {
-            grids.add(selection, aheadSeconds, snapshot);
+        if (pays(selection, ~(slice * Grid.SPEED_CLASSES + grid.speedClass), amount, price)) {
+            grids.add(selection, grid.speedClass, aheadSeconds, snapshot);
         }
     }
 

@@ -40,6 +40,44 @@ public final class Edges {
                 : holds(ring, start, end, first) + 2 * holds(ring, start, end, second);
     }
 
+    /** Whether a closed ring has all its other corners strictly on the left of each edge. */
+    public static boolean isConvexLeftwards(long[] ring) {
+        int corners = ring.length - 1;
+        for (int from = 0; from < corners; from++) {
+            for (int other = from + 2; other < from + corners; other++) {
+                if (turn(ring[from], ring[from + 1], ring[other % corners]) <= 0) {
+                    return false;
+                }
+            }
+        }
+        return corners >= 3;
+    }
+
+    /** Like {@link #holdsEach} in half the time, for a ring that {@link #isConvexLeftwards}. */
+    public static int convexHoldsEach(long[] ring, int start, int end, long first, long second) {
+        long x = (long) Place.lon(ring[start]) - Place.lon(first);
+        long y = (long) Place.lat(ring[start]) - Place.lat(first);
+        long stepX = (long) Place.lon(second) - Place.lon(first);
+        long stepY = (long) Place.lat(second) - Place.lat(first);
+        long firstTurns = 0;
+        long secondTurns = 0;
+        for (int corner = start + 1; corner != end; corner++) {
+            long nextX = (long) Place.lon(ring[corner]) - Place.lon(first);
+            long nextY = (long) Place.lat(ring[corner]) - Place.lat(first);
+            long turn = x * nextY - y * nextX;
+            firstTurns |= turn;
+            secondTurns |= turn + (nextX - x) * stepY - (nextY - y) * stepX;
+            x = nextX;
+            y = nextY;
+        }
+        return (int) (~firstTurns >>> 63 | ~secondTurns >>> 63 << 1);
+    }
+
+    private static long turn(long from, long to, long place) {
+        return ((long) Place.lon(from) - Place.lon(place)) * ((long) Place.lat(to) - Place.lat(place))
+                - ((long) Place.lat(from) - Place.lat(place)) * ((long) Place.lon(to) - Place.lon(place));
+    }
+
     /** Returns {@link #TOUCH} if the edge holds the place, 1 if it crosses the ray from there to the east, or else 0. */
     static long crossing(long from, long to, long place) {
         long fromX = (long) Place.lon(from) - Place.lon(place);
