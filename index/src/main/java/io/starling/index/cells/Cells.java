@@ -1,6 +1,7 @@
 package io.starling.index.cells;
 
 import io.starling.index.objects.Ids;
+import io.starling.index.objects.Motion;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Prefetch;
@@ -98,9 +99,20 @@ public final class Cells {
         return -links[leaf];
     }
 
-    /** Brings the objects' lists of some leaves into the cache. */
-    public void fetchSlots(int[] leaves, int count) {
-        slots.fetch(leaves, count, links);
+    /** Returns an object as cells take it. */
+    public static int marked(int slot, long motion) {
+        return SlotLists.marked(slot, Motion.isMoving(motion));
+    }
+
+    /** Takes the first {@link #marked} objects out of their leaves, and puts those from {@code arriving} on in theirs. */
+    public void refile(int[] leaves, int[] objects, int arriving, int count) {
+        slots.fetchClasses(leaves, objects, arriving, count);
+        for (int i = 0; i < arriving; i++) {
+            remove(leaves[i], objects[i]);
+        }
+        for (int i = arriving; i < count; i++) {
+            add(leaves[i], objects[i]);
+        }
     }
 
     public @Nullable Pile pile(int leaf) {
@@ -113,7 +125,7 @@ public final class Cells {
         if (pile != null) {
             pile.collect(into);
         } else if (links[cell] <= 0) {
-            slots.collect(cell, count(cell), into);
+            slots.collect(cell, into);
         } else {
             for (int child = links[cell]; child < links[cell] + 4; child++) {
                 collect(child, into);
@@ -123,33 +135,32 @@ public final class Cells {
 
     /** Adds the objects of several leaves. */
     public void collectAll(IntArrayList leaves, IntArrayList into) {
-        fetchSlots(leaves.elements(), leaves.size());
+        slots.fetch(leaves.elements(), leaves.size());
         for (int i = 0; i < leaves.size(); i++) {
             collect(leaves.getInt(i), into);
         }
     }
 
-    /** Adds an object that is moving if that is 1, and still if it is 0. */
-    public void add(int leaf, int slot, int moving) {
+    void add(int leaf, int marked) {
         int count = count(leaf);
         links[leaf]--;
         if (piled.has(leaf)) {
-            pileAt(leaf).add(slot, moving);
+            pileAt(leaf).add(marked);
             return;
         }
-        slots.add(leaf, count, SlotLists.marked(slot, moving));
+        slots.add(leaf, marked);
         if (count == MOST_OBJECTS) {
             overfull.add(leaf);
         }
     }
 
-    public void remove(int leaf, int slot, int moving) {
+    private void remove(int leaf, int marked) {
         int count = count(leaf);
         links[leaf]++;
         if (!piled.has(leaf)) {
-            slots.remove(leaf, count, SlotLists.marked(slot, moving));
+            slots.remove(leaf, marked);
         } else {
-            pileAt(leaf).remove(slot, moving);
+            pileAt(leaf).remove(marked);
             if (count - 1 <= JOINED_OBJECTS) {
                 piled.remove(leaf);
                 setSlots(leaf, piles.remove(leaf).marked(), 0, count - 1);
@@ -185,10 +196,7 @@ public final class Cells {
 
     /** Copies the objects of a leaf that is no pile, each {@link SlotLists#marked}, and returns where they end. */
     int copyMarked(int leaf, int[] into, int start) {
-        for (int i = 0; i < count(leaf); i++) {
-            into[start + i] = slots.get(leaf, i);
-        }
-        return start + count(leaf);
+        return slots.copyMarked(leaf, into, start);
     }
 
     /** Gives a leaf these objects, each {@link SlotLists#marked}, in place of its own. */

@@ -43,16 +43,18 @@ public final class Pile {
         return head.getInt(rank);
     }
 
-    void add(int slot, int moving) {
-        all.add(SlotLists.marked(slot, moving));
+    void add(int marked) {
+        int slot = SlotLists.slot(marked);
+        all.add(marked);
         if (isUnderHead(slot)) {
             head.add(~IntArrays.binarySearch(head.elements(), 0, head.size(), slot, byId), slot);
             head.size(Math.min(head.size(), 4_096 + all.size() / 8));
         }
     }
 
-    void remove(int slot, int moving) {
-        all.remove(SlotLists.marked(slot, moving));
+    void remove(int marked) {
+        int slot = SlotLists.slot(marked);
+        all.remove(marked);
         if (isUnderHead(slot)) {
             head.removeInt(IntArrays.binarySearch(head.elements(), 0, head.size(), slot, byId));
         }

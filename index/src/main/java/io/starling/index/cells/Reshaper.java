@@ -1,6 +1,5 @@
 package io.starling.index.cells;
 
-import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -37,7 +36,7 @@ public final class Reshaper {
             for (int depth = entry & Tiles.DEPTH_MASK; cells.link(cell) > 0; depth++) {
                 cell = cells.link(cell) + Frame.quarter(path, depth);
             }
-            cells.add(cell, slot, Motion.isMoving(table.motion(slot)));
+            cells.add(cell, Cells.marked(slot, table.motion(slot)));
         }
         grid.objects += objects.size();
         reshape();

@@ -6,18 +6,18 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * The objects of each leaf, all in one array. A list is grouped by speed class: the moving and then the still. Those that
- * leave have mostly moved, so they are found early. The caller knows each list's length.
+ * The objects of each leaf, all in one array, and grouped by speed class. The moving fill a leaf's block from its start,
+ * and the still from its end. Those that come and go have mostly moved, so they seldom touch the others' cache lines.
  */
 final class SlotLists {
-    /** A list starts with the number of its moving objects. */
-    private static final int HEAD = 1;
-
-    private static final int FETCHED_LINES = 4;
+    // By leaf: its block, and the counts of its still and of its moving objects.
+    private static final int BLOCK = 0;
+    private static final int COUNTS = 1;
+    private static final int INTS = 3;
 
     private final Blocks blocks = new Blocks();
     private int[] words = new int[2 * blocks.longs()];
-    private int[] byLeaf = {};
+    private int[] heads = {};
     private int[] lines = {};
 
     /** Returns an object's slot, with the sign bit set if it is moving. */
@@ -30,87 +30,119 @@ final class SlotLists {
     }
 
     void growTo(int cells) {
-        byLeaf = Arrays.copyOf(byLeaf, cells);
+        heads = Arrays.copyOf(heads, cells * INTS);
     }
 
-    /** Returns one of the objects, marked. */
-    int get(int leaf, int index) {
-        int start = Blocks.firstInt(byLeaf[leaf]);
-        return words[start + HEAD + index] | ((index - words[start]) & Integer.MIN_VALUE);
-    }
-
-    void collect(int leaf, int count, IntArrayList into) {
-        into.addElements(into.size(), words, Blocks.firstInt(byLeaf[leaf]) + HEAD, count);
-    }
-
-    /** Brings lists into the cache. The links are the leaves' lengths with a minus sign. */
-    void fetch(int[] leaves, int count, int[] links) {
-        if (lines.length < FETCHED_LINES * count) {
-            lines = new int[2 * FETCHED_LINES * count];
-        }
-        Prefetch.at(byLeaf, leaves, count);
-        int[] at = lines;
-        int size = 0;
-        for (int i = 0; i < count; i++) {
-            int start = Blocks.firstInt(byLeaf[leaves[i]]);
-            for (int line = 0; line < FETCHED_LINES; line++) {
-                at[size + line] = start + line * Blocks.INTS_PER_LINE;
+    /** Copies a leaf's objects, each {@link #marked}, and returns where they end. */
+    int copyMarked(int leaf, int[] into, int start) {
+        int end = start;
+        for (int moving = 0; moving < 2; moving++) {
+            for (int i = 0; i < count(leaf, moving); i++) {
+                into[end++] = marked(words[first(leaf, moving) + i * step(moving)], moving);
             }
-            size += 1 + ((HEAD - links[leaves[i]]) >> 4 & (FETCHED_LINES - 1));
         }
-        Prefetch.at(words, at, size);
+        return end;
     }
 
-    void add(int leaf, int count, int marked) {
-        if (HEAD + count >= Blocks.lines(byLeaf[leaf]) * Blocks.INTS_PER_LINE) {
-            resize(leaf, count, count + count / 4 + 1);
-        }
-        int start = Blocks.firstInt(byLeaf[leaf]);
-        int end = start + HEAD + count;
-        int at = end + ((words[start] - count) & marked >> 31);
-        words[end] = words[at];
-        words[at] = slot(marked);
-        words[start] += marked >>> 31;
+    void collect(int leaf, IntArrayList into) {
+        into.addElements(into.size(), words, first(leaf, 1), count(leaf, 1));
+        into.addElements(into.size(), words, first(leaf, 0) + 1 - count(leaf, 0), count(leaf, 0));
     }
 
-    void remove(int leaf, int count, int marked) {
+    /** Brings whole lists into the cache. */
+    void fetch(int[] leaves, int count) {
+        int[] at = fetchHeads(leaves, count);
+        for (int i = 0; i < count; i++) {
+            at[3 * i] = first(leaves[i], 1);
+            at[3 * i + 1] = first(leaves[i], 1) + count(leaves[i], 1);
+            at[3 * i + 2] = first(leaves[i], 0);
+        }
+        Prefetch.at(words, at, 3 * count);
+    }
+
+    /** The same for the class of one marked object in each leaf. Those from {@code arriving} on need only its last line. */
+    void fetchClasses(int[] leaves, int[] marked, int arriving, int count) {
+        int[] at = fetchHeads(leaves, count);
+        for (int i = 0; i < count; i++) {
+            int moving = marked[i] >>> 31;
+            at[count + i] = first(leaves[i], moving);
+            at[i] = at[count + i] + count(leaves[i], moving) * step(moving);
+        }
+        Prefetch.at(words, at, count + arriving);
+    }
+
+    void add(int leaf, int marked) {
+        int objects = count(leaf, 0) + count(leaf, 1);
+        if (objects == room(leaf)) {
+            resize(leaf, objects + 1);
+        }
+        int moving = marked >>> 31;
+        words[first(leaf, moving) + heads[leaf * INTS + COUNTS + moving]++ * step(moving)] = slot(marked);
+    }
+
+    void remove(int leaf, int marked) {
         int[] list = words;
-        int start = Blocks.firstInt(byLeaf[leaf]);
-        int moving = list[start];
-        int last = start + count;
-        int at = start + HEAD + (moving & ~(marked >> 31));
+        int moving = marked >>> 31;
+        int last = first(leaf, moving) + --heads[leaf * INTS + COUNTS + moving] * step(moving);
+        int at = last;
         while (list[at] != slot(marked)) {
-            at++;
+            at -= step(moving);
         }
-        int lastOfClass = last + ((moving - count) & marked >> 31);
-        list[at] = list[lastOfClass];
-        list[lastOfClass] = list[last];
-        list[start] = moving - (marked >>> 31);
+        list[at] = list[last];
     }
 
     /** Replaces a list by objects that are {@link #marked}. */
     void set(int leaf, int[] objects, int from, int to) {
         clear(leaf);
-        if (from < to) {
-            resize(leaf, 0, to - from);
-        }
+        resize(leaf, to - from);
         for (int i = from; i < to; i++) {
-            add(leaf, i - from, objects[i]);
+            add(leaf, objects[i]);
         }
     }
 
     void clear(int leaf) {
-        blocks.giveBack(byLeaf[leaf]);
-        byLeaf[leaf] = Blocks.EMPTY;
+        blocks.giveBack(heads[leaf * INTS + BLOCK]);
+        Arrays.fill(heads, leaf * INTS, (leaf + 1) * INTS, 0);
     }
 
-    private void resize(int leaf, int count, int room) {
-        int block = blocks.take((HEAD + room) / Blocks.INTS_PER_LINE + 1);
+    private int count(int leaf, int moving) {
+        return heads[leaf * INTS + COUNTS + moving];
+    }
+
+    private int room(int leaf) {
+        return Blocks.lines(heads[leaf * INTS + BLOCK]) * Blocks.INTS_PER_LINE;
+    }
+
+    /** Returns where the first of a class is. */
+    private int first(int leaf, int moving) {
+        return Blocks.firstInt(heads[leaf * INTS + BLOCK]) + ((room(leaf) - 1) & (moving - 1));
+    }
+
+    private static int step(int moving) {
+        return 2 * moving - 1;
+    }
+
+    private int[] fetchHeads(int[] leaves, int count) {
+        if (lines.length < 3 * count) {
+            lines = new int[6 * count];
+        }
+        for (int i = 0; i < count; i++) {
+            lines[i] = leaves[i] * INTS + COUNTS;
+        }
+        Prefetch.at(heads, lines, count);
+        return lines;
+    }
+
+    private void resize(int leaf, int objects) {
+        int block = blocks.take((objects + Blocks.INTS_PER_LINE - 1) / Blocks.INTS_PER_LINE);
         if (2 * blocks.longs() > words.length) {
             words = Arrays.copyOf(words, 3 * blocks.longs());
         }
-        System.arraycopy(words, Blocks.firstInt(byLeaf[leaf]), words, Blocks.firstInt(block), HEAD + count);
-        blocks.giveBack(byLeaf[leaf]);
-        byLeaf[leaf] = block;
+        int moving = first(leaf, 1);
+        int still = first(leaf, 0) + 1 - count(leaf, 0);
+        blocks.giveBack(heads[leaf * INTS + BLOCK]);
+        heads[leaf * INTS + BLOCK] = block;
+        System.arraycopy(words, moving, words, first(leaf, 1), count(leaf, 1));
+        System.arraycopy(words, still, words, first(leaf, 0) + 1 - count(leaf, 0), count(leaf, 0));
     }
 }

@@ -29,6 +29,7 @@ public final class LabelSets {
     private final ByteStrings sets = new ByteStrings();
 
     private int[][] tagsBySet = {};
+    private int[] generations = {};
     private long labels;
     private int longSets;
 
@@ -93,6 +94,11 @@ public final class LabelSets {
         return sets.get(set);
     }
 
+    /** Counts the sets that have had this number. */
+    public int generation(int set) {
+        return generations[set];
+    }
+
     /** Whether any encoding is longer than a few hundred bytes. */
     public boolean areLong() {
         return longSets > 0;
@@ -148,7 +154,9 @@ public final class LabelSets {
         }
         if (set == tagsBySet.length) {
             tagsBySet = Arrays.copyOf(tagsBySet, set + set / 2 + 4);
+            generations = Arrays.copyOf(generations, tagsBySet.length);
         }
+        generations[set]++;
         tagsBySet[set] = parsed.toIntArray();
         labels += parsed.size();
         longSets += encoded.length > LONG_BYTES ? 1 : 0;

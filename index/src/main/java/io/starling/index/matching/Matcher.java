@@ -98,7 +98,7 @@ public final class Matcher {
     /** It leaves all the grids of its old labels, and arrives in those of the new. */
     private void routeRelabeled(int change, int subject) {
         visitAll(log.oldLabels(change), subject | FROM, log.oldPlace(change), -1);
-        routes.forget(log.labels(change));
+        routes.confirm(log.labels(change));
         visitAll(log.labels(change), subject | TO, log.place(change), 1);
     }
 

@@ -4,7 +4,6 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Frame;
 import io.starling.index.cells.Tiles;
 import io.starling.index.objects.ChangeLog;
-import io.starling.index.objects.Motion;
 import java.util.Arrays;
 
 /**
@@ -34,6 +33,7 @@ final class Visits {
     private long[] oldPaths = {};
 
     private int[] going = {};
+    private int[] refiled = {};
 
     Visits(Cells cells) {
         this.cells = cells;
@@ -92,19 +92,12 @@ final class Visits {
     void finish(ChangeLog log) {
         int leaving = select(FROM, 0);
         int all = select(TO, leaving);
-        int[] changed = entries;
         for (int i = 0; i < all; i++) {
-            changed[i] = leaves[going[i]];
-        }
-        cells.fetchSlots(changed, all);
-        for (int i = 0; i < leaving; i++) {
             int change = subjects[going[i]] >>> FLAG_BITS;
-            cells.remove(changed[i], log.slot(change), Motion.isMoving(log.oldMotion(change)));
+            refiled[i] = Cells.marked(log.slot(change), i < leaving ? log.oldMotion(change) : log.motion(change));
+            going[i] = leaves[going[i]];
         }
-        for (int i = leaving; i < all; i++) {
-            int change = subjects[going[i]] >>> FLAG_BITS;
-            cells.add(changed[i], log.slot(change), Motion.isMoving(log.motion(change)));
-        }
+        cells.refile(going, refiled, leaving, all);
         size = 0;
     }
 
@@ -156,5 +149,6 @@ final class Visits {
         entries = new int[room];
         leaves = new int[room];
         going = new int[room + 1];
+        refiled = new int[room];
     }
 }

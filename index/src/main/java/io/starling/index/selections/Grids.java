@@ -8,6 +8,7 @@ import io.starling.index.labels.Condition;
 import io.starling.index.objects.Fleet;
 import io.starling.index.store.Budget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 
 /** Makes the grids of selections, fills them, and drops those that no query has used for a while. */
 public final class Grids {
@@ -58,13 +59,15 @@ public final class Grids {
             return true;
         }
         int tag = rarestListedTag(tree.of(grid));
-        if (tag != NO_TAG && routes.filling() != grid) {
+        if (tag != NO_TAG && !routes.filling().contains(grid)) {
             fillFromList(grid, tag, budget);
             return true;
         }
         do {
-            Grid begun = routes.filling();
-            fillStep(begun == null ? grid : begun, begun == null ? 0 : routes.filledSlots(), budget);
+            if (routes.filling().isEmpty()) {
+                routes.setFilling(fillableWith(grid), 0);
+            }
+            fillStep(routes.filling(), routes.filledSlots(), budget);
         } while (!grid.filled && !budget.isSpent());
         return grid.filled;
     }
@@ -111,6 +114,13 @@ public final class Grids {
         return grid;
     }
 
+    /** One pass over the table fills the grids of all speed classes. */
+    private List<Grid> fillableWith(Grid grid) {
+        return tree.of(grid).grids.stream()
+                .filter(each -> !each.filled && each.looksAhead() == grid.looksAhead())
+                .toList();
+    }
+
     private int rarestListedTag(Selection selection) {
         int rarest = NO_TAG;
         for (int condition : selection.conditions) {
@@ -130,12 +140,13 @@ public final class Grids {
         budget.spend(NANOS_PER_GRID + (long) NANOS_PER_OBJECT * slots.size());
         Selection selection = tree.of(grid);
         slots.removeIf(slot -> !selection.accepts(fleet.table.labels(slot), fleet.labels));
+        forgetRoutes(slots);
         insert(grid, slots, budget);
         grid.filled = true;
     }
 
-    private void fillStep(Grid grid, int from, Budget budget) {
-        Selection selection = tree.of(grid);
+    private void fillStep(List<Grid> filling, int from, Budget budget) {
+        Selection selection = tree.of(filling.get(0));
         int to = Math.min(fleet.table.slots(), from + SLOTS_PER_STEP);
         IntArrayList slots = new IntArrayList(to - from);
         for (int slot = from; slot < to; slot++) {
@@ -147,9 +158,13 @@ public final class Grids {
             }
         }
         budget.spend(NANOS_PER_GRID + (long) NANOS_PER_SLOT * (to - from));
-        insert(grid, slots, budget);
-        grid.filled = to == fleet.table.slots();
-        routes.setFilling(grid.filled ? null : grid, to);
+        forgetRoutes(slots);
+        boolean done = to == fleet.table.slots();
+        for (Grid grid : filling) {
+            insert(grid, slots, budget);
+            grid.filled = done;
+        }
+        routes.setFilling(done ? List.of() : filling, to);
     }
 
     private void fetchTags(int from, int to) {
@@ -159,11 +174,12 @@ public final class Grids {
         fleet.labels.fetchTags();
     }
 
-    private void insert(Grid grid, IntArrayList slots, Budget budget) {
-        forgetRoutes(slots);
+    private void insert(Grid grid, IntArrayList selected, Budget budget) {
+        IntArrayList slots = grid.looksAhead() ? selected.clone() : selected;
         if (grid.looksAhead()) {
             slots.removeIf(slot -> !grid.takes(fleet.table.motion(slot)));
         }
+        routes.onGridChanged();
         reshaper.insert(grid, slots);
         entries += slots.size();
         budget.spend((long) NANOS_PER_OBJECT * slots.size());
@@ -171,8 +187,9 @@ public final class Grids {
 
     private void drop(Grid grid) {
         count--;
-        if (grid == routes.filling()) {
-            routes.setFilling(null, 0);
+        routes.onGridChanged();
+        if (routes.filling().contains(grid)) {
+            routes.setFilling(routes.filling().stream().filter(each -> each != grid).toList(), routes.filledSlots());
         }
         // Changes are not routed while there is no grid, so no route could be kept right.
         if (count == 0 || !grid.filled || grid.looksAhead() || grid.objects > MANY_OBJECTS) {

@@ -4,10 +4,11 @@ import io.starling.index.cells.Grid;
 import io.starling.index.labels.Condition;
 import io.starling.index.labels.LabelSets;
 import io.starling.index.objects.ChangeLog;
+import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * Remembers for each label set which grids have its objects. So a report costs the grids that its object is in, however
@@ -25,8 +26,13 @@ public final class Routes {
     /** By set plus 1, so that an absent object has a place. */
     private int[][] bySet = {};
 
-    // The grid that is being filled has only the objects in the slots so far.
-    private @Nullable Grid filling;
+    /** By set plus 1: its generation and the version of the grids when its routes were last known to be right. */
+    private long[] stamps = {};
+
+    private int version;
+
+    // The grids that are being filled have only the objects in the slots so far.
+    private List<Grid> filling = List.of();
     private int filledSlots = Integer.MAX_VALUE;
 
     public Routes(SelectionTree tree, LabelSets sets) {
@@ -49,6 +55,7 @@ public final class Routes {
         if (known <= sets.limit()) {
             bySet = Arrays.copyOf(bySet, 2 + sets.limit() + sets.limit() / 2);
             Arrays.fill(bySet, known, bySet.length, UNKNOWN);
+            stamps = Arrays.copyOf(stamps, bySet.length);
         }
         long sum = 0;
         for (int change = from; change < to; change++) {
@@ -65,8 +72,24 @@ public final class Routes {
         return slot < filledSlots ? routes : withoutUnfilled(routes);
     }
 
-    /** Called when an object takes the set, and when one that has it is put in a new grid or taken out of an old one. */
-    public void forget(int set) {
+    /** An object has taken the set. Its routes may be those of an earlier set, or have missed grids while none had it. */
+    public void confirm(int set) {
+        if (set == LabelSets.ABSENT) {
+            return;
+        }
+        long stamp = Packed.of(sets.generation(set), version);
+        if (stamps[set + 1] != stamp) {
+            stamps[set + 1] = stamp;
+            forget(set);
+        }
+    }
+
+    /** A grid has been filled, in part or whole, or dropped. The sets of its objects are forgotten one by one. */
+    void onGridChanged() {
+        version++;
+    }
+
+    void forget(int set) {
         if (set + 1 < bySet.length && bySet[set + 1] != UNKNOWN) {
             bySet[set + 1] = UNKNOWN;
         }
@@ -76,8 +99,7 @@ public final class Routes {
         Arrays.fill(bySet, UNKNOWN);
     }
 
-    @Nullable
-    Grid filling() {
+    List<Grid> filling() {
         return filling;
     }
 
@@ -85,15 +107,15 @@ public final class Routes {
         return filledSlots;
     }
 
-    void setFilling(@Nullable Grid grid, int slots) {
-        filling = grid;
-        filledSlots = grid == null ? Integer.MAX_VALUE : slots;
+    void setFilling(List<Grid> grids, int slots) {
+        filling = grids;
+        filledSlots = grids.isEmpty() ? Integer.MAX_VALUE : slots;
     }
 
     private int[] withoutUnfilled(int[] routes) {
         found.clear();
         for (int route : routes) {
-            if (filling == null || root(route) != filling.root) {
+            if (filling.stream().noneMatch(grid -> grid.root == root(route))) {
                 found.add(route);
             }
         }
@@ -112,7 +134,7 @@ public final class Routes {
             Grid grid = selection.grids.get(i);
             int route = grid.root << CLASS_BITS | (grid.speedClass - Grid.ALL_SPEEDS);
             // A tag that is a mark too leads here twice.
-            if ((grid.filled || grid == filling) && !found.contains(route)) {
+            if ((grid.filled || filling.contains(grid)) && !found.contains(route)) {
                 found.add(route);
             }
         }
