@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 final class Feed {
     private static final int SAMPLED_ONE_IN = 50;
 
+    /** The bench uses the time at which it starts. */
+    private static final long EPOCH = 1_799_000_000_000L;
+
     final List<Region> regions = new ArrayList<>();
 
     private final Fleet fleet;
@@ -76,7 +79,7 @@ final class Feed {
         row.latE7 = fix.latE7;
         row.speedMicros = withSpeed ? (int) (fix.speed * 1e6) : ObjectState.NO_SPEED;
         row.headingE7 = withSpeed ? 10_000_000 * (fix.heading - (fix.heading > 180 ? 360 : 0)) : ObjectState.NO_HEADING;
-        row.epoch = 1;
+        row.epoch = EPOCH;
         row.seq = nextRounds[slice];
         row.reported = snapshot;
         row.expires = snapshot + 1_000_000L * timetable.ttlSeconds(slice);

@@ -4,9 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Finds and sends the first result of a nearest query that is new, or that has moved. */
 final class NearestStart {
-    /** More than a distance's error. */
-    private static final double ROUNDING_METERS = 0.001;
-
     private final Settling settling;
     private final Ranking ranking;
     private final Plans plans;
@@ -72,6 +69,6 @@ final class NearestStart {
 
     private double shiftMeters(NearestQuery query) {
         long from = ranking.centre(query.row);
-        return from == query.place() ? 0 : query.metersTo(from) + ROUNDING_METERS;
+        return from == query.place() ? 0 : query.metersTo(from) + Ranking.ROUNDING_METERS;
     }
 }

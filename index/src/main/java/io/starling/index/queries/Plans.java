@@ -146,7 +146,8 @@ final class Plans {
     /** Lists it afresh unless the disc under which it is listed still fits its guard. */
     void refit(NearestQuery query) {
         double meters = query.reachMeters();
-        double shift = query.listedPlace == query.place() ? 0 : query.metersTo(query.listedPlace) + 0.001;
+        boolean shifted = query.listedMeters != StandingQuery.UNLISTED && query.listedPlace != query.place();
+        double shift = shifted ? query.metersTo(query.listedPlace) + Ranking.ROUNDING_METERS : 0;
         if (meters + shift > query.listedMeters || meters * LOOSEST_DISC < query.listedMeters) {
             relist(query);
         }

@@ -20,6 +20,9 @@ import io.starling.model.geo.Sphere;
 final class Ranking implements ChangeWriter.Ruler {
     static final int NONE = -1;
 
+    /** More than a distance's error. */
+    static final double ROUNDING_METERS = 0.001;
+
     /** In place of a guard: every object within the limit is a candidate. */
     static final float SEES_ALL = Float.POSITIVE_INFINITY;
 

@@ -126,13 +126,14 @@ final class ChangeEncoder {
 
     /** It may write eight bytes, whatever the length. Numbers of any usual size take no branch. */
     private static int varint(byte[] out, int at, long value) {
-        if (value >>> 28 != 0) {
+        if (value >>> 56 != 0) {
             return Varints.put(out, at, value);
         }
-        long halves = (value & 0x3FFF) | (value & 0xFFFC000) << 2;
-        long groups = (halves & 0x7F007F) | (halves & 0x3F803F80) << 1;
+        long halves = (value & 0xFFFFFFFL) | (value & 0xFFFFFFF0000000L) << 4;
+        long quarters = (halves & 0x3FFF00003FFFL) | (halves & 0xFFFC0000FFFC000L) << 2;
+        long groups = (quarters & 0x7F007F007F007FL) | (quarters & 0x3F803F803F803F80L) << 1;
         int more = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) & -Byte.SIZE;
-        LONGS.set(out, at, groups | (0x808080L & ((1L << more) - 1)));
+        LONGS.set(out, at, groups | (0x80808080808080L & ((1L << more) - 1)));
         return at + 1 + (more >> 3);
     }
 

@@ -8,7 +8,9 @@ import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Remembers for each label set which grids have its objects. So a report costs the grids that its object is in, however
@@ -18,10 +20,14 @@ public final class Routes {
     private static final int[] UNKNOWN = {0};
 
     private static final int CLASS_BITS = 3;
+    private static final int MOST_SHARED = 1 << 12;
 
     private final SelectionTree tree;
     private final LabelSets sets;
     private final IntArrayList found = new IntArrayList();
+
+    /** Recent routes, so that sets with the same ones share an array that is likely to be in the cache. */
+    private final Map<IntArrayList, int[]> shared = new HashMap<>();
 
     /** By set plus 1, so that an absent object has a place. */
     private int[][] bySet = {};
@@ -125,8 +131,16 @@ public final class Routes {
     private int[] find(int set) {
         found.clear();
         addRoutes(tree.everything, set);
-        bySet[set + 1] = found.toIntArray();
-        return bySet[set + 1];
+        int[] routes = shared.get(found);
+        if (routes == null) {
+            if (shared.size() == MOST_SHARED) {
+                shared.clear();
+            }
+            routes = found.toIntArray();
+            shared.put(IntArrayList.wrap(routes), routes);
+        }
+        bySet[set + 1] = routes;
+        return routes;
     }
 
     private void addRoutes(Selection selection, int set) {
