@@ -104,6 +104,11 @@ public final class Hits {
         return tickets.swapNewest(ticket, Tickets.IDLE);
     }
 
+    /** The same, but it leaves the query awake. */
+    public int peek(int ticket) {
+        return tickets.newest(ticket);
+    }
+
     public int next(int hit) {
         return Packed.low(hits[hit]);
     }

@@ -84,15 +84,26 @@ public final class Matcher {
         int reclassed = Motion.isMoving(log.oldMotion(change)) ^ Motion.isMoving(log.motion(change));
         subject |= FROM | TO | reclassed * RECLASSED;
         boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0;
+        int classes = -1;
         for (int route : routes.of(labels, log.slot(change))) {
-            if (Routes.speedClass(route) != Grid.ALL_SPEEDS) {
-                if (!stays || !Motion.areAlike(log.oldMotion(change), log.motion(change))) {
-                    visitAhead(route, subject);
+            if (Routes.speedClass(route) == Grid.ALL_SPEEDS) {
+                if (!stays) {
+                    present.add(subject, Routes.root(route), oldPath, path);
                 }
-            } else if (!stays) {
-                present.add(subject, Routes.root(route), oldPath, path);
+                continue;
+            }
+            classes = classes < 0 ? classesToVisit(change, stays) : classes;
+            if ((classes >> Routes.speedClass(route) & 1) != 0) {
+                visitAhead(route, subject);
             }
         }
+    }
+
+    /** Returns a bit for each speed class in whose grids the object is or was, unless nothing changes there. */
+    private int classesToVisit(int change, boolean stays) {
+        long before = log.oldMotion(change);
+        long after = log.motion(change);
+        return stays && Motion.areAlike(before, after) ? 0 : 1 << Motion.projectedClass(before) | 1 << Motion.projectedClass(after);
     }
 
     /** It leaves all the grids of its old labels, and arrives in those of the new. */

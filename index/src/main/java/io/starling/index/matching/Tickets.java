@@ -42,8 +42,12 @@ public final class Tickets {
         return words.length / 2;
     }
 
+    int newest(int ticket) {
+        return words[2 * ticket + 1];
+    }
+
     int swapNewest(int ticket, int hit) {
-        int before = words[2 * ticket + 1];
+        int before = newest(ticket);
         words[2 * ticket + 1] = hit;
         return before;
     }

@@ -26,8 +26,9 @@ final class AreaSieve {
     private int[] hitRows = {};
     private int[] notes = {};
 
-    // The hits that are judged by sectors, and for both places of each how far it has come.
-    private int[] bySectors = {};
+    // The places that are still to be judged by sectors: twice the hit, plus 1 for a new place; and how far each has come.
+    private int[] places = {};
+    private int[] starts = {};
     private long[] located = {};
     private int[] found = {};
 
@@ -52,8 +53,10 @@ final class AreaSieve {
             fetchRows(hits, from, count);
             int waiting = judge(hits, from, count);
             if (waiting > 0) {
-                findEdges(hits, from, waiting);
-                judgeBySectors(hits, from, waiting);
+                locate(hits, from, waiting);
+                waiting = judgeByRaster(waiting);
+                findEdges(waiting);
+                judgeByEdges(hits, from, waiting);
             }
             kept = keep(hits, from, count, kept);
         }
@@ -69,7 +72,7 @@ final class AreaSieve {
         Prefetch.at(rows.words, lines, 2 * count);
     }
 
-    /** Returns how many are left for their sectors. */
+    /** Returns how many places are left for their sectors. */
     private int judge(Hits hits, int from, int count) {
         int waiting = 0;
         for (int i = 0; i < count; i++) {
@@ -79,45 +82,70 @@ final class AreaSieve {
                 notes[i] = areas.ringHoldsEach(row, log.oldPlace(change), log.place(change));
             } else if (rows.is(row, QueryRows.BY_RADIUS)) {
                 notes[i] = areas.circleHoldsEach(row, log.oldPlace(change), log.place(change));
+            } else if (rows.is(row, QueryRows.BY_SECTORS)) {
+                notes[i] = 0;
+                starts[waiting] = areas.sectors(row);
+                places[waiting++] = 2 * i;
+                starts[waiting] = areas.sectors(row);
+                places[waiting++] = 2 * i + 1;
             } else {
                 notes[i] = 1;
-                bySectors[waiting] = i;
-                waiting += -rows.flags(row, QueryRows.BY_SECTORS) >>> 31;
             }
         }
         return waiting;
     }
 
-    private void findEdges(Hits hits, int from, int count) {
+    private void locate(Hits hits, int from, int count) {
         long[] words = rows.words;
-        for (int i = 0; i < count; i++) {
-            lines[i] = areas.sectors(hitRows[bySectors[i]]);
+        Prefetch.at(words, starts, count);
+        for (int i = 0; i < count; i += 2) {
+            int change = hits.change(from + (places[i] >> 1));
+            located[i] = Sectors.locate(words, starts[i], log.oldPlace(change));
+            located[i + 1] = Sectors.locate(words, starts[i], log.place(change));
+            lines[i >> 1] = Sectors.rasterWord(starts[i], located[i]);
         }
-        Prefetch.at(words, lines, count);
-        for (int i = 0; i < 2 * count; i++) {
-            int start = areas.sectors(hitRows[bySectors[i >> 1]]);
-            located[i] = Sectors.locate(words, start, place(hits.change(from + bySectors[i >> 1]), i));
-            found[i] = Sectors.sector(words, start, located[i]);
-            lines[i] = Sectors.indexWord(start, found[i]);
-        }
-        Prefetch.at(words, lines, 2 * count);
-        for (int i = 0; i < 2 * count; i++) {
-            int start = areas.sectors(hitRows[bySectors[i >> 1]]);
-            found[i] = Sectors.edges(words, start, found[i]);
-            lines[2 * i] = Sectors.firstWord(start, found[i]);
-            lines[2 * i + 1] = lines[2 * i] + 3;
-        }
-        Prefetch.at(words, lines, 4 * count);
+        Prefetch.at(words, lines, count / 2);
     }
 
-    private void judgeBySectors(Hits hits, int from, int count) {
-        for (int i = 0; i < 2 * count; i++) {
-            int hit = bySectors[i >> 1];
-            int inside = Sectors.judge(rows.words, areas.sectors(hitRows[hit]), found[i], located[i]);
-            if (inside == Sectors.DOUBTFUL) {
-                inside = ((AreaQuery) table.at(hitRows[hit])).holds(place(hits.change(from + hit), i), effort) ? 1 : 0;
+    /** Returns how many are left in doubt. */
+    private int judgeByRaster(int count) {
+        int left = 0;
+        for (int i = 0; i < count; i++) {
+            int verdict = Sectors.judgeRoughly(rows.words, starts[i], located[i]);
+            notes[places[i] >> 1] |= (verdict & Sectors.INSIDE) << (places[i] & 1);
+            places[left] = places[i];
+            starts[left] = starts[i];
+            located[left] = located[i];
+            left += verdict / Sectors.DOUBTFUL;
+        }
+        return left;
+    }
+
+    private void findEdges(int count) {
+        long[] words = rows.words;
+        for (int i = 0; i < count; i++) {
+            found[i] = Sectors.sector(words, starts[i], located[i]);
+            lines[i] = Sectors.indexWord(starts[i], found[i]);
+        }
+        Prefetch.at(words, lines, count);
+        for (int i = 0; i < count; i++) {
+            found[i] = Sectors.edges(words, starts[i], found[i]);
+            lines[2 * i] = Sectors.firstWord(starts[i], found[i]);
+            lines[2 * i + 1] = lines[2 * i] + 3;
+        }
+        Prefetch.at(words, lines, 2 * count);
+    }
+
+    private void judgeByEdges(Hits hits, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            int hit = places[i] >> 1;
+            int verdict = Sectors.judge(rows.words, starts[i], found[i], located[i]);
+            if (verdict == Sectors.DOUBTFUL) {
+                int change = hits.change(from + hit);
+                long place = places[i] % 2 == 0 ? log.oldPlace(change) : log.place(change);
+                verdict = ((AreaQuery) table.at(hitRows[hit])).holds(place, effort) ? Sectors.INSIDE : Sectors.OUTSIDE;
             }
-            notes[hit] = (notes[hit] & (i & 1)) | inside << (i & 1);
+            notes[hit] |= verdict << (places[i] & 1);
         }
     }
 
@@ -131,15 +159,11 @@ final class AreaSieve {
         return kept;
     }
 
-    /** Even numbers are for old places. */
-    private long place(int change, int number) {
-        return number % 2 == 0 ? log.oldPlace(change) : log.place(change);
-    }
-
     private void grow(int hits) {
         hitRows = new int[hits];
         notes = new int[hits];
-        bySectors = new int[hits];
+        places = new int[2 * hits];
+        starts = new int[2 * hits];
         located = new long[2 * hits];
         found = new int[2 * hits];
         lines = new int[4 * hits];

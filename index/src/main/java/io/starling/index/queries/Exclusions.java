@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The ids that a query leaves out. */
 final class Exclusions {
-    /** One bit for each hash, which dismisses most objects of a short list before any array is fetched. */
+    /** Two bits for each hash, which dismisses most objects of a short list before any array is fetched. */
     private final long signature;
 
     /** Sorted: each id's hash, and its index. */
     private final long[] hashes;
 
     private final byte[][] excluded;
+    private final int bytes;
 
     private Exclusions(Query query) {
         excluded = new byte[query.getExcludeCount()][];
@@ -25,10 +26,11 @@ final class Exclusions {
             excluded[i] = query.getExcludeBytes(i).toByteArray();
             int hash = Hashes.of(excluded[i], 0, excluded[i].length);
             hashes[i] = Packed.of(hash, i);
-            bits |= 1L << hash;
+            bits |= signature(hash);
         }
         Arrays.sort(hashes);
         signature = bits;
+        bytes = 64 + 80 * excluded.length;
     }
 
     static @Nullable Exclusions of(Query query) {
@@ -37,7 +39,7 @@ final class Exclusions {
 
     boolean has(int slot, Ids ids) {
         int hash = ids.hash(slot);
-        if ((signature >>> hash & 1) == 0) {
+        if ((signature(hash) & ~signature) != 0) {
             return false;
         }
         int found = Arrays.binarySearch(hashes, Packed.of(hash, 0));
@@ -50,7 +52,11 @@ final class Exclusions {
         return false;
     }
 
+    private static long signature(int hash) {
+        return 1L << hash | 1L << (hash >> 6);
+    }
+
     int bytes() {
-        return 64 + 80 * excluded.length;
+        return bytes;
     }
 }

@@ -106,7 +106,7 @@ final class NearestUpkeep {
             if (from != Ranking.NONE) {
                 ranking.remove(row, from);
             }
-            to = offer(row, slot, meters);
+            to = offer(row, slot, meters, from != Ranking.NONE);
         } else {
             fleet.table.hold(slot);
         }
@@ -136,13 +136,16 @@ final class NearestUpkeep {
         int k = ranking.k(row);
         int offered = 0;
         for (int i = 0; i < count; i++) {
+            int size = ranking.size(row);
             if (mayMatter(row, changes[i]) && withdraw(row, changes[i], k)) {
-                changes[offered++] = changes[i];
+                changes[offered++] = 2 * changes[i] + size - ranking.size(row);
             }
         }
         for (int i = 0; i < offered; i++) {
-            int slot = log.slot(changes[i]);
-            if (isMember(offer(row, slot, metersIfMatching(row, changes[i])), k)) {
+            int change = changes[i] / 2;
+            boolean wasCandidate = changes[i] % 2 == 1;
+            int slot = log.slot(change);
+            if (isMember(offer(row, slot, metersIfMatching(row, change), wasCandidate), k)) {
                 roster.join(slot);
                 if (ranking.size(row) > k) {
                     roster.quit(ranking.slot(row, k));
@@ -175,10 +178,10 @@ final class NearestUpkeep {
     }
 
     /** Returns the rank that the object has been given, or {@link Ranking#NONE}. */
-    private int offer(int row, int slot, double meters) {
+    private int offer(int row, int slot, double meters, boolean wasCandidate) {
         int rank = meters < 0 ? Ranking.NONE : ranking.rankFor(row, slot, meters);
         if (rank == Ranking.NONE
-                || (rows.is(row, QueryRows.CHOOSY) && table.at(row).excludes(slot, fleet.ids))) {
+                || (rows.is(row, QueryRows.CHOOSY) && !wasCandidate && table.at(row).excludes(slot, fleet.ids))) {
             return Ranking.NONE;
         }
         ranking.insert(row, rank, slot, meters);

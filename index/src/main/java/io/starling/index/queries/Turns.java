@@ -73,6 +73,7 @@ final class Turns {
     private void takeNearest(Hits hits, int from, int count, PartialSink sink) {
         fetchCandidates(count);
         fetchUnusual(count, QueryRows.CHOOSY, QueryRows.CHOOSY);
+        fetchExclusions(hits, from, count);
         for (int i = 0; i < count; i++) {
             long before = spentNanos();
             endTurn(batchRows[i], nearest.follow(batchRows[i], hits.awake(from + i), hits), before, sink);
@@ -108,6 +109,21 @@ final class Turns {
             }
         }
         Prefetch.at(words, lines.elements(), lines.size());
+    }
+
+    /** With them come the ids of the first objects that will be looked up there. */
+    private void fetchExclusions(Hits hits, int from, int count) {
+        long sum = 0;
+        lines.clear();
+        for (int i = 0; i < count; i++) {
+            if (rows.is(batchRows[i], QueryRows.CHOOSY)) {
+                sum += table.at(batchRows[i]).exclusionBytes();
+                int hit = hits.peek(hits.awake(from + i));
+                lines.add(hit == Hits.END ? 0 : settling.fleet.log.slot(hits.change(hit)));
+            }
+        }
+        Prefetch.keep(sum);
+        settling.fleet.ids.fetch(lines.elements(), lines.size());
     }
 
     /** Fetches the queries whose flag has this value, and the filters that will be asked. Each pass follows one reference. */

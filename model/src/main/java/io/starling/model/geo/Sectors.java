@@ -1,10 +1,10 @@
 package io.starling.model.geo;
 
 /**
- * Judges most places against polygons of many corners in three reads of memory. The polygons are stretched until they are
- * about as wide as long, their corners are rounded to 15 bits, and their edges are sorted into sectors around their
- * middle. The ray from a place outwards can then cross only the few edges of one sector. A place so near an edge that
- * the rounding could matter is {@link #DOUBTFUL}.
+ * Judges most places against polygons of many corners or rings in a few reads of memory. The polygons are stretched until
+ * they are about as wide as long, and their corners are rounded to 15 bits. A coarse raster then answers for places far
+ * from any edge. For the others, the edges are sorted into sectors around the middle, so the ray from a place outwards
+ * can cross only the few of one sector. A place so near an edge that the rounding could matter is {@link #DOUBTFUL}.
  *
  * <p>It lives in a range of its user's array, as {@link SectorsBuilder} lays it out. Each read is a step of its own, so
  * that the user can take many places through one before the next.
@@ -24,8 +24,14 @@ public final class Sectors {
     /** The number of sectors, and a bit for each ring that is an outer one. Its holes follow it. */
     static final int SECTORS_AND_OUTER_RINGS = 3;
 
+    /** A word for each row of cells, with two bits for each cell. Those around the border are outside. */
+    static final int RASTER = 4;
+
+    static final int CELLS = 32;
+    static final int CELL_BITS = 10;
+
     /** For each sector, 32 bits: its first edge's word, and its number of edges. */
-    static final int INDEX = 4;
+    static final int INDEX = RASTER + CELLS;
 
     static final int COUNT_BITS = 8;
 
@@ -34,7 +40,9 @@ public final class Sectors {
     static final int MOST_RINGS = 16;
 
     /** No corner's coordinate is larger. */
-    static final int EXTENT = (1 << (BITS - 1)) - 8;
+    static final int EXTENT = (1 << (BITS - 1)) - (1 << CELL_BITS) - 8;
+
+    private static final int FARTHEST = (1 << (BITS - 1)) - 1;
 
     private Sectors() {}
 
@@ -44,6 +52,15 @@ public final class Sectors {
         double north = (double) Place.lat(place) - Place.lat(words[start + ORIGIN]);
         return Place.of(
                 coordinate(words[start + X_FACTORS], east, north), coordinate(words[start + Y_FACTORS], east, north));
+    }
+
+    /** Returns the word that {@link #judgeRoughly} reads. */
+    public static int rasterWord(int start, long located) {
+        return start + RASTER + cell(Place.lat(located));
+    }
+
+    public static int judgeRoughly(long[] words, int start, long located) {
+        return (int) (words[rasterWord(start, located)] >>> (2 * cell(Place.lon(located)))) & 3;
     }
 
     /** Returns the sector of a located place. */
@@ -67,7 +84,16 @@ public final class Sectors {
     /** Takes one place through all the steps. */
     public static int judge(long[] words, int start, long place) {
         long located = locate(words, start, place);
+        int rough = judgeRoughly(words, start, located);
+        return rough == DOUBTFUL ? judgeLocated(words, start, located) : rough;
+    }
+
+    static int judgeLocated(long[] words, int start, long located) {
         return judge(words, start, edges(words, start, sector(words, start, located)), located);
+    }
+
+    static int cell(int coordinate) {
+        return (coordinate >> CELL_BITS) + CELLS / 2;
     }
 
     public static int judge(long[] words, int start, int edges, long located) {
@@ -92,7 +118,7 @@ public final class Sectors {
     /** Returns a number from 0 to 1 that rises with the angle of a direction. */
     static float turns(int x, int y) {
         float rise = (float) y / (float) Math.max(1, Math.abs(x) + Math.abs(y));
-        return x < 0 ? 0.75f - 0.25f * rise : 0.25f + 0.25f * rise;
+        return 0.5f + (float) (x >> 31 | 1) * (0.25f * rise - 0.25f);
     }
 
     /** There is a power of 2 of them. */
@@ -103,10 +129,10 @@ public final class Sectors {
     private static int coordinate(long factors, double east, double north) {
         double exact =
                 Float.intBitsToFloat(Place.lon(factors)) * east + Float.intBitsToFloat(Place.lat(factors)) * north;
-        return Math.max(-2 * EXTENT, Math.min(2 * EXTENT, (int) exact));
+        return Math.max(-FARTHEST, Math.min(FARTHEST, (int) exact));
     }
 
-    private static long part(long edge, int which) {
+    static long part(long edge, int which) {
         return edge << (Long.SIZE - BITS * (which + 1)) >> (Long.SIZE - BITS);
     }
 

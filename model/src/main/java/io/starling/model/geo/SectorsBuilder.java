@@ -170,7 +170,50 @@ final class SectorsBuilder {
                 words[--counts[(first + i) & (sectors - 1)]] = edges[edge];
             }
         }
+        for (long edge : edges) {
+            markCellsNear(edge, words);
+        }
+        fillCells(words);
         return words;
+    }
+
+    /** It goes in steps of under a cell, and marks all that the box of each step comes near. */
+    private static void markCellsNear(long edge, long[] words) {
+        int x = (int) Sectors.part(edge, 0);
+        int y = (int) Sectors.part(edge, 1);
+        int dx = (int) Sectors.part(edge, 2) - x;
+        int dy = (int) Sectors.part(edge, 3) - y;
+        int steps = 1 + (Math.max(Math.abs(dx), Math.abs(dy)) >> (Sectors.CELL_BITS - 1));
+        int margin = (int) ROUNDING + 1;
+        for (int step = 0; step < steps; step++) {
+            int west = x + Math.min(dx * step, dx * (step + 1)) / steps - margin;
+            int east = x + Math.max(dx * step, dx * (step + 1)) / steps + margin;
+            int south = y + Math.min(dy * step, dy * (step + 1)) / steps - margin;
+            int north = y + Math.max(dy * step, dy * (step + 1)) / steps + margin;
+            long cells = (long) Sectors.DOUBTFUL << (2 * Sectors.cell(west)) | (long) Sectors.DOUBTFUL << (2 * Sectors.cell(east));
+            words[Sectors.RASTER + Sectors.cell(south)] |= cells;
+            words[Sectors.RASTER + Sectors.cell(north)] |= cells;
+        }
+    }
+
+    /** A cell that no edge comes near is like such a one to its west or south, or else like its own middle. */
+    private static void fillCells(long[] words) {
+        for (int row = 1; row < Sectors.CELLS - 1; row++) {
+            long cells = words[Sectors.RASTER + row];
+            for (int column = 1; column < Sectors.CELLS - 1; column++) {
+                if ((cells >>> (2 * column) & 3) != Sectors.DOUBTFUL) {
+                    long verdict = cells >>> (2 * column - 2) & 3;
+                    verdict = verdict == Sectors.DOUBTFUL ? words[Sectors.RASTER + row - 1] >>> (2 * column) & 3 : verdict;
+                    verdict = verdict == Sectors.DOUBTFUL ? Sectors.judgeLocated(words, 0, Place.of(middle(column), middle(row))) : verdict;
+                    cells |= verdict << (2 * column);
+                }
+            }
+            words[Sectors.RASTER + row] = cells;
+        }
+    }
+
+    private static int middle(int cell) {
+        return (2 * cell + 1 - Sectors.CELLS) << (Sectors.CELL_BITS - 1);
     }
 
     private static long factors(double byEast, double byNorth) {
