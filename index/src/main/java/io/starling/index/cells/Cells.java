@@ -8,7 +8,9 @@ import io.starling.index.store.Prefetch;
 import io.starling.index.store.Slab;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,8 @@ public final class Cells {
     private @Nullable Grid[] grids = {};
     private Tiles[] tiles = {};
 
+    private final List<Tiles> largeTiles = new ArrayList<>();
+
     // The leaves that may have to divide or join.
     final IntArrayList overfull = new IntArrayList();
     final IntArrayList sparse = new IntArrayList();
@@ -64,7 +68,7 @@ public final class Cells {
 
     public void removeGrid(Grid grid) {
         grids[grid.root / 4] = null;
-        tiles[grid.root / 4] = Tiles.NONE;
+        setTiles(grid, Tiles.NONE);
         free(grid.root);
     }
 
@@ -82,6 +86,7 @@ public final class Cells {
         int length = limit();
         if (length <= 2 * Prefetch.INTS_PER_LINE * changes) {
             Prefetch.all(links, length);
+            largeTiles.forEach(Tiles::fetch);
         }
     }
 
@@ -182,6 +187,12 @@ public final class Cells {
     }
 
     void setTiles(Grid grid, Tiles next) {
+        if (tiles(grid).isLarge()) {
+            largeTiles.remove(tiles(grid));
+        }
+        if (next.isLarge()) {
+            largeTiles.add(next);
+        }
         tiles[grid.root / 4] = next;
     }
 

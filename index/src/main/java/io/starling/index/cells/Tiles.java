@@ -1,5 +1,6 @@
 package io.starling.index.cells;
 
+import io.starling.index.store.Prefetch;
 import io.starling.model.geo.Place;
 
 /**
@@ -56,6 +57,14 @@ public final class Tiles {
         int row = (int) (Integer.toUnsignedLong(Place.lat(path)) >>> (Integer.SIZE - depth)) - firstRow;
         int within = (~(column | row) & (column - columns) & (row - rows)) >> 31;
         return otherwise ^ ((otherwise ^ entries[(row * columns + column) & within]) & within);
+    }
+
+    boolean isLarge() {
+        return entries.length > 8 * Prefetch.INTS_PER_LINE;
+    }
+
+    void fetch() {
+        Prefetch.all(entries, entries.length);
     }
 
     /** Leads to a cell in place of those that were joined in it. */

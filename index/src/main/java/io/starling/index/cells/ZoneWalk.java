@@ -40,7 +40,7 @@ public final class ZoneWalk {
     private double squaredChord;
     private long discShape;
 
-    /** Cells below this size are compared with the polygons. For larger ones the disc says nearly as much. */
+    /** Cells below this size are compared with the polygons. For larger ones the disc says nearly as much, if they are round. */
     private double smallE7;
 
     private long lastEffortNanos;
@@ -105,7 +105,8 @@ public final class ZoneWalk {
         zone.centre.openWindow(chord);
         discShape = zone.shape(grid.strayMeters(zone.centre, zone.meters, zone.aheadSeconds));
         lastEffortNanos = effort.nanos() + MOST_EFFORT_NANOS;
-        smallE7 = zone.polygons == null ? 0 : zone.meters / Sphere.METERS_PER_E7 / 2;
+        double radii = 2 * zone.coreMeters > zone.meters ? 0.5 : 2;
+        smallE7 = zone.polygons == null ? 0 : radii * zone.meters / Sphere.METERS_PER_E7;
     }
 
     private void visit(int top, long topWest, long topSouth, int topBits) {

@@ -2,6 +2,7 @@ package io.starling.index.matching;
 
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
+import io.starling.index.store.Slack;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -16,7 +17,6 @@ public final class Hits {
     /** Beside its change, a hit has this many bits for what its judge has found out. */
     private static final int NOTE_BITS = 3;
 
-    private static final int KEPT_HITS = 1 << 15;
 
     private final Tickets tickets;
 
@@ -29,6 +29,7 @@ public final class Hits {
     private long[] hits = {};
 
     private int size;
+    private final Slack slack = new Slack();
 
     /** By change, the last ticket that took it. */
     private int[] takers = {};
@@ -68,7 +69,7 @@ public final class Hits {
 
     /** It uses masks for branches, which would be mispredicted half the time. */
     public void chain(int changes) {
-        if (takers.length <= changes || takers.length > 4 * changes + KEPT_HITS) {
+        if (takers.length <= changes) {
             takers = new int[2 * changes + 1];
         }
         Arrays.fill(takers, 0, changes, Tickets.IDLE);
@@ -129,8 +130,9 @@ public final class Hits {
     }
 
     public void clear() {
-        if (hits.length > KEPT_HITS && 4 * size < hits.length) {
-            hits = new long[KEPT_HITS];
+        if (slack.isLasting(size, Math.max(hits.length, takers.length))) {
+            hits = new long[0];
+            takers = new int[0];
         }
         while (!floodedTickets.isEmpty()) {
             flooded.remove(floodedTickets.popInt());

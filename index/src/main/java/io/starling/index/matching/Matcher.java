@@ -15,6 +15,7 @@ import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.selections.Routes;
+import java.util.function.IntConsumer;
 
 /** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
 public final class Matcher {
@@ -29,8 +30,14 @@ public final class Matcher {
     private final Visits present;
     private final Visits ahead;
     private final Tracks tracks;
+    private final Hits areaHits;
 
-    public Matcher(Fleet fleet, Cells cells, Routes routes, ChangeLog log, Hits nearestHits, Hits areaHits) {
+    /** Thins out the areas' hits from some number on, while they are in the cache. */
+    private final IntConsumer sieve;
+
+    public Matcher(Fleet fleet, Cells cells, Routes routes, ChangeLog log, Hits nearestHits, Hits areaHits, IntConsumer sieve) {
+        this.areaHits = areaHits;
+        this.sieve = sieve;
         this.cells = cells;
         this.routes = routes;
         this.log = log;
@@ -61,12 +68,16 @@ public final class Matcher {
     }
 
     private void finishVisits() {
+        int sifted = areaHits.size();
         present.descend();
         scan.scanPlaces(present);
         present.finish(log);
-        ahead.descend();
-        scan.scanTracks(ahead);
-        ahead.finish(log);
+        if (ahead.size() > 0) {
+            ahead.descend();
+            scan.scanTracks(ahead);
+            ahead.finish(log);
+        }
+        sieve.accept(sifted);
     }
 
     private void route(int change) {

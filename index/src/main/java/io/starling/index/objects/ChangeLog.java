@@ -3,6 +3,7 @@ package io.starling.index.objects;
 import io.starling.index.labels.LabelSets;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
+import io.starling.index.store.Slack;
 import java.util.Arrays;
 
 /**
@@ -17,11 +18,11 @@ public final class ChangeLog {
     private static final int PLACE = 4;
     private static final int MOTION = 5;
     private static final int WORDS = 6;
-    private static final int KEPT_WORDS = WORDS << 13;
 
     private final ObjectTable table;
     private long[] words = {};
     private final Bits logged = new Bits();
+    private final Slack slack = new Slack();
     private int size;
 
     /** The entries before this have their objects' present state, unless one has changed again. */
@@ -99,8 +100,8 @@ public final class ChangeLog {
             logged.remove(slot(change));
         }
         current = 0;
-        if (words.length > KEPT_WORDS && 4 * size * WORDS < words.length) {
-            words = new long[KEPT_WORDS];
+        if (slack.isLasting(size * WORDS, words.length)) {
+            words = new long[0];
         }
         size = 0;
     }

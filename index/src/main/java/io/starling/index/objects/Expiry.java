@@ -5,15 +5,16 @@ import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /**
- * Finds the objects that are due to expire. It keeps a time before which nothing expires for each run of slots. A report
+ * Finds the objects that are due to expire. It keeps a time before which nothing expires for each run of slots, and group of runs. A report
  * that renews an expiry leaves that bound too early, which costs one scan of the run per lifetime and nothing per report.
  */
 final class Expiry {
     private static final int RUN_SLOTS = 64;
+    private static final int GROUP_RUNS = 64;
 
     private final ObjectTable table;
     private long[] earliestByRun = {};
-    private long earliest = ObjectState.NEVER;
+    private long[] earliestByGroup = {};
 
     Expiry(ObjectTable table) {
         this.table = table;
@@ -22,26 +23,37 @@ final class Expiry {
     /** Notes an expiry that is new, or earlier than the object's last one. */
     void schedule(int slot, long expires) {
         int run = slot / RUN_SLOTS;
-        int runs = earliestByRun.length;
-        if (run >= runs) {
-            earliestByRun = Arrays.copyOf(earliestByRun, 2 * run + 1);
-            Arrays.fill(earliestByRun, runs, earliestByRun.length, ObjectState.NEVER);
+        if (run >= earliestByRun.length) {
+            earliestByRun = longer(earliestByRun, 2 * run + 1);
+            earliestByGroup = longer(earliestByGroup, 1 + 2 * run / GROUP_RUNS);
         }
         earliestByRun[run] = Math.min(earliestByRun[run], expires);
-        earliest = Math.min(earliest, expires);
+        earliestByGroup[run / GROUP_RUNS] = Math.min(earliestByGroup[run / GROUP_RUNS], expires);
     }
 
     void forEachDue(long snapshot, IntConsumer expire) {
-        if (snapshot < earliest) {
-            return;
+        for (int group = 0; group < earliestByGroup.length; group++) {
+            if (earliestByGroup[group] <= snapshot) {
+                earliestByGroup[group] = scanRuns(group, snapshot, expire);
+            }
         }
-        earliest = ObjectState.NEVER;
-        for (int run = 0; run < earliestByRun.length; run++) {
+    }
+
+    private long scanRuns(int group, long snapshot, IntConsumer expire) {
+        long next = ObjectState.NEVER;
+        for (int run = group * GROUP_RUNS; run < Math.min(earliestByRun.length, (group + 1) * GROUP_RUNS); run++) {
             if (earliestByRun[run] <= snapshot) {
                 earliestByRun[run] = scan(run, snapshot, expire);
             }
-            earliest = Math.min(earliest, earliestByRun[run]);
+            next = Math.min(next, earliestByRun[run]);
         }
+        return next;
+    }
+
+    private static long[] longer(long[] times, int length) {
+        long[] longer = Arrays.copyOf(times, length);
+        Arrays.fill(longer, times.length, length, ObjectState.NEVER);
+        return longer;
     }
 
     private long scan(int run, long snapshot, IntConsumer expire) {

@@ -1,6 +1,7 @@
 package io.starling.index.objects;
 
 import io.starling.index.store.Packed;
+import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +125,7 @@ final class History {
             pages = ring;
         }
         newest = page == NO_PAGE ? new long[PAGE_ENTRIES * WORDS] : page;
+        Prefetch.all(newest, 0, newest.length);
         pages[(int) number & (pages.length - 1)] = newest;
     }
 

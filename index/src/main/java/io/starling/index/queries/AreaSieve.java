@@ -43,12 +43,12 @@ final class AreaSieve {
         effort = settling.effort;
     }
 
-    void sift(Hits hits) {
+    void sift(Hits hits, int first) {
         if (hitRows.length < Math.min(BATCH, hits.size())) {
             grow(Math.min(BATCH, 2 * hits.size()));
         }
-        int kept = 0;
-        for (int from = 0; from < hits.size(); from += BATCH) {
+        int kept = first;
+        for (int from = first; from < hits.size(); from += BATCH) {
             int count = Math.min(hits.size() - from, BATCH);
             fetchRows(hits, from, count);
             int waiting = judge(hits, from, count);

@@ -64,7 +64,8 @@ final class Plans {
         grids = new Grids(fleet, cells, reshaper, tree, routes);
         planner = new Planner(fleet, tree, grids);
         waste = new Waste(fleet, tree, grids);
-        matcher = new Matcher(fleet, cells, routes, fleet.log, nearestHits, areaHits);
+        AreaSieve sieve = new AreaSieve(settling, tickets);
+        matcher = new Matcher(fleet, cells, routes, fleet.log, nearestHits, areaHits, first -> sieve.sift(areaHits, first));
     }
 
     /** Whether it has no grid and no selection left. */
@@ -93,6 +94,7 @@ final class Plans {
         unlisted.clear();
         listings.flush();
         if (!grids.isEmpty()) {
+            tickets.fetchFor(2 * settling.fleet.log.size());
             matcher.matchChanges();
             reshaper.reshape();
             if (inexact > 0) {

@@ -3,7 +3,6 @@ package io.starling.index.queries;
 import io.starling.index.labels.Filters;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.Fleet;
-import io.starling.index.store.IntsByKey;
 import io.starling.index.store.Numbers;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A region's queries by number, and their subscribers by handle. Subscribers to equal nearest queries share one. */
 public final class QueryTable {
     private static final int NONE = -1;
+    private static final int MOST_RECENT = 1 << 12;
 
     final QueryRows rows = new QueryRows();
     final AreaRows areas = new AreaRows(rows);
@@ -23,8 +23,8 @@ public final class QueryTable {
     private final Numbers numbers = new Numbers();
     private @Nullable StandingQuery[] byNumber = {};
 
-    /** The live nearest queries that others may join, by the hash of what decides their results. */
-    private final IntsByKey byResult = new IntsByKey();
+    /** Nearest queries that have started lately, by the hash of what decides their results. Some have changed since. */
+    private int[] recent = {};
 
     private final Numbers handles = new Numbers();
 
@@ -136,21 +136,25 @@ public final class QueryTable {
         }
     }
 
+    /** Returns a live query with the same result, if it knows of one. If not, later ones may join this one. */
     @Nullable
-    NearestQuery withSameResult(NearestQuery query) {
-        int number = byResult.get(query.resultHash());
-        return number != IntsByKey.NONE && get(number) instanceof NearestQuery other && other.hasSameResult(query)
-                ? other
-                : null;
-    }
-
-    /** Lets others join it, until it is {@link #close}d. */
-    void open(NearestQuery query) {
-        byResult.put(query.resultHash(), query.number);
-    }
-
-    void close(NearestQuery query) {
-        byResult.remove(query.resultHash(), query.number);
+    NearestQuery joinOrOffer(NearestQuery query) {
+        if (recent.length < Math.min(MOST_RECENT, 4 * limit())) {
+            recent = new int[Math.min(MOST_RECENT, Integer.highestOneBit(16 * limit()))];
+        }
+        int hash = query.resultHash();
+        int at = (2 * hash) & (recent.length - 1);
+        if (recent[at] == hash
+                && find(recent[at + 1]) instanceof NearestQuery other
+                && other != query
+                && other.live
+                && !rows.is(other.row, QueryRows.LEAVING)
+                && other.hasSameResult(query)) {
+            return other;
+        }
+        recent[at] = hash;
+        recent[at + 1] = query.number;
+        return null;
     }
 
     private void follow(StandingQuery query, int handle) {

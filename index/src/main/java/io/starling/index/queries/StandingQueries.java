@@ -83,9 +83,7 @@ public final class StandingQueries {
     public void move(int handle, int lonE7, int latE7, double reachMeters, long tag) {
         NearestQuery query = (NearestQuery) table.of(handle);
         guests -= isGuest(query) ? 1 : 0;
-        if (query.followers == null) {
-            table.close(query);
-        } else {
+        if (query.followers != null) {
             table.unsubscribe(query, handle);
             query = new NearestQuery(
                     table, table.filters.retain(query.filter), query.aheadSeconds, null, query.k, query.maxMeters);
@@ -187,7 +185,7 @@ public final class StandingQueries {
     }
 
     private boolean start(NearestQuery query) {
-        NearestQuery equal = table.withSameResult(query);
+        NearestQuery equal = table.joinOrOffer(query);
         if (equal != null) {
             nearest.send(query, equal);
             table.handOver(query, equal);
@@ -200,7 +198,6 @@ public final class StandingQueries {
         }
         query.live = true;
         table.rows.set(query.row, QueryRows.LEAVING, false);
-        table.open(query);
         return true;
     }
 
@@ -244,9 +241,6 @@ public final class StandingQueries {
 
     /** It no longer follows the changes. */
     private void stop(StandingQuery query) {
-        if (query.live && query instanceof NearestQuery near) {
-            table.close(near);
-        }
         if (query.isGathering()) {
             ((AreaQuery) query).setUnjudged(null);
             gathering.remove(query.number);

@@ -19,7 +19,6 @@ final class Turns {
     private final QueryRows rows;
     private final Plans plans;
     private final NearestUpkeep nearest;
-    private final AreaSieve sieve;
     private final AreaUpkeep areas;
     private final Consumer<StandingQuery> putOff;
 
@@ -35,12 +34,9 @@ final class Turns {
         this.putOff = putOff;
         table = settling.table;
         rows = table.rows;
-        sieve = new AreaSieve(settling, plans.tickets);
     }
 
     void takeAll(PartialSink sink) {
-        plans.tickets.fetchFor(plans.areaHits.size() + plans.nearestHits.size());
-        sieve.sift(plans.areaHits);
         takeAll(plans.areaHits, sink);
         takeAll(plans.nearestHits, sink);
     }
