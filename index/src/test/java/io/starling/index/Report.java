@@ -25,7 +25,7 @@ record Report(
     }
 
     long epoch() {
-        return seq / 7 << seq % 53;
+        return (seq / 7) << (seq % 53);
     }
 
     boolean has(String label) {

@@ -13,6 +13,7 @@ record CellPosition(Grid grid, int cell, long west, long south, int bits) {
         }
         Grid grid = cells.gridAt(root);
         int bits = grid.frame.bits() - depth;
-        return new CellPosition(grid, cell, grid.frame.west() + (column << bits), grid.frame.south() + (row << bits), bits);
+        return new CellPosition(
+                grid, cell, grid.frame.west() + (column << bits), grid.frame.south() + (row << bits), bits);
     }
 }

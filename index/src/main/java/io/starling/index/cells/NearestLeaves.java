@@ -69,7 +69,13 @@ public final class NearestLeaves {
             } else if (cells.link(root) > 0) {
                 float margin = (float) (1.0001 * grids[i].marginMeters(centre, bound, aheadSeconds));
                 centre.openWindow(bound + margin);
-                offer(root, frame.west(), frame.south(), frame.bits(), Packed.of(Float.floatToRawIntBits(margin), i), bound);
+                offer(
+                        root,
+                        frame.west(),
+                        frame.south(),
+                        frame.bits(),
+                        Packed.of(Float.floatToRawIntBits(margin), i),
+                        bound);
             }
         }
     }

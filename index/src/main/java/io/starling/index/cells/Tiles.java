@@ -46,7 +46,8 @@ public final class Tiles {
         while ((double) count(span, 0, shift) * count(span, 1, shift) > 1 + (double) grid.objects / OBJECTS_PER_TILE) {
             shift++;
         }
-        var tiles = new Tiles(deepest - shift, span[0] >> shift, span[1] >> shift, count(span, 0, shift), count(span, 1, shift));
+        var tiles = new Tiles(
+                deepest - shift, span[0] >> shift, span[1] >> shift, count(span, 0, shift), count(span, 1, shift));
         tiles.fill(cells, grid.root, 0, 0, 0);
         return tiles;
     }

@@ -17,7 +17,6 @@ public final class Hits {
     /** Beside its change, a hit has this many bits for what its judge has found out. */
     private static final int NOTE_BITS = 3;
 
-
     private final Tickets tickets;
 
     /** The queries with work, in the order found. */

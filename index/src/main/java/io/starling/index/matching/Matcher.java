@@ -35,7 +35,14 @@ public final class Matcher {
     /** Thins out the areas' hits from some number on, while they are in the cache. */
     private final IntConsumer sieve;
 
-    public Matcher(Fleet fleet, Cells cells, Routes routes, ChangeLog log, Hits nearestHits, Hits areaHits, IntConsumer sieve) {
+    public Matcher(
+            Fleet fleet,
+            Cells cells,
+            Routes routes,
+            ChangeLog log,
+            Hits nearestHits,
+            Hits areaHits,
+            IntConsumer sieve) {
         this.areaHits = areaHits;
         this.sieve = sieve;
         this.cells = cells;
@@ -114,7 +121,9 @@ public final class Matcher {
     private int classesToVisit(int change, boolean stays) {
         long before = log.oldMotion(change);
         long after = log.motion(change);
-        return stays && Motion.areAlike(before, after) ? 0 : 1 << Motion.projectedClass(before) | 1 << Motion.projectedClass(after);
+        return stays && Motion.areAlike(before, after)
+                ? 0
+                : 1 << Motion.projectedClass(before) | 1 << Motion.projectedClass(after);
     }
 
     /** It leaves all the grids of its old labels, and arrives in those of the new. */

@@ -26,7 +26,8 @@ final class AreaSieve {
     private int[] hitRows = {};
     private int[] notes = {};
 
-    // The places that are still to be judged by sectors: twice the hit, plus 1 for a new place; and how far each has come.
+    // The places that are still to be judged by sectors: twice the hit, plus 1 for a new place; and how far each has
+    // come.
     private int[] places = {};
     private int[] starts = {};
     private long[] located = {};

@@ -13,7 +13,7 @@ final class NearestSearch {
     /** A first try reaches about this many times the objects that it wants. Too far costs little, and too near twice. */
     private static final int GUESS_ROOM = 6;
 
-    private static final int BATCH_OBJECTS = 128;
+    private static final int BATCH_OBJECTS = 48;
 
     private final Settling settling;
     private final Fleet fleet;
@@ -78,7 +78,7 @@ final class NearestSearch {
     private boolean search(NearestQuery query, double meters) {
         shortlist.start(query, meters);
         leaves.start(query.plan, query.aheadSeconds, shortlist.bound());
-        int batch = 2 * query.wanted + 48;
+        int batch = 2 * query.wanted + 16;
         while (leaves.next(shortlist.bound())) {
             Pile pile = cells.pile(leaves.leaf());
             if (pile != null && query.plan[leaves.grid()].topSpeed == 0) {

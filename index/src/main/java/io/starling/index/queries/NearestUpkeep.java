@@ -181,7 +181,9 @@ final class NearestUpkeep {
     private int offer(int row, int slot, double meters, boolean wasCandidate) {
         int rank = meters < 0 ? Ranking.NONE : ranking.rankFor(row, slot, meters);
         if (rank == Ranking.NONE
-                || (rows.is(row, QueryRows.CHOOSY) && !wasCandidate && table.at(row).excludes(slot, fleet.ids))) {
+                || (rows.is(row, QueryRows.CHOOSY)
+                        && !wasCandidate
+                        && table.at(row).excludes(slot, fleet.ids))) {
             return Ranking.NONE;
         }
         ranking.insert(row, rank, slot, meters);

@@ -65,7 +65,8 @@ final class Plans {
         planner = new Planner(fleet, tree, grids);
         waste = new Waste(fleet, tree, grids);
         AreaSieve sieve = new AreaSieve(settling, tickets);
-        matcher = new Matcher(fleet, cells, routes, fleet.log, nearestHits, areaHits, first -> sieve.sift(areaHits, first));
+        matcher = new Matcher(
+                fleet, cells, routes, fleet.log, nearestHits, areaHits, first -> sieve.sift(areaHits, first));
     }
 
     /** Whether it has no grid and no selection left. */

@@ -107,7 +107,8 @@ public final class Grids {
     }
 
     Grid add(Selection selection, int speedClass, double seconds, long snapshot) {
-        Grid grid = cells.addGrid(speedClass == Grid.ALL_SPEEDS ? present : ahead, speedClass, seconds, selection.number);
+        Grid grid =
+                cells.addGrid(speedClass == Grid.ALL_SPEEDS ? present : ahead, speedClass, seconds, selection.number);
         grid.wantedAt = snapshot;
         selection.grids.add(grid);
         count++;
@@ -189,7 +190,8 @@ public final class Grids {
         count--;
         routes.onGridChanged();
         if (routes.filling().contains(grid)) {
-            routes.setFilling(routes.filling().stream().filter(each -> each != grid).toList(), routes.filledSlots());
+            routes.setFilling(
+                    routes.filling().stream().filter(each -> each != grid).toList(), routes.filledSlots());
         }
         // Changes are not routed while there is no grid, so no route could be kept right.
         if (count == 0 || !grid.filled || grid.looksAhead() || grid.objects > MANY_OBJECTS) {

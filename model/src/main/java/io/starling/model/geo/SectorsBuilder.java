@@ -190,7 +190,8 @@ final class SectorsBuilder {
             int east = x + Math.max(dx * step, dx * (step + 1)) / steps + margin;
             int south = y + Math.min(dy * step, dy * (step + 1)) / steps - margin;
             int north = y + Math.max(dy * step, dy * (step + 1)) / steps + margin;
-            long cells = (long) Sectors.DOUBTFUL << (2 * Sectors.cell(west)) | (long) Sectors.DOUBTFUL << (2 * Sectors.cell(east));
+            long cells = (long) Sectors.DOUBTFUL << (2 * Sectors.cell(west))
+                    | (long) Sectors.DOUBTFUL << (2 * Sectors.cell(east));
             words[Sectors.RASTER + Sectors.cell(south)] |= cells;
             words[Sectors.RASTER + Sectors.cell(north)] |= cells;
         }
@@ -203,8 +204,12 @@ final class SectorsBuilder {
             for (int column = 1; column < Sectors.CELLS - 1; column++) {
                 if ((cells >>> (2 * column) & 3) != Sectors.DOUBTFUL) {
                     long verdict = cells >>> (2 * column - 2) & 3;
-                    verdict = verdict == Sectors.DOUBTFUL ? words[Sectors.RASTER + row - 1] >>> (2 * column) & 3 : verdict;
-                    verdict = verdict == Sectors.DOUBTFUL ? Sectors.judgeLocated(words, 0, Place.of(middle(column), middle(row))) : verdict;
+                    verdict = verdict == Sectors.DOUBTFUL
+                            ? words[Sectors.RASTER + row - 1] >>> (2 * column) & 3
+                            : verdict;
+                    verdict = verdict == Sectors.DOUBTFUL
+                            ? Sectors.judgeLocated(words, 0, Place.of(middle(column), middle(row)))
+                            : verdict;
                     cells |= verdict << (2 * column);
                 }
             }
