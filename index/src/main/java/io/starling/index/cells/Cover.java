@@ -12,7 +12,7 @@ import io.starling.model.geo.Trig;
  */
 public final class Cover {
     public static final int WORDS = 2;
-    public static final int MOST_TICKETS = 1 << 24;
+    public static final int MOST_TICKETS = 1 << 23;
 
     /** A track's rates are multiplied by this. */
     public static final int RATE_SCALE = 1 << 7;
@@ -21,7 +21,7 @@ public final class Cover {
     static final double TRACK_ROUNDING_METERS = 0.1;
 
     // A shape holds, from its lowest bits: the length of a unit of longitude in 256ths, the rim, the core or the
-    // seconds, and the ticket. A rim or core is a reach with 6 bits of exponent and 10 of digits.
+    // seconds or a strip, the ticket, and whether it has a strip. A rim or core is a reach with 6 bits of exponent and 10 of digits.
     private static final int LENGTH_BITS = 8;
     private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
     private static final int RIM = 8;
@@ -55,7 +55,21 @@ public final class Cover {
     }
 
     public static int ticket(long shape) {
-        return (int) (shape >>> TICKET);
+        return (int) (shape >>> TICKET) & (MOST_TICKETS - 1);
+    }
+
+    /** Returns the shape with a {@link Strip} in place of its core. */
+    static long narrowed(long shape, int strip) {
+        return Long.MIN_VALUE | (shape & ~((long) Character.MAX_VALUE << CORE_OR_SECONDS)) | (long) strip << CORE_OR_SECONDS;
+    }
+
+    public static boolean hasStrip(long shape) {
+        return shape < 0;
+    }
+
+    /** Returns a negative number if the place is within both the rim and the strip. */
+    public static long inStrip(long centre, long shape, long place) {
+        return (reach(centre, shape, place) - rim(shape)) & ~Strip.room((char) (shape >>> CORE_OR_SECONDS), centre, place);
     }
 
     /** Every place that matters has a lower reach. */

@@ -4,6 +4,7 @@ import static io.starling.model.geo.Sphere.METERS_PER_E7;
 import static io.starling.model.geo.Sphere.RADIUS_METERS;
 import static io.starling.model.geo.Trig.HALF_TURN_E7;
 
+import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ public final class Zone {
     public interface Source {
         void describe(int ticket, Zone into);
     }
+
+    public static final int NO_STRIP = Strip.NONE;
 
     /** A larger core could hold a difference of longitudes that has overflowed. */
     private static final double MOST_CORE_E7 = 3e8;
@@ -28,6 +31,7 @@ public final class Zone {
     public boolean area;
 
     public @Nullable Polygons polygons;
+    public int strip = NO_STRIP;
 
     /** Every place within this distance is inside. */
     public double coreMeters;
@@ -53,6 +57,13 @@ public final class Zone {
                     : lonLength * Math.min(MOST_CORE_E7, 0.9999 * coreMeters / METERS_PER_E7 / (cosLat + radians));
         }
         return Cover.shape(lonLength, rimE7, coreE7, aheadSeconds, ticket);
+    }
+
+    /** Returns a {@link Strip} for polygons about the present. */
+    public static int stripOf(Polygons polygons, Polygons.Circles circles) {
+        return 2 * circles.innerMeters() > circles.outerMeters()
+                ? NO_STRIP
+                : Strip.of(polygons, Place.of(circles.lonE7(), circles.latE7()), circles.outerMeters() / METERS_PER_E7);
     }
 
     /** Returns the shape of a cover for a cell that is inside, with as much again on every side. */

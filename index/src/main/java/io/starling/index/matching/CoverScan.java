@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * Compares each visit with the covers in its leaf, and notes the hits. No branch depends on a cover: only the sign bits
+ * Compares each visit with the covers in its leaf, and notes the hits. No branch depends on a place: only the sign bits
  * of the masks and differences here count. The loops over covers are short, and end with {@code !=} so that the compiler
  * does not unroll them.
  */
@@ -140,11 +140,16 @@ final class CoverScan {
         long hit = Hits.of(change);
         for (int at = covers.start(leaf); at != end; at += Cover.WORDS) {
             long shape = words[at + 1];
+            found[size] = hit | Cover.ticket(shape);
+            if (Cover.hasStrip(shape)) {
+                long inside = (hasFrom & Cover.inStrip(words[at], shape, from)) | (hasTo & Cover.inStrip(words[at], shape, to));
+                size += (int) (inside >>> 63);
+                continue;
+            }
             long before = Cover.reach(words[at], shape, from);
             long after = Cover.reach(words[at], shape, to);
             long rim = Cover.rim(shape);
             long core = Cover.core(shape) & sameLabels;
-            found[size] = hit | Cover.ticket(shape);
             size += (int) (((hasFrom & (before - rim) & ~(after - core)) | (hasTo & (after - rim) & ~(before - core)))
                     >>> 63);
         }

@@ -42,6 +42,7 @@ final class AreaQuery extends StandingQuery {
 
     private final double innerMeters;
     private final double outerMeters;
+    private final int strip;
     private final int sampleOneIn;
 
     private final boolean hasRing;
@@ -84,12 +85,14 @@ final class AreaQuery extends StandingQuery {
                     Degrees.toE7(query.getCircle().getLat()));
             outerMeters = query.getCircle().getMeters();
             innerMeters = outerMeters;
+            strip = Zone.NO_STRIP;
             table.areas.setCircle(row, place(), cosLat, outerMeters + 0.0);
         } else {
             Polygons.Circles circles = polygons.circles();
             setCentre(circles.lonE7(), circles.latE7());
             outerMeters = circles.outerMeters();
             innerMeters = circles.innerMeters();
+            strip = aheadSeconds > 0 ? Zone.NO_STRIP : Zone.stripOf(polygons, circles);
         }
     }
 
@@ -167,6 +170,7 @@ final class AreaQuery extends StandingQuery {
         into.aheadSeconds = aheadSeconds;
         into.area = true;
         into.polygons = polygons;
+        into.strip = strip;
         into.coreMeters = innerMeters;
         into.ignoresMoves = !reportsMoves();
     }

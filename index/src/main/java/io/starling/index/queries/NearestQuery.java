@@ -75,6 +75,7 @@ final class NearestQuery extends StandingQuery {
         into.aheadSeconds = aheadSeconds;
         into.area = false;
         into.polygons = null;
+        into.strip = Zone.NO_STRIP;
         into.coreMeters = listedMeters;
     }
 

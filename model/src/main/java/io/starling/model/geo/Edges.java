@@ -110,6 +110,30 @@ public final class Edges {
         return leftmost >= 0 && rightmost <= 0;
     }
 
+    /** Returns the angle from east, in radians, of the line through a place along which the corners spread the most. */
+    static double mainAxis(long[] corners, long centre) {
+        double along = 0;
+        double across = 0;
+        for (long corner : corners) {
+            double east = (double) Place.lon(corner) - Place.lon(centre);
+            double north = (double) Place.lat(corner) - Place.lat(centre);
+            along += east * east - north * north;
+            across += 2 * east * north;
+        }
+        return Trig.atan2(across, along) / 2;
+    }
+
+    /** Returns the most by which a corner lies off a place, each unit east or north counted with a factor. */
+    static double extent(long[] corners, long centre, double byEast, double byNorth) {
+        double most = 0;
+        for (long corner : corners) {
+            double east = (double) Place.lon(corner) - Place.lon(centre);
+            double north = (double) Place.lat(corner) - Place.lat(centre);
+            most = Math.max(most, Math.abs(byEast * east + byNorth * north));
+        }
+        return most;
+    }
+
     /** Returns the flat distance to the farthest corner, where a unit of longitude has this length. */
     static double farthest(long[] corners, long place, double lonLength) {
         double most = 0;

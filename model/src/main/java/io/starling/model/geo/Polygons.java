@@ -146,7 +146,7 @@ public final class Polygons {
 
     /** Returns the words of its {@link Sectors}, or null if it has too many corners or rings, or too tangled edges. */
     public long @Nullable [] sectors() {
-        return corners() <= MOST_CORNERS_FOR_SECTORS && isInland() ? SectorsBuilder.build(edges.polygons()) : null;
+        return corners() <= MOST_CORNERS_FOR_SECTORS && isInland() ? SectorsBuilder.build(edges) : null;
     }
 
     public int corners() {
@@ -175,6 +175,16 @@ public final class Polygons {
                 lat,
                 Math.max(0, innerE7 * Sphere.METERS_PER_E7 - ROUNDING_METERS),
                 poles != 0 ? Double.POSITIVE_INFINITY : outerE7 * Sphere.METERS_PER_E7 + ROUNDING_METERS);
+    }
+
+    /** Returns the angle from east, in radians, of the line through a place along which its corners spread the most. */
+    public double mainAxis(long centre) {
+        return Edges.mainAxis(edges.corners, centre);
+    }
+
+    /** Returns the most by which any of its places lies off the centre, each unit east or north counted with a factor. */
+    public double extent(long centre, double byEast, double byNorth) {
+        return isInland() ? Edges.extent(edges.corners, centre, byEast, byNorth) : Double.POSITIVE_INFINITY;
     }
 
     private boolean isInland() {

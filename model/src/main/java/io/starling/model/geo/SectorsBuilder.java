@@ -33,8 +33,9 @@ final class SectorsBuilder {
         to = new float[edges.length];
     }
 
-    /** Each polygon is its outer ring and then its holes. Returns null if they do not lend themselves to sectors. */
-    static long @Nullable [] build(List<List<long[]>> polygons) {
+    /** Returns null if the polygons do not lend themselves to sectors. */
+    static long @Nullable [] build(EdgeTree tree) {
+        List<List<long[]>> polygons = tree.polygons();
         List<long[]> rings = polygons.stream().flatMap(List::stream).toList();
         if (rings.isEmpty() || rings.size() > Sectors.MOST_RINGS) {
             return null;
@@ -45,14 +46,14 @@ final class SectorsBuilder {
             outerRings |= 1 << ring;
             ring += polygon.size();
         }
-        return new SectorsBuilder(rings, outerRings | 1 << ring).build();
+        return new SectorsBuilder(rings, outerRings | 1 << ring).build(tree.corners);
     }
 
-    private long @Nullable [] build() {
+    private long @Nullable [] build(long[] allCorners) {
         if (edges.length == 0) {
             return null;
         }
-        stretch();
+        stretch(allCorners);
         int edge = 0;
         for (int ring = 0; ring < rings.size(); ring++) {
             long[] corners = rings.get(ring);
@@ -71,7 +72,7 @@ final class SectorsBuilder {
     }
 
     /** Maps the main axes of the corners' spread to x and y, each with the same extent. */
-    private void stretch() {
+    private void stretch(long[] corners) {
         double lon = 0;
         double lat = 0;
         for (long[] ring : rings) {
@@ -81,36 +82,14 @@ final class SectorsBuilder {
             }
         }
         long origin = Place.of((int) lon, (int) lat);
-        double along = 0;
-        double across = 0;
-        for (long[] ring : rings) {
-            for (long corner : ring) {
-                double east = Place.lon(corner) - lon;
-                double north = Place.lat(corner) - lat;
-                along += east * east - north * north;
-                across += 2 * east * north;
-            }
-        }
-        double angle = StrictMath.atan2(across, along) / 2;
-        double cos = StrictMath.cos(angle);
-        double sin = StrictMath.sin(angle);
-        double length = extent(origin, cos, sin);
-        double width = Math.max(THINNEST * length, extent(origin, -sin, cos));
+        double angleE7 = Edges.mainAxis(corners, origin) / Trig.RADIANS_PER_E7;
+        double cos = Trig.cos(angleE7);
+        double sin = Trig.sin(angleE7);
+        double length = 1 + Edges.extent(corners, origin, cos, sin);
+        double width = Math.max(THINNEST * length, 1 + Edges.extent(corners, origin, -sin, cos));
         head[Sectors.ORIGIN] = origin;
         head[Sectors.X_FACTORS] = factors(cos / length, sin / length);
         head[Sectors.Y_FACTORS] = factors(-sin / width, cos / width);
-    }
-
-    private double extent(long origin, double byEast, double byNorth) {
-        double most = 1;
-        for (long[] ring : rings) {
-            for (long corner : ring) {
-                double east = (double) Place.lon(corner) - Place.lon(origin);
-                double north = (double) Place.lat(corner) - Place.lat(origin);
-                most = Math.max(most, Math.abs(byEast * east + byNorth * north));
-            }
-        }
-        return most;
     }
 
     private void describe(int edge, long start, long end, int ring) {
