@@ -21,7 +21,8 @@ public final class Cover {
     static final double TRACK_ROUNDING_METERS = 0.1;
 
     // A shape holds, from its lowest bits: the length of a unit of longitude in 256ths, the rim, the core or the
-    // seconds or a strip, the ticket, and whether it has a strip. A rim or core is a reach with 6 bits of exponent and 10 of digits.
+    // seconds or a strip, the ticket, and whether it has a strip. A rim or core is a reach with 6 bits of exponent and
+    // 10 of digits.
     private static final int LENGTH_BITS = 8;
     private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
     private static final int RIM = 8;
@@ -60,7 +61,9 @@ public final class Cover {
 
     /** Returns the shape with a {@link Strip} in place of its core. */
     static long narrowed(long shape, int strip) {
-        return Long.MIN_VALUE | (shape & ~((long) Character.MAX_VALUE << CORE_OR_SECONDS)) | (long) strip << CORE_OR_SECONDS;
+        return Long.MIN_VALUE
+                | (shape & ~((long) Character.MAX_VALUE << CORE_OR_SECONDS))
+                | (long) strip << CORE_OR_SECONDS;
     }
 
     public static boolean hasStrip(long shape) {
@@ -69,7 +72,8 @@ public final class Cover {
 
     /** Returns a negative number if the place is within both the rim and the strip. */
     public static long inStrip(long centre, long shape, long place) {
-        return (reach(centre, shape, place) - rim(shape)) & ~Strip.room((char) (shape >>> CORE_OR_SECONDS), centre, place);
+        return (reach(centre, shape, place) - rim(shape))
+                & ~Strip.room((char) (shape >>> CORE_OR_SECONDS), centre, place);
     }
 
     /** Every place that matters has a lower reach. */

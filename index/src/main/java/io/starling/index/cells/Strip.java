@@ -24,7 +24,8 @@ final class Strip {
     private static final double WIDEST = 0.5;
 
     /** By direction: what a unit east and a unit north count across it. */
-    private static final long[] ACROSS = IntStream.range(0, DIRECTIONS).mapToLong(Strip::across).toArray();
+    private static final long[] ACROSS =
+            IntStream.range(0, DIRECTIONS).mapToLong(Strip::across).toArray();
 
     private Strip() {}
 

@@ -142,7 +142,8 @@ final class CoverScan {
             long shape = words[at + 1];
             found[size] = hit | Cover.ticket(shape);
             if (Cover.hasStrip(shape)) {
-                long inside = (hasFrom & Cover.inStrip(words[at], shape, from)) | (hasTo & Cover.inStrip(words[at], shape, to));
+                long inside = (hasFrom & Cover.inStrip(words[at], shape, from))
+                        | (hasTo & Cover.inStrip(words[at], shape, to));
                 size += (int) (inside >>> 63);
                 continue;
             }

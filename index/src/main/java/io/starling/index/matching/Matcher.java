@@ -15,6 +15,7 @@ import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.selections.Routes;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
@@ -90,7 +91,8 @@ public final class Matcher {
     private void route(int change) {
         int subject = change << FLAG_BITS | table.release(log.slot(change)) * HELD;
         int labels = log.labels(change);
-        if (labels != log.oldLabels(change)) {
+        boolean relabeled = labels != log.oldLabels(change);
+        if (relabeled && !keepsGrids(change)) {
             routeRelabeled(change, subject);
             return;
         }
@@ -101,7 +103,7 @@ public final class Matcher {
         long path = frame.path(log.place(change));
         int reclassed = Motion.isMoving(log.oldMotion(change)) ^ Motion.isMoving(log.motion(change));
         subject |= FROM | TO | reclassed * RECLASSED;
-        boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0;
+        boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0 && !relabeled;
         int classes = -1;
         for (int route : routes.of(labels, log.slot(change))) {
             if (Routes.speedClass(route) == Grid.ALL_SPEEDS) {
@@ -126,10 +128,19 @@ public final class Matcher {
                 : 1 << Motion.projectedClass(before) | 1 << Motion.projectedClass(after);
     }
 
+    /** Whether its new labels lead to the same grids, as when a mark comes or goes that no grid is for. */
+    private boolean keepsGrids(int change) {
+        int before = log.oldLabels(change);
+        int after = log.labels(change);
+        routes.confirm(after);
+        return before != LabelSets.ABSENT
+                && after != LabelSets.ABSENT
+                && Arrays.equals(routes.of(before, log.slot(change)), routes.of(after, log.slot(change)));
+    }
+
     /** It leaves all the grids of its old labels, and arrives in those of the new. */
     private void routeRelabeled(int change, int subject) {
         visitAll(log.oldLabels(change), subject | FROM, log.oldPlace(change), -1);
-        routes.confirm(log.labels(change));
         visitAll(log.labels(change), subject | TO, log.place(change), 1);
     }
 

@@ -34,7 +34,7 @@ final class NearestQuery extends StandingQuery {
     }
 
     static int wanted(int k) {
-        return k + (int) Math.sqrt(k) + 2;
+        return k + (int) Math.sqrt(k) + 1;
     }
 
     void aim(int toLonE7, int toLatE7, double reachMeters) {
@@ -95,6 +95,6 @@ final class NearestQuery extends StandingQuery {
     }
 
     private static int room(int k) {
-        return wanted(k) + wanted(k) / 2 + 2;
+        return wanted(k) + wanted(k) / 3 + 2;
     }
 }
