@@ -13,13 +13,19 @@ import java.util.function.ToDoubleFunction;
  * the sum of its time and a little for its counts: the counts decide in a quiet cluster, and time in a busy one.
  */
 final class Costs {
-    /** With one, a lost host's twin would get all its queries. More only make more borders. */
-    static final double BOXES_PER_THREAD = 2;
+    /** A busy thread has so many boxes, so that its loss is shared out. More would only make more borders. */
+    private static final double MOST_BOXES_PER_THREAD = 2;
 
-    /** A host's other threads get boxes of their own only once these would take more than the share below. */
+    /** A box that takes less of a thread is easy for any twin to take over, so it is not worth dividing. */
+    private static final double EASY_BUSY = 0.06;
+
+    /**
+     * The first map is drawn before the load shows. It has a box for each of a host's first threads, and up to so many
+     * more: the fewer threads there are, the more of the load each will have.
+     */
+    private static final double SPARE_BOXES = 32;
+
     private static final int FIRST_THREADS = 4;
-
-    private static final double EASY_BUSY = 0.12;
 
     /** The counts of the whole fleet weigh as much as this share of each of the first threads. */
     private static final double COUNTED_BUSY = 0.04;
@@ -32,6 +38,9 @@ final class Costs {
     private static final double MEMORY_SECONDS = 3;
     private static final double LEAST_TOLERANCE = 0.2;
     private static final double NOISES_TOLERATED = 3;
+
+    /** No step is worth it for less than this share of a thread. */
+    private static final double TRIFLING_BUSY = 0.015;
 
     /** A host's speed shows only in times well above this share of a thread. */
     private static final double LEAST_ROWS_BUSY = 0.004;
@@ -95,29 +104,36 @@ final class Costs {
 
     /** The load of each thread that the map is drawn for. */
     double fairLoad() {
-        return fairLevel() * Math.max(1, threads) / usedThreads();
+        return fairLevel() * Math.max(1, threads) * boxesPerThread() / boxes();
+    }
+
+    /** How many the map should have. */
+    double boxes() {
+        double first = firstThreads + Math.min(firstThreads, SPARE_BOXES);
+        return Math.max(
+                MOST_BOXES_PER_THREAD, Math.min(MOST_BOXES_PER_THREAD * threads, Math.max(first, size / EASY_BUSY)));
     }
 
     double boxSize() {
-        return Math.max(size, COUNTED_BUSY / 2) / usedThreads() / BOXES_PER_THREAD;
+        return Math.max(size, COUNTED_BUSY / 2) / boxes();
+    }
+
+    double boxesPerThread() {
+        return Math.min(MOST_BOXES_PER_THREAD, boxes() / Math.max(1, firstThreads));
     }
 
     double threadsPerHost() {
         return hosts > 0 ? threads / hosts : 1;
     }
 
-    /** In fair levels, how far a host may be above the mean. It widens with the noise in the measurements. */
+    /** In fair levels, how far a host may be above the mean. It widens with the noise, and among idle hosts. */
     double tolerance() {
-        return Math.max(LEAST_TOLERANCE, NOISES_TOLERATED * noise);
+        return Math.max(LEAST_TOLERANCE, Math.max(NOISES_TOLERATED * noise, TRIFLING_BUSY / fairLevel()));
     }
 
     /** The time of the median host's threads in about the last second. */
     double usualBusy() {
         return usualBusy;
-    }
-
-    private double usedThreads() {
-        return Math.max(1, Math.min(threads, Math.max(firstThreads, size / EASY_BUSY)));
     }
 
     /** Whether queries of its place may still be in the boxes that it replaces. */

@@ -65,11 +65,16 @@ final class Crowds {
         return tile.any(copy -> tile.fraction(copy) > 0.5) ? 0 : tile.lasting().size();
     }
 
+    /** Queries that move must be searched anew, so a host that is as short of time gets none. */
     private void spread(Tile tile) {
         LOG.debug(
                 "Spreading the queries of region {} over {} copies",
                 tile.copies.get(0).id(),
                 tile.copies.size());
-        tile.copies.stream().filter(Copy::stays).forEach(copy -> draft.setShare(copy, Copy.WHOLE_SHARE));
+        for (Copy copy : tile.copies) {
+            if (copy.worker != null && copy.stays() && copy.worker.hasTime()) {
+                draft.setShare(copy, Copy.WHOLE_SHARE);
+            }
+        }
     }
 }

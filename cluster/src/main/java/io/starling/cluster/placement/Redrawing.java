@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Redrawing {
     private static final Logger LOG = LoggerFactory.getLogger(Redrawing.class);
 
+    private static final double LEAST_OF_WANTED = 0.75;
     private static final int SAMPLES_PER_BOX = 256;
     private static final int MOST_SAMPLES = 1 << 15;
 
@@ -51,10 +52,12 @@ final class Redrawing {
      */
     void divide(double seconds, boolean mayLoad) {
         List<Tile> hot = new ArrayList<>();
+        // While hosts lack boxes, as when many have joined, a box is divided as soon as it can be.
+        double mostBoxes = draft.tiles.size() < LEAST_OF_WANTED * costs.boxes() ? Drawing.LARGEST_PART : slack();
         for (Tile tile : draft.tiles.values()) {
             Cost cost = tile.cost;
             double boxes = cost.size() / costs.boxSize();
-            double excess = Math.max(boxes - slack(), crowds.copiesFor(cost) / tile.copies.size() - 1);
+            double excess = Math.max(boxes - mostBoxes, crowds.copiesFor(cost) / tile.copies.size() - 1);
             cost.tooLarge.add(cost.known ? excess / costs.tolerance() : -1, seconds);
             if (cost.tooLarge.suspected() && tile.redraws == null) {
                 tile.sample = samplesFor(boxes);
@@ -168,7 +171,7 @@ final class Redrawing {
     }
 
     private List<Drawing.Part> draw(String path, List<Tile> old) {
-        Drawing drawing = new Drawing(costs.boxSize(), Costs.BOXES_PER_THREAD);
+        Drawing drawing = new Drawing(costs.boxSize(), costs.boxesPerThread());
         for (Tile tile : old) {
             PlaceSample sample = sampleOf(tile);
             drawing.add(sample == null ? PlaceSample.getDefaultInstance() : sample, tile.box, tile.cost);

@@ -44,6 +44,10 @@ final class ModelCluster {
         Drain drain = Drain.NONE;
         boolean silent;
         boolean heard;
+
+        /** Its thread is never idle, whatever its regions take. */
+        boolean starved;
+
         double objectsLoaded;
         private HostReport report = HostReport.getDefaultInstance();
 
@@ -74,7 +78,7 @@ final class ModelCluster {
         PlaceSample sample;
     }
 
-    final Traffic traffic;
+    Traffic traffic;
     final Map<String, Member> members = new LinkedHashMap<>();
     final Map<Long, RegionRecord> regions = new TreeMap<>();
 
@@ -297,8 +301,8 @@ final class ModelCluster {
                 float done = (float) Math.min(1, 1 / member.elapsed());
                 report.getRegionsBuilderList()
                         .forEach(r -> r.setBusy(done * r.getBusy()).setRowsBusy(done * r.getRowsBusy()));
-                member.report =
-                        report.setBusy((float) (done * member.elapsed())).build();
+                member.report = report.setBusy(member.starved ? 1 : (float) (done * member.elapsed()))
+                        .build();
                 member.heard = true;
             }
         }

@@ -37,7 +37,7 @@ class PlacementTest {
         cluster.run(0.5);
         cluster.traffic.city(0, scale * 3_600_000, 0);
         cluster.run(1.5);
-        assertThat(cluster.boxes()).hasSizeBetween(hosts * 3 / 2, hosts * 5 / 2);
+        assertThat(cluster.boxes()).hasSizeBetween(Math.min(hosts * 3 / 2, hosts * 7 / 8 + 24), hosts * 5 / 2);
 
         cluster.traffic.city(0, 0, scale * 300_000);
         cluster.run(15);
@@ -46,6 +46,38 @@ class PlacementTest {
         assertThat(cluster.lastRegion).as("regions built").isLessThan(5L * hosts + 6);
         cluster.await(5, cluster::isWhole);
         assertApart(cluster, Math.min(2, nodes), member -> member.zone);
+    }
+
+    @ParameterizedTest(name = "{0} nodes")
+    @CsvSource({"200", "1000"})
+    void aClusterThatGrowsTenfoldUnderLoadSettlesByItself(int nodes) {
+        var cluster = new ModelCluster(SEED, nodes / 10, 1, 1, 3);
+        cluster.traffic = new Traffic(SEED, 40 * nodes).city(0, 4e6, 3e5);
+        for (int node = nodes / 10; node < nodes; node++) {
+            cluster.start("n" + node, "m" + node % 200, "z" + node % 200 % 3);
+            cluster.run(node % (nodes / 20) == 0 ? 2 : 0);
+        }
+        cluster.await(
+                5, () -> cluster.isWhole() && cluster.members.values().stream().allMatch(m -> m.busy > 0));
+        assertThat(cluster.imbalance()).isLessThan(3);
+        assertThat(cluster.settle()).isLessThan(120);
+        assertThat(cluster.imbalance()).isLessThan(2.3);
+        assertThat(cluster.lastRegion).as("regions built").isLessThan(4L * nodes);
+    }
+
+    @Test
+    void aCrowdIsNotSpreadToTwinsThatAreAsLate() {
+        var cluster = loaded(5, 1);
+        var before = Map.copyOf(cluster.regions);
+        cluster.members.values().forEach(member -> member.starved = true);
+        cluster.traffic.crowd(3_000, 0, 2e4, 2e4, 100, 200);
+        cluster.run(20);
+        assertThat(cluster.regions.values())
+                .extracting(record -> record.getRegion().getShare())
+                .isEqualTo(before.keySet().stream()
+                        .sorted()
+                        .map(id -> before.get(id).getRegion().getShare())
+                        .toList());
     }
 
     @ParameterizedTest(name = "noise {0}, {1} piles")
