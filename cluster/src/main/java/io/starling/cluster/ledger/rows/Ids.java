@@ -49,9 +49,13 @@ public final class Ids {
         if (length < Long.BYTES && length > 0 && Math.min(aOffset, bOffset) + length >= Long.BYTES) {
             // The words that end with them start with other bytes.
             return difference(a, aOffset, b, bOffset, length - Long.BYTES) >>> (Long.SIZE - Byte.SIZE * length) == 0;
-        } else if (length < Long.BYTES || length > Limits.ID_BYTES) {
-            return Arrays.equals(a, aOffset, aOffset + length, b, bOffset, bOffset + length);
         }
+        return length < Long.BYTES || length > Limits.ID_BYTES
+                ? Arrays.equals(a, aOffset, aOffset + length, b, bOffset, bOffset + length)
+                : equalWords(a, aOffset, b, bOffset, length);
+    }
+
+    private static boolean equalWords(byte[] a, int aOffset, byte[] b, int bOffset, int length) {
         int last = length - Long.BYTES;
         long difference = difference(a, aOffset, b, bOffset, 0)
                 | difference(a, aOffset, b, bOffset, Math.min(8, last))

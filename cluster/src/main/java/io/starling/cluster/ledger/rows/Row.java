@@ -131,9 +131,10 @@ public final class Row {
         headingE7 = (int) (motion >> Integer.SIZE);
         ttlMicros = Integer.toUnsignedLong((int) INT.get(bytes, row + TTL));
         fixTime = NO_FIX_TIME;
-        hasPayload = false;
-        payloadLength = 0;
-        if ((flags & ~OP) != 0) {
+        hasPayload = (flags & PAYLOAD) != 0;
+        payloadOffset = idOffset + idLength + 1;
+        payloadLength = (flags & ~OP) == PAYLOAD ? Byte.toUnsignedInt(bytes[payloadOffset - 1]) : 0;
+        if ((flags & ~(OP | PAYLOAD)) != 0) {
             readRest(bytes, flags);
         }
     }
@@ -172,7 +173,7 @@ public final class Row {
             at += Long.BYTES;
         }
         if ((flags & PAYLOAD) != 0) {
-            hasPayload = true;
+            
             boolean wide = (flags & WIDE_PAYLOAD) != 0;
             payloadLength = wide ? (int) INT.get(bytes, at) : Byte.toUnsignedInt(bytes[at]);
             payloadOffset = at + (wide ? Integer.BYTES : 1);

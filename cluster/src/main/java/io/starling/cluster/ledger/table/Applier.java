@@ -156,7 +156,7 @@ public final class Applier {
         }
         sum += table.pages.touch(numbers, known);
         int sets = 0;
-        for (int i = 0; i < ladenCount; i++) {
+        for (int i = 0; i < ladenCount && table.labelSets.areMany(); i++) {
             if (guesses[laden[i]] != IdIndex.ABSENT) {
                 numbers[sets++] = table.labelsNumber(guesses[laden[i]]);
             }

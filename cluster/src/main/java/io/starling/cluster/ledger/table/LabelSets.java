@@ -8,7 +8,9 @@ final class LabelSets implements IdIndex.Names {
     /** The number of {@link LabelSet#EMPTY}, which is always held and weighs nothing. */
     static final int EMPTY = 0;
 
-    private final IdIndex index;
+    private static final int FEW = 16;
+
+ private final IdIndex index;
     private final DistinctLabels distinctLabels;
     private final SetCopies copies = new SetCopies();
     private final BitSet unused = new BitSet();
@@ -29,6 +31,11 @@ final class LabelSets implements IdIndex.Names {
 
     LabelSet get(int number) {
         return new LabelSet(sets[number]);
+    }
+
+    /** Whether a step is likely to meet most of its sets only once, so that fetching them ahead pays. */
+    boolean areMany() {
+        return numbers > FEW;
     }
 
     /** Fetches these sets. Each loop's reads depend on the last one's, and not on each other. */

@@ -33,8 +33,7 @@ final class Reports {
         long snapshot = table.snapshot;
         long expires = expiry(row, snapshot);
         if (!ObjectRecord.isMovedBy(page, at, row, bytes, snapshot)
-                || expires <= snapshot
-                || changesTags(table, slot, row, bytes)) {
+                || expires <= snapshot || changesTags(table, ObjectRecord.labels(page, at), row, bytes)) {
             return false;
         }
         deriveSpeed(page, at, row, snapshot);
@@ -52,7 +51,7 @@ final class Reports {
         if (!isNewer(table, found, row)) {
             return;
         }
-        boolean retags = found == IdIndex.ABSENT || changesTags(table, found, row, bytes);
+        boolean retags = found == IdIndex.ABSENT || changesTags(table, table.labelsNumber(found), row, bytes);
         int slot = !Growth.allowsPlace(table, found, row)
                 ? IdIndex.ABSENT
                 : retags ? retag(table, found, row, bytes) : found;
@@ -120,10 +119,10 @@ final class Reports {
         }
     }
 
-    private static boolean changesTags(Table table, int slot, Row row, byte[] bytes) {
+    private static boolean changesTags(Table table, int labels, Row row, byte[] bytes) {
         return row.hasPayload
                 && !LabelSet.hasTags(
-                        table.labelSets.idBytes(table.labelsNumber(slot)), bytes, row.payloadOffset, row.payloadLength);
+                        table.labelSets.idBytes(labels), bytes, row.payloadOffset, row.payloadLength);
     }
 
     /** Whether the report is newer than the stored one. If not, this gives it its outcome. */
