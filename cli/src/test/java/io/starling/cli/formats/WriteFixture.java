@@ -86,6 +86,14 @@ public final class WriteFixture {
                 .build());
         writes.add(Writes.claim(prefix + "-jet", "claimed", Queries.having(), "brief", Duration.ofNanos(1000)));
         writes.add(Writes.update(prefix + "-walker", 1, 1, 2).build());
+        writes.add(
+                Writes.mark(van, Mark.newBuilder().addAdd("ride").setHolder("a").setKey("a")));
+        writes.add(
+                Writes.mark(van, Mark.newBuilder().addAdd("ride").setHolder("b").setKey("b")));
+        writes.add(Writes.releaseHeld(van, "ride", "b"));
+        writes.add(Writes.update(prefix + "-wide", 1, 1, 2)
+                .setTags(Writes.tags("a".repeat(128), "b".repeat(128)))
+                .build());
         return writes;
     }
 

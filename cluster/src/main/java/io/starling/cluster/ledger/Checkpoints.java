@@ -23,8 +23,8 @@ final class Checkpoints {
 
     private final Env env;
     private final Env.Lane lane;
-    private final Copies copies;
-    private final Backlog backlog;
+    private final ShardCopies copies;
+    private final StepBacklog backlog;
     private final SharedLog log;
     private final DoubleConsumer seconds;
     private final CheckpointWriter ownWriter;
@@ -35,7 +35,7 @@ final class Checkpoints {
     private long dueBytes = LEAST_GAP_BYTES;
     private long dueNanos;
 
-    Checkpoints(Env env, Env.Lane lane, Copies copies, Backlog backlog, SharedLog log) {
+    Checkpoints(Env env, Env.Lane lane, ShardCopies copies, StepBacklog backlog, SharedLog log) {
         this.env = env;
         this.lane = lane;
         this.copies = copies;
@@ -52,8 +52,8 @@ final class Checkpoints {
         if (saving > 0 || log.loggedBytes() < dueBytes || env.nanos() - dueNanos < 0) {
             return;
         }
-        Copy oldest = null;
-        for (Copy copy : copies) {
+        ShardCopy oldest = null;
+        for (ShardCopy copy : copies) {
             if (!copy.stranded && copy.saved < copy.step && (oldest == null || copy.saved < oldest.saved)) {
                 oldest = copy;
             }
@@ -107,7 +107,7 @@ final class Checkpoints {
     /** A batch that this node vouched for stays until two copies have stored its step, whether or not its own has. */
     private void trimLog() {
         long step = backlog.head().getKept();
-        for (Copy copy : copies) {
+        for (ShardCopy copy : copies) {
             step = Math.min(step, copy.stranded ? copy.needsAfter() : copy.saved);
         }
         deleteLogThrough(step);
@@ -122,13 +122,13 @@ final class Checkpoints {
 
     /** A copy's table on its way to the disk. The copy goes on taking steps between the slices. */
     private final class Saving {
-        private final Copy copy;
+        private final ShardCopy copy;
         private final long step;
         private final TableImage image;
         private final long startNanos = env.nanos();
         private int nextPart;
 
-        Saving(Copy copy) {
+        Saving(ShardCopy copy) {
             this.copy = copy;
             step = copy.step;
             image = copy.table.image();

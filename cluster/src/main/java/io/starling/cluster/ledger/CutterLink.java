@@ -20,14 +20,14 @@ final class CutterLink {
     private static final long REPEAT_NANOS = MILLISECONDS.toNanos(120);
 
     private final Env env;
-    private final Copies copies;
-    private final Backlog backlog;
+    private final ShardCopies copies;
+    private final StepBacklog backlog;
 
     private @Nullable Address cutter;
     private long cluster;
     private long sentNanos;
 
-    CutterLink(Env env, Copies copies, Backlog backlog) {
+    CutterLink(Env env, ShardCopies copies, StepBacklog backlog) {
         this.env = env;
         this.copies = copies;
         this.backlog = backlog;
@@ -61,15 +61,15 @@ final class CutterLink {
                 .setNeedsAfter(needsAfter)
                 .setLacks(backlog.firstMissingAfter(
                         Math.max(needsAfter, backlog.head().getKept())));
-        for (Batch batch : backlog.undecided()) {
+        for (StoredBatch batch : backlog.undecided()) {
             holdings.addBatches(HeldBatch.newBuilder()
                     .setWriter(batch.writer)
                     .setNumber(batch.number)
                     .setShards(batch.synced));
         }
         Map<Long, Long> shardsByStep = new TreeMap<>();
-        for (Copy copy : copies) {
-            if (copy.stored != Copy.NONE) {
+        for (ShardCopy copy : copies) {
+            if (copy.stored != ShardCopy.NONE) {
                 shardsByStep.merge(copy.stored, Masks.of(copy.shard), Masks::or);
             }
         }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Member;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.table.FollowedIds;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.wire.FollowOrders;
@@ -28,18 +28,18 @@ final class FollowServer {
     private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Env env;
-    private final Copies copies;
+    private final ShardCopies copies;
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
 
     /** What a session follows in one copy. Only the thread that steps the copy adds sightings. */
     private static final class Share {
-        final Copy copy;
+        final ShardCopy copy;
         final Table table;
         final Set<Subject> unstarted = new LinkedHashSet<>();
         final List<Sighting> sightings = new ArrayList<>();
         int subjects;
 
-        Share(Copy copy) {
+        Share(ShardCopy copy) {
             this.copy = copy;
             table = copy.table;
         }
@@ -77,7 +77,7 @@ final class FollowServer {
         }
     }
 
-    FollowServer(Env env, Copies copies) {
+    FollowServer(Env env, ShardCopies copies) {
         this.env = env;
         this.copies = copies;
     }
@@ -111,7 +111,7 @@ final class FollowServer {
     }
 
     private boolean follow(Session session, FollowedId id) {
-        Copy copy = copies.get(Ids.shard(id.getId().toByteArray()));
+        ShardCopy copy = copies.get(IdBytes.shard(id.getId().toByteArray()));
         if (copy != null) {
             Share share = session.shares.computeIfAbsent(copy.shard, shard -> new Share(copy));
             var subject = new Subject(id.getKey(), id.getId(), share);

@@ -37,10 +37,10 @@ final class ImageFetcher {
 
     private final Env env;
     private final Env.Lane lane;
-    private final Copies copies;
-    private final Backlog backlog;
+    private final ShardCopies copies;
+    private final StepBacklog backlog;
     private final Checkpoints checkpoints;
-    private final Consumer<Copy> onInstalled;
+    private final Consumer<ShardCopy> onInstalled;
     private final DoubleConsumer installed;
     private final List<Fetch> fetches = new ArrayList<>();
     /** For each peer that has failed to give an image, the number of that failure. */
@@ -51,7 +51,7 @@ final class ImageFetcher {
     private long nextFetchNanos;
 
     private static final class Fetch {
-        final Copy copy;
+        final ShardCopy copy;
         final String source;
         final long token;
         final List<ImagePart> parts = new ArrayList<>();
@@ -65,7 +65,7 @@ final class ImageFetcher {
         @Nullable
         Table table;
 
-        Fetch(Copy copy, String source, long token, long nowNanos) {
+        Fetch(ShardCopy copy, String source, long token, long nowNanos) {
             this.copy = copy;
             this.source = source;
             this.token = token;
@@ -76,10 +76,10 @@ final class ImageFetcher {
     ImageFetcher(
             Env env,
             Env.Lane lane,
-            Copies copies,
-            Backlog backlog,
+            ShardCopies copies,
+            StepBacklog backlog,
             Checkpoints checkpoints,
-            Consumer<Copy> onInstalled) {
+            Consumer<ShardCopy> onInstalled) {
         this.env = env;
         this.lane = lane;
         this.copies = copies;
@@ -138,10 +138,11 @@ final class ImageFetcher {
     }
 
     /** Saves a table as the copy's checkpoint, and then has the copy go on from it. */
-    void install(Copy copy, Table table, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
+    void install(
+            ShardCopy copy, Table table, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
         copy.fetchingFrom = Math.min(step, backlog.head().getKept());
         checkpoints.save(copy.shard, step, snapshot, parts, () -> {
-            copy.fetchingFrom = Copy.NONE;
+            copy.fetchingFrom = ShardCopy.NONE;
             if (copies.get(copy.shard) == copy) {
                 copy.install(table, step, snapshot);
                 onInstalled.accept(copy);
@@ -154,8 +155,8 @@ final class ImageFetcher {
     private void startMore() {
         for (int i = 0; i < Shards.COUNT && fetches.size() < MOST_FETCHES && env.nanos() - nextFetchNanos >= 0; i++) {
             nextShard = (nextShard + 1) % Shards.COUNT;
-            Copy copy = copies.get(nextShard);
-            if (copy != null && copy.stranded && copy.fetchingFrom == Copy.NONE && !copy.peers.isEmpty()) {
+            ShardCopy copy = copies.get(nextShard);
+            if (copy != null && copy.stranded && copy.fetchingFrom == ShardCopy.NONE && !copy.peers.isEmpty()) {
                 copy.fetchingFrom = Math.max(backlog.head().getKept(), copy.step + 1);
                 // The last peer in the list is the least likely to feed regions.
                 String source = copy.peers.get(copy.peers.size() - 1);
@@ -177,7 +178,7 @@ final class ImageFetcher {
 
     private void giveUp(Fetch fetch) {
         failures.put(fetch.source, ++failed);
-        fetch.copy.fetchingFrom = Copy.NONE;
+        fetch.copy.fetchingFrom = ShardCopy.NONE;
         fetches.remove(fetch);
     }
 
@@ -201,7 +202,7 @@ final class ImageFetcher {
 
     private void save(Fetch fetch) {
         Table table = fetch.table;
-        Copy copy = fetch.copy;
+        ShardCopy copy = fetch.copy;
         if (table == null || copies.get(copy.shard) != copy) {
             giveUp(fetch);
             return;

@@ -19,12 +19,12 @@ final class ImageServer {
     private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Env env;
-    private final Copies copies;
+    private final ShardCopies copies;
     private final Map<Long, Transfer> transfers = new HashMap<>();
 
     private record Transfer(long step, long snapshot, TableImage image, long askedNanos) {}
 
-    ImageServer(Env env, Copies copies) {
+    ImageServer(Env env, ShardCopies copies) {
         this.env = env;
         this.copies = copies;
     }
@@ -32,7 +32,7 @@ final class ImageServer {
     void onAsk(Address from, ImageAsk ask) {
         var chunk = ImageChunk.newBuilder().setToken(ask.getToken()).setAfter(ask.getAfter());
         Transfer transfer = transfers.remove(ask.getToken());
-        Copy copy = copies.get(ask.getShard());
+        ShardCopy copy = copies.get(ask.getShard());
         if (transfer == null
                 && ask.getAfter() == 0
                 && transfers.size() < MOST_TRANSFERS

@@ -9,7 +9,7 @@ final class KnownStep {
     final Step step;
 
     /** In the order in which they apply. It is whole unless {@link #shards} is empty. */
-    final List<Batch> batches = new ArrayList<>();
+    final List<StoredBatch> batches = new ArrayList<>();
 
     /** Those for which every batch is here. */
     long shards;

@@ -36,7 +36,7 @@ public final class Ledger implements Actor {
         long startNanos = env.nanos();
         long mostBacklogBytes = heapBytes / HEAP_PER_BACKLOG;
         Env.Lane lane = env.newLane("checkpoints");
-        var recovery = new Recovery(env.disk(), env.random().nextLong(), mostBacklogBytes);
+        var recovery = new LedgerRecovery(env.disk(), env.random().nextLong(), mostBacklogBytes);
         lane.submit(recovery::run, () -> {
             if (recovery.copies.count() > 0) {
                 LOG.info(

@@ -31,15 +31,15 @@ final class OpenLedger {
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
 
     private final Env env;
-    private final Copies copies;
-    private final Backlog backlog;
+    private final ShardCopies copies;
+    private final StepBacklog backlog;
     private final long mostBacklogBytes;
     private final ShardWatcher watcher;
     private final SharedLog log;
-    private final Intake intake;
+    private final BatchIntake intake;
     private final CutterLink cutter;
     private final Stepper stepper;
-    private final Gaps gaps;
+    private final BatchGaps gaps;
     private final Checkpoints checkpoints;
     private final ImageServer imageServer;
     private final ImageFetcher imageFetcher;
@@ -52,18 +52,18 @@ final class OpenLedger {
     private boolean heardStep;
     private boolean ticking;
 
-    OpenLedger(Env env, Env.Lane lane, Recovery recovery, ShardWatcher watcher, long mostBacklogBytes) {
+    OpenLedger(Env env, Env.Lane lane, LedgerRecovery recovery, ShardWatcher watcher, long mostBacklogBytes) {
         this.env = env;
         this.watcher = watcher;
         this.mostBacklogBytes = mostBacklogBytes;
         copies = recovery.copies;
         backlog = recovery.backlog;
         log = new SharedLog(env, copies, recovery.segments, this::onSync);
-        intake = new Intake(env, backlog, log, mostBacklogBytes);
+        intake = new BatchIntake(env, backlog, log, mostBacklogBytes);
         cutter = new CutterLink(env, copies, backlog);
         reads = new Reads(env, copies);
         stepper = new Stepper(env, copies, backlog, watcher, reads);
-        gaps = new Gaps(env, copies, backlog);
+        gaps = new BatchGaps(env, copies, backlog);
         checkpoints = new Checkpoints(env, lane, copies, backlog, log);
         imageServer = new ImageServer(env, copies);
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, this::onOpened);
@@ -98,9 +98,9 @@ final class OpenLedger {
         for (int shard = 0; shard < view.getShardsCount(); shard++) {
             List<String> peers = new ArrayList<>(view.getShards(shard).getReplicasList());
             boolean listed = peers.remove(env.self().node());
-            Copy copy = copies.get(shard);
+            ShardCopy copy = copies.get(shard);
             if (copy == null && listed) {
-                copy = new Copy(shard, new Table(shard, env.random().nextLong()), 0, 0);
+                copy = new ShardCopy(shard, new Table(shard, env.random().nextLong()), 0, 0);
                 copies.set(shard, copy);
                 onOpened(copy);
                 founded |= Masks.of(shard);
@@ -153,13 +153,13 @@ final class OpenLedger {
 
     private Runnable onSync() {
         List<Runnable> nowDurable = new ArrayList<>();
-        for (Copy copy : copies) {
+        for (ShardCopy copy : copies) {
             long step = copy.step;
             if (!copy.stranded) {
-                nowDurable.add(() -> copy.stored = copy.stranded ? Copy.NONE : Math.max(copy.stored, step));
+                nowDurable.add(() -> copy.stored = copy.stranded ? ShardCopy.NONE : Math.max(copy.stored, step));
             }
         }
-        for (Batch batch : backlog.undecided()) {
+        for (StoredBatch batch : backlog.undecided()) {
             long shards = batch.shards;
             nowDurable.add(() -> batch.synced = shards);
         }
@@ -170,7 +170,7 @@ final class OpenLedger {
     }
 
     /** The copy is new to this process, or has a new table. */
-    private void onOpened(Copy copy) {
+    private void onOpened(ShardCopy copy) {
         copy.movedNanos = env.nanos();
         copy.table.reach(copy.snapshot, null); // Marks may have expired in steps that brought this shard no rows.
         watcher.opened(copy.shard, copy.table, copy.snapshot);
@@ -178,7 +178,7 @@ final class OpenLedger {
         keepTicking();
     }
 
-    private void delete(Copy copy, List<String> keepers) {
+    private void delete(ShardCopy copy, List<String> keepers) {
         LOG.debug("Shard {} has moved to {}, so this copy is deleted.", copy.shard, keepers);
         copies.set(copy.shard, null);
         watcher.closed(copy.shard);
@@ -213,7 +213,7 @@ final class OpenLedger {
     }
 
     /** Nobody keeps for a copy what the others went past long ago. */
-    private void reviewProgress(Copy copy) {
+    private void reviewProgress(ShardCopy copy) {
         Step next = backlog.step(copy.step + 1);
         if (copy.step != copy.seenStep
                 || copy.step >= backlog.head().getNumber()
@@ -226,14 +226,14 @@ final class OpenLedger {
         }
     }
 
-    private boolean isStuck(Copy copy) {
+    private boolean isStuck(ShardCopy copy) {
         return copy.stranded || env.nanos() - copy.movedNanos > STUCK_NANOS;
     }
 
     private void report() {
         var report = LedgerReport.newBuilder().setBusy(env.busy());
 
-        for (Copy copy : copies) {
+        for (ShardCopy copy : copies) {
             var state = CopyReport.newBuilder()
                     .setShard(copy.shard)
                     .setStep(copy.step)

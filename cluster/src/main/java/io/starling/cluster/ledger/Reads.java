@@ -4,7 +4,7 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.ExportAsk;
 import io.starling.cluster.wire.ExportResult;
@@ -32,7 +32,7 @@ final class Reads {
     private static final int EMPTY_SLOT_BYTES = 64;
 
     private final Env env;
-    private final Copies copies;
+    private final ShardCopies copies;
     final FollowServer follows;
     private final List<WaitingLookup> lookups = new ArrayList<>();
     private final Map<Long, Export> exports = new LinkedHashMap<>();
@@ -55,7 +55,7 @@ final class Reads {
         }
     }
 
-    Reads(Env env, Copies copies) {
+    Reads(Env env, ShardCopies copies) {
         this.env = env;
         this.copies = copies;
         follows = new FollowServer(env, copies);
@@ -84,7 +84,7 @@ final class Reads {
     }
 
     /** The copy's table will not change up to this snapshot, so it serves each export that waits for one by then. */
-    void onUnchangedThrough(Copy copy, long snapshot) {
+    void onUnchangedThrough(ShardCopy copy, long snapshot) {
         if (exports.isEmpty()) {
             return;
         }
@@ -118,7 +118,7 @@ final class Reads {
 
     private boolean answer(Address to, Lookup lookup) {
         byte[] id = lookup.getId().toByteArray();
-        Copy copy = copies.get(Ids.shard(id));
+        ShardCopy copy = copies.get(IdBytes.shard(id));
         if (copy == null || copy.snapshot < lookup.getFloor()) {
             return false;
         }
@@ -138,7 +138,7 @@ final class Reads {
         export.askedNanos = env.nanos();
         result.addAllHeld(export.images.keySet());
         for (int shard : ask.getShardsList()) {
-            Copy copy = copies.get(shard);
+            ShardCopy copy = copies.get(shard);
             if (export.awaits(shard) && (copy == null || copy.table.snapshot() > ask.getSnapshot())) {
                 result.setFailure("it does not have shard " + shard + " at the export's snapshot");
             }

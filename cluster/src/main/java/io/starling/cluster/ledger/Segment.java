@@ -35,7 +35,7 @@ final class Segment {
     void review(Step head) {
         if (decidedAt == Long.MAX_VALUE
                 && lastByWriter.entrySet().stream()
-                        .allMatch(last -> Backlog.isDecided(
+                        .allMatch(last -> StepBacklog.isDecided(
                                 last.getKey(), last.getValue().opened, last.getValue().number, head))) {
             decidedAt = head.getNumber();
             lastByWriter.clear();

@@ -28,7 +28,7 @@ final class SharedLog {
 
     private final Env env;
     private final Env.Lane lane;
-    private final Copies copies;
+    private final ShardCopies copies;
     private final Supplier<Runnable> onSync;
     private final SegmentWriter writer;
     private final DoubleConsumer syncSeconds;
@@ -56,7 +56,7 @@ final class SharedLog {
      *
      * @param onSync is called as a sync begins, and returns what to do once all that was added so far is durable
      */
-    SharedLog(Env env, Copies copies, List<Segment> segments, Supplier<Runnable> onSync) {
+    SharedLog(Env env, ShardCopies copies, List<Segment> segments, Supplier<Runnable> onSync) {
         this.env = env;
         this.copies = copies;
         this.onSync = onSync;

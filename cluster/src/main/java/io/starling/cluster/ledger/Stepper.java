@@ -24,17 +24,17 @@ final class Stepper {
     private static final int BYTES_PER_EXPIRY = 64;
 
     private final Env env;
-    private final Copies copies;
-    private final Backlog backlog;
+    private final ShardCopies copies;
+    private final StepBacklog backlog;
     private final ShardWatcher watcher;
     private final Reads reads;
-    private final Outcomes outcomes;
+    private final OutcomeMail outcomes;
     private final DoubleConsumer appliedRows;
     private final LongConsumer appliedStage;
     private final List<Worker> workers = new ArrayList<>();
 
-    private final ArrayDeque<Copy> feeding = new ArrayDeque<>();
-    private final ArrayDeque<Copy> others = new ArrayDeque<>();
+    private final ArrayDeque<ShardCopy> feeding = new ArrayDeque<>();
+    private final ArrayDeque<ShardCopy> others = new ArrayDeque<>();
     private boolean mayAdvance;
 
     /** Whether somebody waits for what has been applied since the last flush. */
@@ -43,17 +43,17 @@ final class Stepper {
     private long newestSnapshot;
 
     /** The steps that one copy takes in one slice. */
-    private record Job(Copy copy, List<KnownStep> steps) {}
+    private record Job(ShardCopy copy, List<KnownStep> steps) {}
 
-    private record Applied(Batch batch, int shard, long snapshot, ByteString exceptions) {}
+    private record Applied(StoredBatch batch, int shard, long snapshot, ByteString exceptions) {}
 
-    Stepper(Env env, Copies copies, Backlog backlog, ShardWatcher watcher, Reads reads) {
+    Stepper(Env env, ShardCopies copies, StepBacklog backlog, ShardWatcher watcher, Reads reads) {
         this.env = env;
         this.copies = copies;
         this.backlog = backlog;
         this.watcher = watcher;
         this.reads = reads;
-        outcomes = new Outcomes(env);
+        outcomes = new OutcomeMail(env);
         appliedStage = Stage.APPLIED.meter(env);
         appliedRows = env.meters().counter("ledger_applied_rows_total", "Writes applied to this node's copies.");
     }
@@ -70,7 +70,7 @@ final class Stepper {
                 return true;
             }
             mayAdvance = false;
-            for (Copy copy : copies) {
+            for (ShardCopy copy : copies) {
                 if (!copy.stranded && backlog.ready(copy.step + 1, copy.shard) != null) {
                     (watcher.isFeeding(copy.shard) ? feeding : others).add(copy);
                 }
@@ -80,7 +80,7 @@ final class Stepper {
             }
             awaited = true;
         }
-        ArrayDeque<Copy> queue = feeding.isEmpty() ? others : feeding;
+        ArrayDeque<ShardCopy> queue = feeding.isEmpty() ? others : feeding;
         applySlice(queue);
         if (queue.isEmpty() && awaited) {
             awaited = false;
@@ -99,11 +99,11 @@ final class Stepper {
         return done;
     }
 
-    private void applySlice(ArrayDeque<Copy> queue) {
+    private void applySlice(ArrayDeque<ShardCopy> queue) {
         List<Job> jobs = new ArrayList<>();
         long bytes = 0;
         while (!queue.isEmpty() && (bytes < 2L * env.cores() * SLICE_BYTES || jobs.size() < env.cores())) {
-            Copy copy = queue.removeFirst();
+            ShardCopy copy = queue.removeFirst();
             if (copies.get(copy.shard) == copy && !copy.stranded) {
                 bytes += plan(copy, jobs);
                 awaited |= watcher.isFeeding(copy.shard);
@@ -119,7 +119,7 @@ final class Stepper {
     }
 
     /** Adds the job that takes the copy as far as it can go in a slice, if that is anywhere. Returns its bytes. */
-    private long plan(Copy copy, List<Job> jobs) {
+    private long plan(ShardCopy copy, List<Job> jobs) {
         var job = new Job(copy, new ArrayList<>(1));
         long bytes = 0;
         while (true) {
@@ -152,7 +152,7 @@ final class Stepper {
         }
 
         void run(Job job) {
-            Copy copy = job.copy;
+            ShardCopy copy = job.copy;
             watcher.onThread(copy.shard, thread);
             for (KnownStep next : job.steps) {
                 long snapshot = next.step.getSnapshot();

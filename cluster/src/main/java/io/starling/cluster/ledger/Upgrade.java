@@ -14,12 +14,12 @@ import org.slf4j.LoggerFactory;
 final class Upgrade {
     private final Env.Lane lane;
     private final Format1Files files;
-    private final Copies copies;
+    private final ShardCopies copies;
     private final ImageFetcher installer;
 
     private boolean deleted;
 
-    Upgrade(Env.Lane lane, Format1Files files, Copies copies, ImageFetcher installer) {
+    Upgrade(Env.Lane lane, Format1Files files, ShardCopies copies, ImageFetcher installer) {
         this.lane = lane;
         this.files = files;
         this.copies = copies;
@@ -37,8 +37,8 @@ final class Upgrade {
     }
 
     private void convert(Format1End end) {
-        for (Copy copy : copies) {
-            if (copy.step < end.getStep() && copy.fetchingFrom == Copy.NONE && !deleted) {
+        for (ShardCopy copy : copies) {
+            if (copy.step < end.getStep() && copy.fetchingFrom == ShardCopy.NONE && !deleted) {
                 copy.strand();
                 files.finish(copy.shard, end.getShards(copy.shard))
                         .ifPresent(table -> installer.install(

@@ -1,5 +1,6 @@
 package io.starling.cluster.writes;
 
+import io.starling.model.Invariant;
 import java.util.ArrayDeque;
 
 /**
@@ -42,6 +43,7 @@ final class Admission {
     /** An admitted request has had its reply. It applied at this snapshot, or 0 if it failed. */
     synchronized void onReplied(int writes, int packedBytes, long admittedNanos, long snapshot) {
         bytes -= packedBytes;
+        Invariant.check(bytes >= 0, "More bytes were answered than let in: %d are under way", bytes);
         long own = (long) writes + ROWS_PER_REQUEST;
         if (snapshot == 0) {
             rows -= own;

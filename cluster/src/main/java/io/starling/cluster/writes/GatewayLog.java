@@ -13,11 +13,13 @@ import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.WriteBatches;
 import io.starling.cluster.wire.WriterRecord;
+import io.starling.model.Invariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.DoubleConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,7 @@ final class GatewayLog {
     private final Env env;
     private final ShardMap shardMap;
     private final SnapshotTimes times;
-    private final Rhythm rhythm;
+    private final LongSupplier followingRoundNanos;
     private final DoubleConsumer gatherSeconds;
     private final ArrayDeque<PackedRequest> waiting = new ArrayDeque<>();
     private final ArrayDeque<OpenBatch> open = new ArrayDeque<>();
@@ -47,8 +49,8 @@ final class GatewayLog {
     /** Results have been called fresh without waiting for what reached this machine before this time. */
     private long floorNanos;
 
-    GatewayLog(Env env, ShardMap shardMap, SnapshotTimes times, Rhythm rhythm) {
-        this.rhythm = rhythm;
+    GatewayLog(Env env, ShardMap shardMap, SnapshotTimes times, LongSupplier followingRoundNanos) {
+        this.followingRoundNanos = followingRoundNanos;
         gatherSeconds = env.meters()
                 .histogram("stage_gather_seconds", "Time from a request's arrival until its batch was sent.");
         this.env = env;
@@ -73,6 +75,11 @@ final class GatewayLog {
             sent = 0;
             floorNanos = times.madeBy(record.getFloor());
         }
+        Invariant.check(
+                record.getLength() <= sent,
+                "The cutter has committed %d batches of this gateway's log, but only %d were sent",
+                record.getLength(),
+                sent);
         log = record;
         if (record.getSealed()) {
             takeBackVoid();
@@ -124,7 +131,7 @@ final class GatewayLog {
     /** For a beat without a batch, which the ledger nodes would else wait for before they sync. */
     void sendNothing(boolean continues) {
         var message =
-                WriteBatches.newBuilder().setNextInNanos(continues ? rhythm.followingRoundNanos() - env.nanos() : 0);
+                WriteBatches.newBuilder().setNextInNanos(continues ? followingRoundNanos.getAsLong() - env.nanos() : 0);
         shardMap.shardsByNode()
                 .keySet()
                 .forEach(node ->
@@ -200,7 +207,7 @@ final class GatewayLog {
         byte[] rows = scratch.length >= batch.bytes ? scratch : new byte[batch.bytes + batch.bytes / 4];
         scratch = rows.length <= 2 * Mail.ENOUGH_BYTES ? rows : scratch;
         ByteString[] entries = batch.layOut(rows);
-        long nextInNanos = rhythm.followingRoundNanos() - batch.sentNanos;
+        long nextInNanos = followingRoundNanos.getAsLong() - batch.sentNanos;
         shardMap.shardsByNode().forEach((node, shards) -> {
             var message = WriteBatches.newBuilder()
                     .addBatches(batch.part(entries, shards))

@@ -5,7 +5,7 @@ import io.starling.api.v1.GetReply;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.ledger.Mail;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Lookup;
@@ -105,7 +105,7 @@ final class Lookups {
     private void ask(long token, Open open, long nowNanos) {
         open.askedNanos = nowNanos;
         var lookup = Lookup.newBuilder().setToken(token).setId(open.id).setFloor(open.floor);
-        shardMap.reader(Ids.shard(open.id.toByteArray()), open.asks++)
+        shardMap.reader(IdBytes.shard(open.id.toByteArray()), open.asks++)
                 .ifPresent(node ->
                         Mail.toLedger(env, node, LedgerMessage.newBuilder().setLookup(lookup)));
     }

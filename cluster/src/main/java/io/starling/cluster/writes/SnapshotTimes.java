@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Turn;
+import io.starling.model.Invariant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 
@@ -20,6 +21,12 @@ final class SnapshotTimes {
 
     /** Returns the cut with the newest barrier and coverage that are known. */
     Cut onTurn(Turn turn, long nowNanos) {
+        Invariant.check(
+                turn.getSnapshot() > cut.getSnapshot(),
+                "Cut %d has snapshot %d, which is not after %d",
+                turn.getNumber(),
+                turn.getSnapshot(),
+                cut.getSnapshot());
         add(heard, new Moment(turn.getSnapshot(), nowNanos));
         if (turn.hasAskedNanos() && (cut.getFloor() == 0 || turn.getAskedNanos() - cut.getAskedNanos() > 0)) {
             add(asked, new Moment(turn.getSnapshot(), turn.getAskedNanos()));

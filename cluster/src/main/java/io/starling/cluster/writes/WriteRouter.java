@@ -7,64 +7,43 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Knocks;
 import io.starling.cluster.env.Lease;
-import io.starling.cluster.env.RecentShare;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
-import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
-import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.Turn;
 import io.starling.cluster.wire.View;
-import io.starling.cluster.wire.WritesReport;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** The actor that takes a gateway's writes to the ledger, and is the gateway's link to the cutter. */
+/** The actor of a gateway's side of the ledger. It hands calls and messages to the parts of this package. */
 public final class WriteRouter implements Actor, WritePort {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** Requests come unevenly, so a gateway is expected in each round until so many in a row have had no batch. */
-    private static final int MOST_EMPTY_BEATS = 3;
 
     private final Env env;
     private final Lease lease = new Lease();
     private final ShardMap shardMap = new ShardMap();
     private final SnapshotTimes times = new SnapshotTimes();
-    private final RecentShare rate = new RecentShare(5 * TICK_NANOS);
-    private final RequestQueue inbox;
-    private final GatewayLog writer;
-    private final Rhythm rhythm;
+    private final OfferedRate rate;
+    private final RequestQueue requests;
+    private final GatewayLog log;
+    private final Beats beats;
     private final LedgerReads reads;
 
-    private volatile Intake intake;
-    private @Nullable Address cutter;
-    private long cluster;
-    private long step;
-    /** The last batch that a beat has named. */
-    private long sent;
-
-    private int emptyBeats = MOST_EMPTY_BEATS;
-
-    private boolean barrierWanted;
-    private boolean watched;
     private boolean ticking;
-    private long tickNanos;
 
     public WriteRouter(Env env) {
         this.env = env;
-        intake = env::nanos;
-        tickNanos = env.nanos();
-        inbox = new RequestQueue(env, lease, this::onArrivals);
-        rhythm = new Rhythm(env, this::beat);
-        writer = new GatewayLog(env, shardMap, times, rhythm);
+        rate = new OfferedRate(env, TICK_NANOS);
+        requests = new RequestQueue(env, lease, this::onArrivals);
+        log = new GatewayLog(env, shardMap, times, this::followingRoundNanos);
+        beats = new Beats(env, requests, log, times);
         reads = new LedgerReads(env, shardMap, lease);
     }
 
@@ -75,12 +54,12 @@ public final class WriteRouter implements Actor, WritePort {
 
     @Override
     public void attach(Intake next) {
-        intake = next;
+        beats.attach(next);
     }
 
     @Override
     public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
-        inbox.offer(request, arrival, reply);
+        requests.offer(request, arrival, reply);
     }
 
     @Override
@@ -98,7 +77,7 @@ public final class WriteRouter implements Actor, WritePort {
         switch (message.getBodyCase()) {
             case VIEW -> onView(message.getView());
             case CUTS -> onTurn(from, message.getCuts());
-            case REPORT -> onReport(message.getReport());
+            case REPORT -> beats.onReport(message.getReport());
             case LEDGER -> onLedgerMessage(from, message.getLedger());
             case KNOCK -> Knocks.send(env, from);
             default -> {}
@@ -106,48 +85,39 @@ public final class WriteRouter implements Actor, WritePort {
     }
 
     private void onView(View view) {
-        cluster = view.getCluster();
+        beats.onView(view);
         lease.onView(view);
         if (shardMap.onShards(view.getShardsList())) {
-            writer.resend(true);
+            log.resend(true);
         }
     }
 
     private void onTurn(Address from, CutMessage message) {
-        Turn turn = message.getTurn();
-        if (message.getCluster() != cluster
-                || message.getIncarnation() != env.incarnation()
-                || turn.getNumber() <= step) {
+        if (!beats.isNews(message)) {
             return;
         }
-        step = turn.getNumber();
+        Turn turn = message.getTurn();
         Cut cut = times.onTurn(turn, env.nanos());
-        env.send(local(Address.QUERIES), Envelope.newBuilder().setCut(cut).build());
-        writer.onLimit(turn.getRoom());
-        writer.onRecord(turn.getWriter());
-        writer.resend(false);
-        inbox.prepare(turn);
+        env.send(
+                new Address(env.self().node(), Address.QUERIES),
+                Envelope.newBuilder().setCut(cut).build());
+        log.onLimit(turn.getRoom());
+        log.onRecord(turn.getWriter());
+        log.resend(false);
+        requests.prepare(turn);
         lease.onCut(cut);
-        inbox.onTurn(turn);
+        requests.onTurn(turn);
         reads.onCut(cut);
-        intake.handedNanos(); // So that the answer is a recent one by the time of the beat.
-        boolean newCutter = !from.equals(cutter);
-        cutter = from;
-        rhythm.onCut(turn, newCutter);
+        beats.onTurn(from, turn);
     }
 
-    private void onReport(Report report) {
-        if (report.hasQueries()) {
-            watched = report.getQueries().getStreams() > 0;
-        } else if (report.getBarrier()) {
-            barrierWanted = true;
-            rhythm.want();
-        }
+    private long followingRoundNanos() {
+        return beats.followingRoundNanos();
     }
 
     private void onLedgerMessage(Address from, LedgerMessage message) {
         if (message.hasOutcomes()) {
-            message.getOutcomes().getOutcomesList().forEach(writer::onOutcome);
+            message.getOutcomes().getOutcomesList().forEach(log::onOutcome);
         } else {
             reads.onMessage(from, message);
         }
@@ -155,43 +125,12 @@ public final class WriteRouter implements Actor, WritePort {
 
     /** Follows the first request after a beat, and each batch's worth. */
     private void onArrivals() {
-        if (inbox.bytes() >= Mail.ENOUGH_BYTES) {
-            inbox.drainTo(writer);
-            writer.send();
+        if (requests.bytes() >= Mail.ENOUGH_BYTES) {
+            requests.drainTo(log);
+            log.send();
         }
-        rhythm.want();
+        beats.want();
         keepTicking();
-    }
-
-    private void beat() {
-        // Whatever was handed over before this time is in the inbox by now.
-        long handedNanos = intake.handedNanos();
-        inbox.drainTo(writer);
-        writer.send();
-        long now = env.nanos();
-        var beat = Beat.newBuilder()
-                .setSentNanos(now)
-                .setHeard(times.newest())
-                .setBarrier(barrierWanted)
-                .setWatched(watched)
-                .setRefusing(inbox.keepsRefusing(now));
-        writer.describe(beat, handedNanos);
-        emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;
-        sent = beat.getSent();
-        if (emptyBeats > 0 && emptyBeats <= MOST_EMPTY_BEATS) {
-            writer.sendNothing(emptyBeats < MOST_EMPTY_BEATS);
-        }
-        beat.setContinues(cutter != null && (barrierWanted || emptyBeats < MOST_EMPTY_BEATS));
-        if (cutter != null) {
-            var message = CutMessage.newBuilder()
-                    .setCluster(cluster)
-                    .setIncarnation(env.incarnation())
-                    .setBeat(beat);
-            env.send(cutter, Envelope.newBuilder().setCuts(message).build());
-        }
-        rhythm.onBeat(beat.getContinues());
-        intake.expectBeat(rhythm.nextRoundNanos());
-        barrierWanted = false;
     }
 
     /** The timer runs only while there is work, so that an idle gateway costs little. */
@@ -204,24 +143,14 @@ public final class WriteRouter implements Actor, WritePort {
 
     private void tick() {
         ticking = false;
-        lease.refusal(env.nanos()).ifPresent(reason -> writer.fail(0, reason));
-        writer.expire();
-        long now = env.nanos();
-        long offered = inbox.takeOffered();
-        rate.add(offered * 1e9 / Math.max(TICK_NANOS, now - tickNanos), now - tickNanos);
-        tickNanos = now;
-        long perSecond = (long) rate.get();
-        var report = Report.newBuilder().setWrites(WritesReport.newBuilder().setPerSecond(perSecond));
-        env.send(local(Address.AGENT), Envelope.newBuilder().setReport(report).build());
-        if (!writer.isIdle() || inbox.bytes() > 0) {
-            rhythm.want();
+        lease.refusal(env.nanos()).ifPresent(reason -> log.fail(0, reason));
+        log.expire();
+        long perSecond = rate.report(requests.takeOffered());
+        if (!log.isIdle() || requests.bytes() > 0) {
+            beats.want();
         }
-        if (!writer.isIdle() || perSecond > 0) {
+        if (!log.isIdle() || perSecond > 0) {
             keepTicking();
         }
-    }
-
-    private Address local(int slot) {
-        return new Address(env.self().node(), slot);
     }
 }

@@ -15,7 +15,7 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
@@ -220,7 +220,7 @@ class LedgerTest {
         int shard = 5;
         Write[] writes = IntStream.range(0, 800_000)
                 .mapToObj(i -> "id-" + i)
-                .filter(id -> Ids.shard(id.getBytes(StandardCharsets.UTF_8)) == shard)
+                .filter(id -> IdBytes.shard(id.getBytes(StandardCharsets.UTF_8)) == shard)
                 .map(id -> Write.newBuilder()
                         .setId(id)
                         .setSeq(1)
@@ -307,13 +307,13 @@ class LedgerTest {
         for (int round = 0; round < 60; round++) {
             var disk = new SimDisk();
             original.list().forEach(name -> copyWithFlips(original.open(name), disk.open(name), random));
-            var recovery = new Recovery(disk, round, 1 << 20);
+            var recovery = new LedgerRecovery(disk, round, 1 << 20);
             try {
                 recovery.run();
             } catch (IllegalStateException stop) {
                 assertThat(stop).hasMessageFindingMatch("has format|Step .* was at|cannot follow");
             }
-            for (Copy copy : recovery.copies) {
+            for (ShardCopy copy : recovery.copies) {
                 assertThat(copy.stored).isLessThanOrEqualTo(copy.step);
             }
         }

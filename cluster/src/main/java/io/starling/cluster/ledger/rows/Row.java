@@ -132,7 +132,7 @@ public final class Row {
         ttlMicros = Integer.toUnsignedLong((int) INT.get(bytes, row + TTL));
         fixTime = NO_FIX_TIME;
         hasPayload = (flags & PAYLOAD) != 0;
-        payloadOffset = idOffset + idLength + 1;
+        payloadOffset = idOffset + idLength + (hasPayload ? 1 : 0);
         payloadLength = (flags & ~OP) == PAYLOAD ? Byte.toUnsignedInt(bytes[payloadOffset - 1]) : 0;
         if ((flags & ~(OP | PAYLOAD)) != 0) {
             readRest(bytes, flags);
@@ -173,7 +173,7 @@ public final class Row {
             at += Long.BYTES;
         }
         if ((flags & PAYLOAD) != 0) {
-            
+
             boolean wide = (flags & WIDE_PAYLOAD) != 0;
             payloadLength = wide ? (int) INT.get(bytes, at) : Byte.toUnsignedInt(bytes[at]);
             payloadOffset = at + (wide ? Integer.BYTES : 1);

@@ -60,7 +60,8 @@ public final class RowWriter {
      */
     public int add(WriteFields write) {
         boolean forget = write.getOpValue() == Write.Op.FORGET_VALUE;
-        int shard = forget ? shardOf(write.getForget()) : Ids.shard(write.bytes(), write.idStart(), write.idLength());
+        int shard =
+                forget ? shardOf(write.getForget()) : IdBytes.shard(write.bytes(), write.idStart(), write.idLength());
         reserve(MOST_FIXED_BYTES);
         int row = size;
         int idBytes = Math.max(1, write.idLength());

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import io.starling.api.Fields;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.model.IndexBytes;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
@@ -29,7 +29,7 @@ final class DistinctLabels {
     void count(LabelSet set, int sign) {
         for (set.openShown(label); label.next(); ) {
             int length = label.end() - label.start();
-            int hash = Ids.hash(label.bytes(), label.start(), length, seed);
+            int hash = IdBytes.hash(label.bytes(), label.start(), length, seed);
             if (hash % ONE_IN == 0) {
                 int before = setsByHash.addTo(hash, sign);
                 if (before + sign == 0) {

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class Effects {
     final Exceptions exceptions = new Exceptions();
 
-    private final Reports reports;
-    private final Marks marks;
-    private final Restores restores;
+    private final ReportEffects reports;
+    private final MarkEffects marks;
+    private final RestoreEffects restores;
 
     Effects(@Nullable ShardWatcher watcher) {
-        reports = new Reports(exceptions, watcher);
-        marks = new Marks(exceptions, watcher);
-        restores = new Restores(exceptions, reports, watcher);
+        reports = new ReportEffects(exceptions, watcher);
+        marks = new MarkEffects(exceptions, watcher);
+        restores = new RestoreEffects(exceptions, reports, watcher);
     }
 
     /** Applies a row if it is the usual update of the object in this slot, and returns whether it was. */

@@ -26,7 +26,7 @@ public final class Format1Table {
     private final Table table;
     private final Row row = new Row();
     private final Exceptions unheard = new Exceptions();
-    private final Reports reports = new Reports(unheard, null);
+    private final ReportEffects reports = new ReportEffects(unheard, null);
 
     public Format1Table(Table table) {
         this.table = table;
@@ -126,7 +126,7 @@ public final class Format1Table {
             labels.addMarksOf(stored, table.snapshot);
             labels.setTags(stored.getTagsList());
             int slot = table.slotFor(found, row, bytes);
-            new Restores(unheard, reports, null)
+            new RestoreEffects(unheard, reports, null)
                     .restoreReport(table, slot, row, stored, table.setLabels(slot, labels.build()));
         }
     }

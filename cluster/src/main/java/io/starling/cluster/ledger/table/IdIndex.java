@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import java.util.Arrays;
 
 /**
@@ -131,7 +131,7 @@ final class IdIndex {
 
     private boolean hasId(int slot, byte[] id, int offset, int length) {
         return names.idLength(slot) == length
-                && Ids.equal(names.idBytes(slot), names.idOffset(slot), id, offset, length);
+                && IdBytes.equal(names.idBytes(slot), names.idOffset(slot), id, offset, length);
     }
 
     private void resize(int part, int length) {

@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.LabelRecord;
 import io.starling.model.IndexBytes;
@@ -24,7 +24,7 @@ final class LabelSet {
     private static final int COUNT = 4;
     private static final int HEAD = 6;
 
-    /** An array's own head, and the set's places in {@link LabelSets}. */
+    /** An array's own head, and the set's places in {@link LabelSetPool}. */
     private static final int OVERHEAD_BYTES = 48;
 
     private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
@@ -75,7 +75,7 @@ final class LabelSet {
 
     /** Takes a set's {@link #bytes}, since every report may ask. */
     static boolean hasTags(byte[] set, byte[] tags, int offset, int length) {
-        return (char) CHAR.get(set, TAGS_END) == HEAD + length && Ids.equal(set, HEAD, tags, offset, length);
+        return (char) CHAR.get(set, TAGS_END) == HEAD + length && IdBytes.equal(set, HEAD, tags, offset, length);
     }
 
     boolean hasMarks() {

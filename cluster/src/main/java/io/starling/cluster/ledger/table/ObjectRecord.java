@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import io.starling.api.v1.StoredObject;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.model.ObjectState;
 import java.lang.invoke.MethodHandles;
@@ -71,7 +71,7 @@ final class ObjectRecord {
         return page[at + ID_LENGTH] == row.idLength
                 && isPresent(page, at, snapshot)
                 && compare(page, at, row.epoch, row.seq) > 0
-                && Ids.equal(page, at + ID, bytes, row.idOffset, row.idLength);
+                && IdBytes.equal(page, at + ID, bytes, row.idOffset, row.idLength);
     }
 
     long seq() {
@@ -118,7 +118,7 @@ final class ObjectRecord {
         return (int) INT.get(page, at + SPEED);
     }
 
-    /** The number of its set in {@link LabelSets}. */
+    /** The number of its set in {@link LabelSetPool}. */
     int labels() {
         return labels(page, at);
     }

@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.model.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -31,7 +31,7 @@ final class SecretHash {
     /** For a name as long as an id, the products do not wait for each other, and there is no loop. */
     int of(byte[] name, int from, int length) {
         if (length < Long.BYTES || length > Limits.ID_BYTES) {
-            return Ids.hash(name, from, length, a);
+            return IdBytes.hash(name, from, length, a);
         }
         int last = from + length - Long.BYTES;
         long sum = product(word(name, from) ^ a, word(name, Math.min(from + 8, last)) ^ b)

@@ -33,7 +33,7 @@ public final class Table implements ShardWatcher.Contents {
     final int shard;
     final Pages pages = new Pages();
     final IdIndex index;
-    final LabelSets labelSets;
+    final LabelSetPool labelSets;
     final MarkKeys keys;
     final BitSet freeSlots = new BitSet();
     int slots;
@@ -49,7 +49,7 @@ public final class Table implements ShardWatcher.Contents {
     public Table(int shard, long hashSeed) {
         this.shard = shard;
         this.index = new IdIndex(pages, hashSeed);
-        this.labelSets = new LabelSets(hashSeed);
+        this.labelSets = new LabelSetPool(hashSeed);
         this.keys = new MarkKeys(hashSeed);
     }
 
@@ -181,7 +181,7 @@ public final class Table implements ShardWatcher.Contents {
     }
 
     int labelsNumber(int found) {
-        return found == IdIndex.ABSENT ? LabelSets.EMPTY : ObjectRecord.labels(pages.chunk(found), pages.at(found));
+        return found == IdIndex.ABSENT ? LabelSetPool.EMPTY : ObjectRecord.labels(pages.chunk(found), pages.at(found));
     }
 
     /** Returns whether that changed the tags or the marks. */

@@ -158,7 +158,7 @@ public final class TableImage implements AutoCloseable {
                         && number >= 0
                         && number < labels.size(),
                 "a record is out of range");
-        ObjectRecord.setLabels(record.page, record.at, LabelSets.EMPTY);
+        ObjectRecord.setLabels(record.page, record.at, LabelSetPool.EMPTY);
         table.setLabels(slot, labels.get(number));
         table.index.add(slot);
         table.ids++;

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.api.v1.Member;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Shards;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.queries.hosts.Reported;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.wire.FollowReport;
@@ -55,7 +55,7 @@ public final class Follows {
     }
 
     public Followed follow(String id, Followed.Listener listener) {
-        Followed object = byId.computeIfAbsent(id, same -> new Followed(id, Ids.shard(id.getBytes(UTF_8))));
+        Followed object = byId.computeIfAbsent(id, same -> new Followed(id, IdBytes.shard(id.getBytes(UTF_8))));
         object.listeners.add(listener);
         if (object.session == null) {
             unplaced.add(object);

@@ -10,7 +10,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.GrowthLimit;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.model.Limits;
@@ -199,13 +199,22 @@ class TableTest {
     }
 
     @Test
+    void aRowWithoutTagsOwesNothingToTheRowsBeforeIt() {
+        String tagged = "id:'%d' seq:1 lon:1 lat:2 tags{values:'free'}";
+        one.write(IntStream.range(0, 3000).mapToObj(tagged::formatted).toArray(String[]::new));
+
+        assertThat(one.write("id:'plain' seq:1 lon:1 lat:2")).containsExactly(APPLIED);
+        assertThat(one.object("plain").getTagsList()).isEmpty();
+    }
+
+    @Test
     void idsDifferByAnyOneByte() {
         for (int length = 1; length <= Limits.ID_BYTES; length++) {
             for (int at = 0; at < length + 2; at++) {
                 for (int lead : List.of(0, 8)) {
                     byte[] other = new byte[lead + length + 2];
                     other[lead + at] = 1;
-                    assertThat(Ids.equal(new byte[lead + length], lead, other, lead + 1, length))
+                    assertThat(IdBytes.equal(new byte[lead + length], lead, other, lead + 1, length))
                             .isEqualTo(at == 0 || at > length);
                 }
             }
@@ -216,11 +225,11 @@ class TableTest {
     void shardsAreEvenAndNeverChange() {
         int[] counts = new int[64];
         for (int i = 0; i < 64_000; i++) {
-            counts[Ids.shard((i % 2 == 0 ? "" + i : "vehicle-00000000-" + i).getBytes(StandardCharsets.UTF_8))]++;
+            counts[IdBytes.shard((i % 2 == 0 ? "" + i : "vehicle-00000000-" + i).getBytes(StandardCharsets.UTF_8))]++;
         }
         assertThat(IntStream.of(counts)).allMatch(count -> count > 850 && count < 1150);
         assertThat(Stream.of("a", "car-1", "0123456789abcdefghij")
-                        .map(id -> Ids.shard(id.getBytes(StandardCharsets.UTF_8))))
+                        .map(id -> IdBytes.shard(id.getBytes(StandardCharsets.UTF_8))))
                 .containsExactly(63, 14, 33);
     }
 

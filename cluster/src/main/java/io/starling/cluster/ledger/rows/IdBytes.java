@@ -8,11 +8,11 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Hashes ids. The hash picks the shard and tells marks apart, so it is part of the disk format. */
-public final class Ids {
+public final class IdBytes {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
-    private Ids() {}
+    private IdBytes() {}
 
     public static int shard(byte[] id) {
         return shard(id, 0, id.length);
@@ -50,7 +50,7 @@ public final class Ids {
             // The words that end with them start with other bytes.
             return difference(a, aOffset, b, bOffset, length - Long.BYTES) >>> (Long.SIZE - Byte.SIZE * length) == 0;
         }
-        return length < Long.BYTES || length > Limits.ID_BYTES
+        return (length < Long.BYTES || length > Limits.ID_BYTES)
                 ? Arrays.equals(a, aOffset, aOffset + length, b, bOffset, bOffset + length)
                 : equalWords(a, aOffset, b, bOffset, length);
     }

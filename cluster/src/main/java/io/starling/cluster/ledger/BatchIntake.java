@@ -14,12 +14,12 @@ import it.unimi.dsi.fastutil.objects.Object2LongArrayMap;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 
 /** Puts arriving batches into the backlog and the log, and decides when to sync. */
-final class Intake {
+final class BatchIntake {
     /** Gateways send at about the same moment, so one sync can take all their batches if it waits this long. */
     private static final long GATHER_NANOS = MILLISECONDS.toNanos(2);
 
     private final Env env;
-    private final Backlog backlog;
+    private final StepBacklog backlog;
     private final SharedLog log;
     private final long mostBytes;
 
@@ -28,7 +28,7 @@ final class Intake {
 
     private final Timer gathering;
 
-    Intake(Env env, Backlog backlog, SharedLog log, long mostBytes) {
+    BatchIntake(Env env, StepBacklog backlog, SharedLog log, long mostBytes) {
         this.env = env;
         this.backlog = backlog;
         this.log = log;
@@ -54,8 +54,9 @@ final class Intake {
             gather();
         }
         for (WriteBatch part : message.getBatchesList()) {
-            boolean decided = Backlog.isDecided(part.getWriter(), part.getOpened(), part.getNumber(), backlog.head());
-            Batch batch = decided || (!isFull() && !log.isFull()) ? backlog.add(part) : null;
+            boolean decided =
+                    StepBacklog.isDecided(part.getWriter(), part.getOpened(), part.getNumber(), backlog.head());
+            StoredBatch batch = decided || (!isFull() && !log.isFull()) ? backlog.add(part) : null;
             if (batch == null) {
                 continue;
             }
@@ -85,7 +86,7 @@ final class Intake {
         }
     }
 
-    private void recycle(Batch dropped) {
+    private void recycle(StoredBatch dropped) {
         if (dropped.message != null && log.hasSynced(dropped.loggedBy)) {
             env.recycle(dropped.message);
         }

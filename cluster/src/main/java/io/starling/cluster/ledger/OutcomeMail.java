@@ -17,22 +17,22 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Tells the gateways what became of their rows. Every copy does, and a gateway takes the first answer. */
-final class Outcomes {
+final class OutcomeMail {
     /** A little over a usual round. */
     private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final Env env;
     private final Timer deadline;
-    private final List<Batch> waiting = new ArrayList<>();
+    private final List<StoredBatch> waiting = new ArrayList<>();
     private int bytes;
 
-    Outcomes(Env env) {
+    OutcomeMail(Env env) {
         this.env = env;
         deadline = new Timer(env, this::send);
     }
 
     /** One shard's part of a batch has applied, with these results for the rows that were not simply applied. */
-    void add(Batch batch, int shard, long snapshot, ByteString exceptions) {
+    void add(StoredBatch batch, int shard, long snapshot, ByteString exceptions) {
         BatchOutcome.Builder outcome = batch.untold;
         if (outcome == null) {
             outcome = BatchOutcome.newBuilder()
@@ -62,7 +62,7 @@ final class Outcomes {
     void send() {
         deadline.cancel();
         Map<String, BatchOutcomes.Builder> byGateway = new LinkedHashMap<>();
-        for (Batch batch : waiting) {
+        for (StoredBatch batch : waiting) {
             byGateway
                     .computeIfAbsent(batch.gateway, node -> BatchOutcomes.newBuilder())
                     .addOutcomes(Objects.requireNonNull(batch.untold));

@@ -22,7 +22,7 @@ import java.util.function.DoubleConsumer;
  * Gets from peers the committed batches that did not come from their gateway, and serves the peers in turn. Two nodes
  * have each of them, so this covers a lost message, a restart and a link that stays broken alike.
  */
-final class Gaps {
+final class BatchGaps {
     /** The third copy of a batch is often just a little later than the cut. */
     private static final long WAIT_NANOS = MILLISECONDS.toNanos(8);
 
@@ -31,8 +31,8 @@ final class Gaps {
     private static final int MOST_PATIENCE_DOUBLINGS = 4;
 
     private final Env env;
-    private final Copies copies;
-    private final Backlog backlog;
+    private final ShardCopies copies;
+    private final StepBacklog backlog;
     private final DoubleConsumer pulled;
 
     private Map<Name, Ask> asks = new HashMap<>();
@@ -49,7 +49,7 @@ final class Gaps {
         }
     }
 
-    Gaps(Env env, Copies copies, Backlog backlog) {
+    BatchGaps(Env env, ShardCopies copies, StepBacklog backlog) {
         this.env = env;
         this.copies = copies;
         this.backlog = backlog;
@@ -71,7 +71,7 @@ final class Gaps {
         var reply = WriteBatches.newBuilder();
         int bytes = 0;
         for (HeldBatch name : wanted.getBatchesList()) {
-            Batch batch = backlog.batch(name.getWriter(), name.getNumber());
+            StoredBatch batch = backlog.batch(name.getWriter(), name.getNumber());
             if (batch != null && (batch.shards & name.getShards()) != 0) {
                 WriteBatch part = batch.part(name.getShards());
                 reply.addBatches(part);
@@ -118,7 +118,7 @@ final class Gaps {
 
     private Map<String, Long> shardsByPeer(long shards) {
         Map<String, Long> byPeer = new TreeMap<>();
-        for (Copy copy : copies) {
+        for (ShardCopy copy : copies) {
             if (Masks.has(shards, copy.shard) && !copy.peers.isEmpty()) {
                 byPeer.merge(copy.peers.get(Math.floorMod(turn, copy.peers.size())), Masks.of(copy.shard), Masks::or);
             }
@@ -129,7 +129,7 @@ final class Gaps {
     /** For each batch of the copies' next steps, the shards that lack it. */
     private Map<Name, Long> missing() {
         Map<Long, Long> shardsByStep = new TreeMap<>();
-        for (Copy copy : copies) {
+        for (ShardCopy copy : copies) {
             long last = copy.stranded ? 0 : Math.min(backlog.head().getNumber(), copy.step + STEPS_AT_ONCE);
             for (long number = copy.step + 1; number <= last; number++) {
                 shardsByStep.merge(number, Masks.of(copy.shard), Masks::or);
@@ -140,7 +140,7 @@ final class Gaps {
             Step step = backlog.step(number);
             for (WriterRun run : (step == null ? Step.getDefaultInstance() : step).getWritersList()) {
                 for (long each = run.getAfter() + 1; each <= run.getThrough(); each++) {
-                    Batch batch = backlog.batch(run.getWriter(), each);
+                    StoredBatch batch = backlog.batch(run.getWriter(), each);
                     long lacking = batch == null ? shards : shards & ~batch.shards;
                     if (lacking != 0) {
                         missing.put(new Name(run.getWriter(), each), lacking);

@@ -9,7 +9,7 @@ import io.starling.cluster.wire.WriteBatch;
 import org.jspecify.annotations.Nullable;
 
 /** What this node has of one batch of one writer. A batch never changes, so its parts may come from anywhere. */
-final class Batch {
+final class StoredBatch {
     private static final int OVERHEAD_BYTES = 600;
 
     final long writer;
@@ -41,7 +41,7 @@ final class Batch {
     private final ByteString[] entries = new ByteString[Shards.COUNT];
     private long bytes = OVERHEAD_BYTES;
 
-    Batch(WriteBatch part) {
+    StoredBatch(WriteBatch part) {
         writer = part.getWriter();
         number = part.getNumber();
         opened = part.getOpened();

@@ -22,9 +22,9 @@ import java.util.List;
  * <p>A copy takes a step only if it has every batch of it. So whatever is damaged or missing, each copy comes out as an
  * earlier state of itself, from which its peers can bring it up to date.
  */
-final class Recovery {
-    final Copies copies = new Copies();
-    final Backlog backlog = new Backlog();
+final class LedgerRecovery {
+    final ShardCopies copies = new ShardCopies();
+    final StepBacklog backlog = new StepBacklog();
     final List<Segment> segments = new ArrayList<>();
     final Format1Files format1;
 
@@ -33,7 +33,7 @@ final class Recovery {
     private final long mostBacklogBytes;
     private final Applier applier = new Applier(null);
 
-    Recovery(Disk disk, long hashSeed, long mostBacklogBytes) {
+    LedgerRecovery(Disk disk, long hashSeed, long mostBacklogBytes) {
         this.disk = disk;
         this.hashSeed = hashSeed;
         this.mostBacklogBytes = mostBacklogBytes;
@@ -55,14 +55,14 @@ final class Recovery {
                 replay(segment, name);
             }
         }
-        for (Copy copy : copies) {
-            copy.stored = copy.stranded ? Copy.NONE : copy.step;
+        for (ShardCopy copy : copies) {
+            copy.stored = copy.stranded ? ShardCopy.NONE : copy.step;
         }
         format1.read(this::hasNotStarted);
     }
 
     private boolean hasNotStarted(int shard) {
-        Copy copy = copies.get(shard);
+        ShardCopy copy = copies.get(shard);
         return copy == null || copy.step == 0;
     }
 
@@ -72,7 +72,8 @@ final class Recovery {
             CheckpointHead head = CheckpointHead.parseFrom(bytes);
             LedgerFiles.checkFormat(name, head.getFormat());
             Malformed.unless(head.getShard() == shard, "it is another shard's");
-            Copy copy = new Copy(shard, TableImage.load(shard, hashSeed, parts), head.getStep(), head.getSnapshot());
+            ShardCopy copy =
+                    new ShardCopy(shard, TableImage.load(shard, hashSeed, parts), head.getStep(), head.getSnapshot());
             copy.saved = copy.step;
             copies.set(shard, copy);
         });
@@ -99,18 +100,18 @@ final class Recovery {
         if (fact.hasStep()) {
             backlog.add(fact.getStep());
         }
-        Batch batch = fact.hasBatch() ? backlog.add(fact.getBatch()) : null;
+        StoredBatch batch = fact.hasBatch() ? backlog.add(fact.getBatch()) : null;
         if (batch != null) {
             batch.synced = batch.shards;
         }
         Masks.forEach(fact.getFounded(), shard -> {
             if (copies.get(shard) == null) {
-                copies.set(shard, new Copy(shard, new Table(shard, hashSeed), 0, 0));
+                copies.set(shard, new ShardCopy(shard, new Table(shard, hashSeed), 0, 0));
             }
         });
     }
 
-    private void advance(Copy copy) {
+    private void advance(ShardCopy copy) {
         while (!copy.stranded) {
             KnownStep step = backlog.ready(copy.step + 1, copy.shard);
             if (step == null) {

@@ -11,12 +11,12 @@ import io.starling.model.ObjectState;
 import org.jspecify.annotations.Nullable;
 
 /** What it means to put back an exported object or key. */
-final class Restores {
+final class RestoreEffects {
     private final Exceptions exceptions;
-    private final Reports reports;
+    private final ReportEffects reports;
     private final @Nullable ShardWatcher watcher;
 
-    Restores(Exceptions exceptions, Reports reports, @Nullable ShardWatcher watcher) {
+    RestoreEffects(Exceptions exceptions, ReportEffects reports, @Nullable ShardWatcher watcher) {
         this.exceptions = exceptions;
         this.reports = reports;
         this.watcher = watcher;

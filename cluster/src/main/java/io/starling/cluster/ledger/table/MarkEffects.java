@@ -4,7 +4,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail.Reason;
 import io.starling.cluster.feed.ShardWatcher;
-import io.starling.cluster.ledger.rows.Ids;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.model.Limits;
@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a mark means. Each method takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
-final class Marks {
+final class MarkEffects {
     private final Exceptions exceptions;
     private final @Nullable ShardWatcher watcher;
 
@@ -25,7 +25,7 @@ final class Marks {
         }
     }
 
-    Marks(Exceptions exceptions, @Nullable ShardWatcher watcher) {
+    MarkEffects(Exceptions exceptions, @Nullable ShardWatcher watcher) {
         this.exceptions = exceptions;
         this.watcher = watcher;
     }
@@ -37,7 +37,7 @@ final class Marks {
             return;
         }
         byte[] name = MarkKeys.name(bytes, row.idOffset, row.idLength, mark.getKeyBytes());
-        long operation = Ids.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
+        long operation = IdBytes.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
         MarkKeys.FirstUse first = table.keys.find(name, table.snapshot);
         if (first == null) {
             Verdict verdict = markOnce(table, found, row, bytes, mark, Growth.weightOfKey(name.length));

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** This node's copy of one shard. Its table is always the shard's true state after some step. */
-final class Copy {
+final class ShardCopy {
     static final long NONE = -1;
 
     final int shard;
@@ -39,7 +39,7 @@ final class Copy {
     /** The other nodes that keep the shard. */
     List<String> peers = List.of();
 
-    Copy(int shard, Table table, long step, long snapshot) {
+    ShardCopy(int shard, Table table, long step, long snapshot) {
         this.shard = shard;
         this.table = table;
         this.step = step;
@@ -57,7 +57,7 @@ final class Copy {
      * @param onRows gets, for each batch with rows for the shard, the encoded results of those that were not simply applied
      * @return the number of rows
      */
-    int take(KnownStep known, Applier applier, BiConsumer<Batch, ByteString> onRows) {
+    int take(KnownStep known, Applier applier, BiConsumer<StoredBatch, ByteString> onRows) {
         Step next = known.step;
         Invariant.check(
                 next.getNumber() == step + 1 && next.getSnapshot() > snapshot,
@@ -88,7 +88,8 @@ final class Copy {
         stored = NONE;
     }
 
-    private record OwnEntries(int shard, List<Batch> batches, BiConsumer<Batch, ByteString> onRows) implements Entries {
+    private record OwnEntries(int shard, List<StoredBatch> batches, BiConsumer<StoredBatch, ByteString> onRows)
+            implements Entries {
         @Override
         public int count() {
             return batches.size();

@@ -8,17 +8,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The copies that a node has, in the order of their shards. They may be added and removed during an iteration. */
-final class Copies implements Iterable<Copy> {
-    private final @Nullable Copy[] byShard = new Copy[Shards.COUNT];
-    private List<Copy> all = List.of();
+final class ShardCopies implements Iterable<ShardCopy> {
+    private final @Nullable ShardCopy[] byShard = new ShardCopy[Shards.COUNT];
+    private List<ShardCopy> all = List.of();
 
     /** The number may come from a message, and be no shard's. */
     @Nullable
-    Copy get(int shard) {
+    ShardCopy get(int shard) {
         return Shards.isValid(shard) ? byShard[shard] : null;
     }
 
-    void set(int shard, @Nullable Copy copy) {
+    void set(int shard, @Nullable ShardCopy copy) {
         byShard[shard] = copy;
         all = Arrays.stream(byShard).filter(Objects::nonNull).toList();
     }
@@ -34,7 +34,7 @@ final class Copies implements Iterable<Copy> {
     /** The last step that all have taken, but for the stranded ones. */
     long applied() {
         long step = Long.MAX_VALUE;
-        for (Copy copy : all) {
+        for (ShardCopy copy : all) {
             step = copy.stranded ? step : Math.min(step, copy.step);
         }
         return step;
@@ -43,7 +43,7 @@ final class Copies implements Iterable<Copy> {
     /** They need the steps after this one. */
     long needsAfter() {
         long step = Long.MAX_VALUE;
-        for (Copy copy : all) {
+        for (ShardCopy copy : all) {
             step = Math.min(step, copy.needsAfter());
         }
         return step;
@@ -53,18 +53,18 @@ final class Copies implements Iterable<Copy> {
      * Drops from the backlog what nobody needs. While it is still too large, the copies that are furthest behind are
      * stranded, if others have gone on from there.
      */
-    void trim(Backlog backlog, long mostBytes) {
+    void trim(StepBacklog backlog, long mostBytes) {
         long kept = backlog.head().getKept();
         backlog.dropThrough(Math.min(kept, needsAfter()));
         while (backlog.bytes() > mostBytes && applied() < kept) {
             long last = applied();
-            all.stream().filter(copy -> copy.step == last).forEach(Copy::strand);
+            all.stream().filter(copy -> copy.step == last).forEach(ShardCopy::strand);
             backlog.dropThrough(Math.min(kept, needsAfter()));
         }
     }
 
     @Override
-    public Iterator<Copy> iterator() {
+    public Iterator<ShardCopy> iterator() {
         return all.iterator();
     }
 }

@@ -10,7 +10,7 @@ import io.starling.model.geo.Trig;
 import org.jspecify.annotations.Nullable;
 
 /** What updates and removals mean. Each method takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
-final class Reports {
+final class ReportEffects {
     private static final LabelSet REMOVED = LabelSet.of(
             LabelRecord.newBuilder().setDrops(LabelRecord.Drops.ALL).build().toByteString());
     private static final double TURN_E7 = 3.6e9;
@@ -18,7 +18,7 @@ final class Reports {
     private final Exceptions exceptions;
     private final @Nullable ShardWatcher watcher;
 
-    Reports(Exceptions exceptions, @Nullable ShardWatcher watcher) {
+    ReportEffects(Exceptions exceptions, @Nullable ShardWatcher watcher) {
         this.exceptions = exceptions;
         this.watcher = watcher;
     }
@@ -33,7 +33,8 @@ final class Reports {
         long snapshot = table.snapshot;
         long expires = expiry(row, snapshot);
         if (!ObjectRecord.isMovedBy(page, at, row, bytes, snapshot)
-                || expires <= snapshot || changesTags(table, ObjectRecord.labels(page, at), row, bytes)) {
+                || expires <= snapshot
+                || changesTags(table, ObjectRecord.labels(page, at), row, bytes)) {
             return false;
         }
         deriveSpeed(page, at, row, snapshot);
@@ -121,8 +122,7 @@ final class Reports {
 
     private static boolean changesTags(Table table, int labels, Row row, byte[] bytes) {
         return row.hasPayload
-                && !LabelSet.hasTags(
-                        table.labelSets.idBytes(labels), bytes, row.payloadOffset, row.payloadLength);
+                && !LabelSet.hasTags(table.labelSets.idBytes(labels), bytes, row.payloadOffset, row.payloadLength);
     }
 
     /** Whether the report is newer than the stored one. If not, this gives it its outcome. */

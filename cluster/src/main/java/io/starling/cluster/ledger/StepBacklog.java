@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The recent steps and batches, from which this node's copies advance and its peers fill their gaps. Both arrive in any
  * order, and any may be missing.
  */
-final class Backlog {
+final class StepBacklog {
     private final Long2ObjectSortedMap<KnownStep> steps = new Long2ObjectAVLTreeMap<>();
-    private final Map<Long, NavigableMap<Long, Batch>> batchesByWriter = new TreeMap<>();
+    private final Map<Long, NavigableMap<Long, StoredBatch>> batchesByWriter = new TreeMap<>();
 
     private Step head = Step.getDefaultInstance();
     /** The newest step that has been dropped, along with all that it and earlier ones committed. */
@@ -29,7 +29,7 @@ final class Backlog {
 
     private long bytes;
     private long parts;
-    private Consumer<Batch> onDropped = batch -> {};
+    private Consumer<StoredBatch> onDropped = batch -> {};
 
     /** Whether nothing is left to decide about the batch after this step: it has applied, or never will. */
     static boolean isDecided(long writer, long opened, long number, Step step) {
@@ -41,7 +41,7 @@ final class Backlog {
         return opened <= step.getNumber();
     }
 
-    void onDropped(Consumer<Batch> listener) {
+    void onDropped(Consumer<StoredBatch> listener) {
         onDropped = listener;
     }
 
@@ -74,13 +74,13 @@ final class Backlog {
 
     /** Returns the batch if the part brings anything new to it. */
     @Nullable
-    Batch add(WriteBatch part) {
+    StoredBatch add(WriteBatch part) {
         if (isDecided(part.getWriter(), part.getOpened(), part.getNumber(), base)
                 || part.getEntriesCount() != Long.bitCount(part.getShards())) {
             return null;
         }
-        Batch known = batch(part.getWriter(), part.getNumber());
-        Batch batch = known != null ? known : new Batch(part);
+        StoredBatch known = batch(part.getWriter(), part.getNumber());
+        StoredBatch batch = known != null ? known : new StoredBatch(part);
         bytes -= known != null ? known.bytes() : 0;
         boolean news = batch.merge(part);
         bytes += batch.bytes();
@@ -98,8 +98,8 @@ final class Backlog {
     }
 
     @Nullable
-    Batch batch(long writer, long number) {
-        NavigableMap<Long, Batch> batches = batchesByWriter.get(writer);
+    StoredBatch batch(long writer, long number) {
+        NavigableMap<Long, StoredBatch> batches = batchesByWriter.get(writer);
         return batches == null ? null : batches.get(number);
     }
 
@@ -119,7 +119,7 @@ final class Backlog {
         known.batches.clear();
         for (WriterRun run : known.step.getWritersList()) {
             for (long number = run.getAfter() + 1; number <= run.getThrough(); number++) {
-                Batch batch = batch(run.getWriter(), number);
+                StoredBatch batch = batch(run.getWriter(), number);
                 if (batch == null) {
                     known.shards = 0;
                     return;
@@ -131,10 +131,10 @@ final class Backlog {
     }
 
     /** The batches that a later step may commit. */
-    List<Batch> undecided() {
-        List<Batch> undecided = new ArrayList<>();
-        for (NavigableMap<Long, Batch> batches : batchesByWriter.values()) {
-            for (Batch batch : batches.descendingMap().values()) {
+    List<StoredBatch> undecided() {
+        List<StoredBatch> undecided = new ArrayList<>();
+        for (NavigableMap<Long, StoredBatch> batches : batchesByWriter.values()) {
+            for (StoredBatch batch : batches.descendingMap().values()) {
                 if (isDecided(batch, head)) {
                     break;
                 }
@@ -165,9 +165,9 @@ final class Backlog {
         while (!steps.isEmpty() && steps.firstLongKey() <= number) {
             base = steps.remove(steps.firstLongKey()).step;
         }
-        for (NavigableMap<Long, Batch> batches : batchesByWriter.values()) {
+        for (NavigableMap<Long, StoredBatch> batches : batchesByWriter.values()) {
             while (!batches.isEmpty() && isDecided(batches.firstEntry().getValue(), base)) {
-                Batch dropped = batches.pollFirstEntry().getValue();
+                StoredBatch dropped = batches.pollFirstEntry().getValue();
                 bytes -= dropped.bytes();
                 onDropped.accept(dropped);
             }
@@ -182,7 +182,7 @@ final class Backlog {
         bytes = 0;
     }
 
-    private static boolean isDecided(Batch batch, Step step) {
+    private static boolean isDecided(StoredBatch batch, Step step) {
         return isDecided(batch.writer, batch.opened, batch.number, step);
     }
 }

@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /** Numbers the distinct sets of labels in a table, and forgets each one when its last object lets go of it. */
-final class LabelSets implements IdIndex.Names {
+final class LabelSetPool implements IdIndex.Names {
     /** The number of {@link LabelSet#EMPTY}, which is always held and weighs nothing. */
     static final int EMPTY = 0;
 
     private static final int FEW = 16;
 
- private final IdIndex index;
+    private final IdIndex index;
     private final DistinctLabels distinctLabels;
     private final SetCopies copies = new SetCopies();
     private final BitSet unused = new BitSet();
@@ -23,7 +23,7 @@ final class LabelSets implements IdIndex.Names {
     private long weight;
     private long labels;
 
-    LabelSets(long hashSeed) {
+    LabelSetPool(long hashSeed) {
         index = new IdIndex(this, hashSeed);
         index.add(EMPTY);
         distinctLabels = new DistinctLabels(hashSeed);

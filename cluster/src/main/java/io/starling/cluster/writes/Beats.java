@@ -1,0 +1,119 @@
+package io.starling.cluster.writes;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.port.Intake;
+import io.starling.cluster.wire.Beat;
+import io.starling.cluster.wire.CutMessage;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Report;
+import io.starling.cluster.wire.Turn;
+import io.starling.cluster.wire.View;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's link to the cutter. Each beat sends the batch that has gathered, and says how far the log is complete. */
+final class Beats {
+    /** Requests come unevenly, so a gateway is expected in each round until so many in a row have had no batch. */
+    private static final int MOST_EMPTY_BEATS = 3;
+
+    private final Env env;
+    private final RequestQueue requests;
+    private final GatewayLog log;
+    private final SnapshotTimes times;
+    private final Rhythm rhythm;
+
+    private volatile Intake intake;
+    private @Nullable Address cutter;
+    private long cluster;
+    private long step;
+
+    /** The last batch that a beat has named. */
+    private long sent;
+
+    private int emptyBeats = MOST_EMPTY_BEATS;
+    private boolean barrierWanted;
+    private boolean watched;
+
+    Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times) {
+        this.env = env;
+        this.requests = requests;
+        this.log = log;
+        this.times = times;
+        intake = env::nanos;
+        rhythm = new Rhythm(env, this::beat);
+    }
+
+    /** Any thread may call it. */
+    void attach(Intake next) {
+        intake = next;
+    }
+
+    void onView(View view) {
+        cluster = view.getCluster();
+    }
+
+    /** Whether the message brings this process a newer cut. */
+    boolean isNews(CutMessage message) {
+        return message.getCluster() == cluster
+                && message.getIncarnation() == env.incarnation()
+                && message.getTurn().getNumber() > step;
+    }
+
+    void onTurn(Address from, Turn turn) {
+        step = turn.getNumber();
+        intake.handedNanos(); // So that the answer is a recent one by the time of the beat.
+        boolean newCutter = !from.equals(cutter);
+        cutter = from;
+        rhythm.onCut(turn, newCutter);
+    }
+
+    /** Takes what the gateway's queries need of the cuts. */
+    void onReport(Report report) {
+        if (report.hasQueries()) {
+            watched = report.getQueries().getStreams() > 0;
+        } else if (report.getBarrier()) {
+            barrierWanted = true;
+            rhythm.want();
+        }
+    }
+
+    /** Something waits for the next beat. */
+    void want() {
+        rhythm.want();
+    }
+
+    long followingRoundNanos() {
+        return rhythm.followingRoundNanos();
+    }
+
+    private void beat() {
+        // Whatever was handed over before this time is in the requests by now.
+        long handedNanos = intake.handedNanos();
+        requests.drainTo(log);
+        log.send();
+        long now = env.nanos();
+        var beat = Beat.newBuilder()
+                .setSentNanos(now)
+                .setHeard(times.newest())
+                .setBarrier(barrierWanted)
+                .setWatched(watched)
+                .setRefusing(requests.keepsRefusing(now));
+        log.describe(beat, handedNanos);
+        emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;
+        sent = beat.getSent();
+        if (emptyBeats > 0 && emptyBeats <= MOST_EMPTY_BEATS) {
+            log.sendNothing(emptyBeats < MOST_EMPTY_BEATS);
+        }
+        beat.setContinues(cutter != null && (barrierWanted || emptyBeats < MOST_EMPTY_BEATS));
+        if (cutter != null) {
+            var message = CutMessage.newBuilder()
+                    .setCluster(cluster)
+                    .setIncarnation(env.incarnation())
+                    .setBeat(beat);
+            env.send(cutter, Envelope.newBuilder().setCuts(message).build());
+        }
+        rhythm.onBeat(beat.getContinues());
+        intake.expectBeat(rhythm.nextRoundNanos());
+        barrierWanted = false;
+    }
+}
