@@ -16,7 +16,7 @@ final class Eager implements Progression {
     private final Timeline timeline;
     private final Coverage coverage;
     private final Outlet outlet;
-    private BitSet toldStale = new BitSet(0);
+    private final BitSet toldStale = new BitSet(0);
     private boolean toldAllStale;
     private long snapshot;
 
@@ -43,7 +43,8 @@ final class Eager implements Progression {
         BitSet stale = allStale ? toldStale : findStale(nowNanos);
         BitSet newlyStale = (BitSet) stale.clone();
         newlyStale.andNot(toldStale);
-        toldStale = stale;
+        toldStale.and(stale); // Storing the new set in this old object would make work for the collector.
+        toldStale.or(stale);
         LongSortedSet reached = newlyReached();
         if (overdue || allStale != toldAllStale || !newlyStale.isEmpty() || outlet.hasNews() || lead > snapshot) {
             reached.add(lead);

@@ -18,6 +18,10 @@ final class Gaps {
     private long[] starts = {};
     private long[] ends = {};
 
+    boolean isEmpty() {
+        return numbers.isEmpty();
+    }
+
     void open(int number, long exactAt) {
         if (number >= starts.length) {
             starts = Arrays.copyOf(starts, 2 * number + 1);

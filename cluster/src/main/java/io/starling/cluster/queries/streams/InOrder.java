@@ -45,7 +45,7 @@ final class InOrder implements Progression {
     private final BitSet unseen = new BitSet(0);
 
     /** The queries that are not exact at the progress. */
-    private BitSet excepted = new BitSet(0);
+    private final BitSet excepted = new BitSet(0);
 
     private long snapshot;
     private long sentNanos;
@@ -107,7 +107,8 @@ final class InOrder implements Progression {
         outlet.sendThrough(next, progress, nowNanos);
         coverage.gaps.onTold(next, left);
         snapshot = next;
-        excepted = left;
+        excepted.clear(); // Storing the new set in this old object would make work for the collector.
+        excepted.or(left);
         toldStale = stale;
         sentNanos = nowNanos;
         return true;
@@ -146,7 +147,7 @@ final class InOrder implements Progression {
             }
         }
         long top = last == null ? lead : last.newest();
-        BitSet gaps = top > snapshot ? awaitedGaps(patient, top, queries, nowNanos) : new BitSet(0);
+        BitSet gaps = top > snapshot && !coverage.gaps.isEmpty() ? awaitedGaps(patient, top, queries, nowNanos) : new BitSet(0);
         for (long next = top; next > snapshot; next = last == null ? 0 : last.reported.before(next)) {
             if (allCover(next, ties, gaps)) {
                 return next;
@@ -177,6 +178,11 @@ final class InOrder implements Progression {
     }
 
     private boolean allCover(long next, List<Coverage.Tie> ties, BitSet gaps) {
-        return ties.stream().allMatch(tie -> tie.covers(next)) && coverage.gaps.allCover(next, gaps);
+        for (Coverage.Tie tie : ties) {
+            if (!tie.covers(next)) {
+                return false;
+            }
+        }
+        return gaps.isEmpty() || coverage.gaps.allCover(next, gaps);
     }
 }
