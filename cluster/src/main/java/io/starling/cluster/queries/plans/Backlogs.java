@@ -1,42 +1,177 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.cluster.region.PartialEntries;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
- * Lends a backlog to each plan that has entries waiting. Most keep theirs for a part of one cut, so the same few are
- * used again and again, and are in the cache.
+ * The entries that wait until all their plan's hosts have reached their snapshot. They are copies, since one that waits
+ * long must not keep a whole frame alive. Most wait for a part of one cut, so all plans' go one after another into one
+ * log, and each plan's form a list through it. When the log is full, the lists are copied into a new one.
+ *
+ * <p>A record holds the position of the next in its list (4 bytes), the snapshot (8), and the entry.
  */
 final class Backlogs {
     static final int NONE = -1;
 
-    private static final int MOST_SPARE = 4096;
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int HEADER_BYTES = 12;
+    private static final int USUAL_LOG_BYTES = 1 << 20;
 
-    private final List<Backlog> backlogs = new ArrayList<>();
-    private final IntArrayList free = new IntArrayList();
+    private static final int SMALL_BYTES = 4096;
+    private static final long LONGEST_MICROS = 1_500_000;
+    private static final int TIMES_LONGER_IF_SMALL = 7;
 
-    /** Lends it one if it has none. */
-    Backlog of(Plan plan) {
-        if (plan.backlog == NONE && free.isEmpty()) {
-            plan.backlog = backlogs.size();
-            backlogs.add(new Backlog());
-        } else if (plan.backlog == NONE) {
-            plan.backlog = free.popInt();
-        }
-        return backlogs.get(plan.backlog);
+    // The columns of a list's row.
+    private static final int FIRST = 0;
+    private static final int LAST = 1;
+    private static final int BYTES = 2;
+    private static final int OLDEST = 3;
+    private static final int COLUMNS = 4;
+
+    private final PartialEntries.Reader cursor = new PartialEntries.Reader();
+    private final IntArrayList freeRows = new IntArrayList();
+    private long[] rows = {};
+    private int rowsEnd;
+    private byte[] log = {};
+    private byte[] spare = {};
+    private int end;
+    private long liveBytes;
+
+    /** The array that all entries lie in, until the next is added. A plan's lie in the order in which they came. */
+    byte[] bytes() {
+        return log;
     }
 
     /** The greatest value if it has no entries. */
     long oldest(Plan plan) {
-        return plan.backlog == NONE ? Long.MAX_VALUE : of(plan).oldest();
+        return plan.backlog == NONE ? Long.MAX_VALUE : rows[plan.backlog + OLDEST];
+    }
+
+    /** Whether a plan with entries should stop waiting for its last host, now that another has reached the snapshot. */
+    boolean isTooLong(Plan plan, long snapshot) {
+        boolean small = rows[plan.backlog + BYTES] <= SMALL_BYTES;
+        return snapshot - oldest(plan) > LONGEST_MICROS * (small ? TIMES_LONGER_IF_SMALL : 1);
+    }
+
+    void add(Plan plan, long snapshot, PartialEntries.Reader entry) {
+        int length = HEADER_BYTES + entry.size();
+        if (length > log.length - end) {
+            compact(length);
+        }
+        if (plan.backlog == NONE) {
+            plan.backlog = newRow();
+        }
+        LONGS.set(log, end + Integer.BYTES, snapshot);
+        System.arraycopy(entry.bytes(), entry.position(), log, end + HEADER_BYTES, entry.size());
+        link(plan.backlog, end, length);
+        end += length;
+    }
+
+    /** The position of its first entry, or {@link #NONE}. */
+    int first(Plan plan) {
+        return plan.backlog == NONE ? NONE : (int) rows[plan.backlog + FIRST];
+    }
+
+    int next(int position) {
+        return (int) INTS.get(log, position);
+    }
+
+    /** Moves the reader onto the entry at a position, and returns its snapshot. */
+    long read(int position, PartialEntries.Reader entry) {
+        entry.at(log, position + HEADER_BYTES);
+        return snapshotAt(position);
+    }
+
+    void removeThrough(Plan plan, long snapshot) {
+        int row = plan.backlog;
+        if (row == NONE) {
+            return;
+        }
+        for (int at = unlinkAll(row), next; at != NONE; at = next) {
+            next = next(at);
+            if (snapshotAt(at) > snapshot) {
+                link(row, at, lengthAt(log, at));
+            }
+        }
+        if (rows[row + FIRST] == NONE) {
+            freeRows.add(row);
+            plan.backlog = NONE;
+            end = liveBytes == 0 ? 0 : end;
+        }
     }
 
     void clear(Plan plan) {
-        if (plan.backlog != NONE) {
-            of(plan).clear(free.size() < MOST_SPARE);
-            free.add(plan.backlog);
-            plan.backlog = NONE;
+        removeThrough(plan, Long.MAX_VALUE);
+    }
+
+    /** Gives back the memory that a flood has taken. */
+    void tidy() {
+        if (log.length > USUAL_LOG_BYTES && liveBytes < log.length / 8) {
+            compact(0);
         }
+    }
+
+    private int newRow() {
+        if (!freeRows.isEmpty()) {
+            return freeRows.popInt();
+        }
+        if (rowsEnd == rows.length) {
+            rows = Arrays.copyOf(rows, 2 * rowsEnd + COLUMNS);
+        }
+        unlinkAll(rowsEnd);
+        rowsEnd += COLUMNS;
+        return rowsEnd - COLUMNS;
+    }
+
+    private void link(int row, int position, int length) {
+        if (rows[row + FIRST] == NONE) {
+            rows[row + FIRST] = position;
+        } else {
+            INTS.set(log, (int) rows[row + LAST], position);
+        }
+        INTS.set(log, position, NONE);
+        rows[row + LAST] = position;
+        rows[row + BYTES] += length;
+        rows[row + OLDEST] = Math.min(rows[row + OLDEST], snapshotAt(position));
+        liveBytes += length;
+    }
+
+    /** Empties the row, and returns where its list began. */
+    private int unlinkAll(int row) {
+        int first = (int) rows[row + FIRST];
+        liveBytes -= rows[row + BYTES];
+        rows[row + FIRST] = NONE;
+        rows[row + BYTES] = 0;
+        rows[row + OLDEST] = Long.MAX_VALUE;
+        return first;
+    }
+
+    private void compact(int moreBytes) {
+        byte[] old = log;
+        long leastBytes = Math.max(2 * (liveBytes + moreBytes), Math.min(USUAL_LOG_BYTES, 2L * old.length));
+        log = spare.length >= leastBytes ? spare : new byte[Math.toIntExact(leastBytes)];
+        spare = old.length <= USUAL_LOG_BYTES ? old : new byte[0];
+        end = 0;
+        for (int row = 0; row < rowsEnd; row += COLUMNS) {
+            for (int at = unlinkAll(row); at != NONE; at = (int) INTS.get(old, at)) {
+                int length = lengthAt(old, at);
+                System.arraycopy(old, at, log, end, length);
+                link(row, end, length);
+                end += length;
+            }
+        }
+    }
+
+    private long snapshotAt(int position) {
+        return (long) LONGS.get(log, position + Integer.BYTES);
+    }
+
+    private int lengthAt(byte[] bytes, int position) {
+        return HEADER_BYTES + cursor.at(bytes, position + HEADER_BYTES).size();
     }
 }

@@ -108,8 +108,9 @@ final class Placer {
         awaitingMap.clear();
     }
 
-    /** Forgets plans that have ended while a hole in the map stayed open. */
+    /** Forgets plans that have ended while a hole in the map stayed open, and frees idle memory. */
     void tidy() {
+        backlogs.tidy();
         awaitingMap.removeIf(plan -> plan.state() != Plan.State.WAITING);
     }
 

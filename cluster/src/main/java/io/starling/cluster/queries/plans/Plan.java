@@ -57,7 +57,7 @@ public abstract class Plan {
 
     int parts;
 
-    /** Its number in {@link Backlogs}. */
+    /** Its row in {@link Backlogs}. */
     int backlog = Backlogs.NONE;
 
     /** The number of the host whose next frame may let it publish, or 0. */

@@ -83,19 +83,18 @@ final class Publisher {
             conclude(plan, snapshot, false, entry.bytes(), entry.changeOffset(), entry.changeLength());
             return true;
         }
-        Backlog backlog = backlogs.of(plan);
-        backlog.add(snapshot, entry);
+        backlogs.add(plan, snapshot, entry);
         touch(plan);
-        if (plan.merge != null && plan.isPlaced() && backlog.isTooLong(snapshot)) {
+        if (plan.merge != null && plan.isPlaced() && backlogs.isTooLong(plan, snapshot)) {
             // Its members sum up any number of entries, so it need not keep them for a host that is far behind.
-            placer.pause(plan, backlog.oldest());
+            placer.pause(plan, backlogs.oldest(plan));
             plan.exactAt = 0;
             plan.floor = Math.max(plan.floor, snapshot);
             applyThrough(plan, snapshot);
-            removeThrough(plan, snapshot);
+            backlogs.removeThrough(plan, snapshot);
             return true;
         }
-        return !backlog.isTooLong(snapshot);
+        return !backlogs.isTooLong(plan, snapshot);
     }
 
     void touch(Plan plan) {
@@ -247,10 +246,9 @@ final class Publisher {
      */
     private boolean applyThrough(Plan plan, long snapshot) {
         boolean usual = true;
-        Backlog backlog = backlogs.of(plan);
         NearestMerge merge = plan.merge;
-        for (int at = 0; at < backlog.size(); at = Backlog.after(held)) {
-            int part = backlog.read(at, held) <= snapshot ? table.find(held.part()) : NONE;
+        for (int at = backlogs.first(plan); at != Backlogs.NONE; at = backlogs.next(at)) {
+            int part = backlogs.read(at, held) <= snapshot ? table.find(held.part()) : NONE;
             if (part == NONE) {
                 continue;
             }
@@ -267,25 +265,16 @@ final class Publisher {
     }
 
     private void publishAt(Plan plan, long snapshot) {
-        Backlog backlog = backlogs.of(plan);
         boolean usual = applyThrough(plan, snapshot) && plan.isLive();
         change.clear(KEPT_CHANGE_BYTES);
         if (plan.state() == Plan.State.STARTING && plan.exactAt == 0) {
             change.varintField(Change.RESET_FIELD_NUMBER, 1);
         }
         if (plan.merge == null) {
-            netChange.fold(backlog.bytes(), plan.search.moves, change);
+            netChange.fold(backlogs.bytes(), plan.search.moves, change);
         }
-        removeThrough(plan, snapshot);
+        backlogs.removeThrough(plan, snapshot);
         conclude(plan, snapshot, usual, change.array(), 0, change.size());
-    }
-
-    private void removeThrough(Plan plan, long snapshot) {
-        Backlog backlog = backlogs.of(plan);
-        backlog.removeThrough(snapshot, held);
-        if (backlog.isEmpty()) {
-            backlogs.clear(plan);
-        }
     }
 
     /**

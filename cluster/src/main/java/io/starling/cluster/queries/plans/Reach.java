@@ -39,7 +39,7 @@ final class Reach {
 
     /** How many members a merge needs to keep. */
     static int mostMembers(int k) {
-        return 2 * idealMembers(k);
+        return 2 * k + 6 * (int) Math.sqrt(k) + 8;
     }
 
     /**
@@ -60,7 +60,7 @@ final class Reach {
         double meters = Math.min(search.limitMeters, table.reachMeters(part));
         double root = Math.sqrt(search.k);
         // Half of the margin beyond the k-th distance may have been used up.
-        double share = plan.idealMeters >= search.limitMeters ? 1 : (root + 1) / (root + 2);
+        double share = plan.idealMeters >= search.limitMeters ? 1 : (root + 0.5) / (root + 1);
         boolean reaches = meters >= share * plan.idealMeters;
         if (table.isDisplaced(part)) {
             return reaches && table.isWhole(part) && table.count(part) == 0;
@@ -121,9 +121,12 @@ final class Reach {
         double lastMeters = merge == null
                 ? table.lastMeters(plan.firstPart)
                 : count < search.k ? horizonMeters : merge.meters(search.k - 1);
-        plan.idealMeters = Math.min(search.limitMeters, lastMeters * (1 + 2 / Math.sqrt(search.k)) + SLACK_METERS);
+        boolean uncertain = lastMeters > clearMeters || lastMeters >= horizonMeters;
+        // A distance that has outgrown a reach of its own may well go on growing.
+        double margin = (uncertain && plan.urgent && !plan.once ? 2 : 1) / Math.sqrt(search.k);
+        plan.idealMeters = Math.min(search.limitMeters, lastMeters * (1 + margin) + SLACK_METERS);
         plan.blindTries = 0;
-        if (lastMeters > clearMeters || lastMeters >= horizonMeters) {
+        if (uncertain) {
             plan.exploring = true;
             return Verdict.UNCERTAIN;
         }
@@ -159,13 +162,13 @@ final class Reach {
 
     /** The count within a reach drifts by about its square root. */
     private static int idealMembers(int k) {
-        return k + 3 * (int) Math.sqrt(k) + 4;
+        return k + (int) Math.sqrt(k) + 2;
     }
 
     /** The next reach after a result that was too short. The members that it had tell how sparse the matches are. */
     private double widened(Plan plan, double clearMeters, int count) {
         Search search = plan.search;
-        double factor = Math.max(1.5, Math.min(4, Math.sqrt(idealMembers(search.k) / (count + 0.25))));
+        double factor = Math.max(1.5, Math.min(4, Math.sqrt(mostMembers(search.k) / (2 * count + 0.5))));
         double wider = clearMeters * factor * (1 << plan.blindTries);
         wider = Math.max(wider, count == 0 ? LEAST_WIDENED_METERS : SLACK_METERS);
         wider = Math.max(wider, recall(plan, CELL_SHIFTS.length));

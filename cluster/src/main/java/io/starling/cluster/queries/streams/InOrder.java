@@ -147,7 +147,9 @@ final class InOrder implements Progression {
             }
         }
         long top = last == null ? lead : last.newest();
-        BitSet gaps = top > snapshot && !coverage.gaps.isEmpty() ? awaitedGaps(patient, top, queries, nowNanos) : new BitSet(0);
+        BitSet gaps = top > snapshot && !coverage.gaps.isEmpty()
+                ? awaitedGaps(patient, top, queries, nowNanos)
+                : new BitSet(0);
         for (long next = top; next > snapshot; next = last == null ? 0 : last.reported.before(next)) {
             if (allCover(next, ties, gaps)) {
                 return next;
