@@ -34,6 +34,9 @@ final class History {
     /** Each settle that is remembered, oldest first: its snapshot, and the position that the next change had. */
     private final LongArrayList settles = new LongArrayList();
 
+    /** Those before this index are forgotten. They are removed many at a time. */
+    private int oldest;
+
     /** The position of the next change. */
     long end() {
         return end;
@@ -76,7 +79,7 @@ final class History {
 
     /** Returns the position of the first change after the settle, or {@link #FORGOTTEN}. */
     long positionAfter(long snapshot) {
-        for (int at = settles.size() - 2; at >= 0; at -= 2) {
+        for (int at = settles.size() - 2; at >= oldest; at -= 2) {
             if (settles.getLong(at) == snapshot) {
                 return settles.getLong(at + 1);
             }
@@ -91,12 +94,14 @@ final class History {
         }
         settles.add(snapshot);
         settles.add(end);
-        int kept = 0;
-        while (snapshot - settles.getLong(kept) > MICROS || end - settles.getLong(kept + 1) > mostEntries) {
-            kept += 2;
+        while (snapshot - settles.getLong(oldest) > MICROS || end - settles.getLong(oldest + 1) > mostEntries) {
+            oldest += 2;
         }
-        settles.removeElements(0, kept);
-        first = settles.getLong(1);
+        first = settles.getLong(oldest + 1);
+        if (2 * oldest > settles.size()) {
+            settles.removeElements(0, oldest);
+            oldest = 0;
+        }
     }
 
     boolean hasSettled() {
