@@ -1,11 +1,12 @@
 package io.starling.index;
 
 import io.starling.api.v1.Query;
-import io.starling.index.objects.Fleet;
-import io.starling.index.queries.StandingQueries;
-import io.starling.index.queries.StandingQuery;
+import io.starling.index.objects.RegionObjects;
+import io.starling.index.queries.RegionQueries;
+import io.starling.index.queries.RegionQuery;
 import io.starling.index.results.PartialSink;
 import io.starling.model.IndexBytes;
+import io.starling.model.Invariant;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
@@ -25,12 +26,12 @@ public final class RegionIndex {
     /** Putting off the few searches of an ordinary settle would cost more than it saves. */
     private static final long LEAST_UPKEEP_NANOS = 2_000_000;
 
-    private final Fleet fleet;
-    private @Nullable StandingQueries queries;
+    private final RegionObjects fleet;
+    private @Nullable RegionQueries queries;
     private long snapshot;
 
     public RegionIndex(Box box) {
-        fleet = new Fleet(box);
+        fleet = new RegionObjects(box);
     }
 
     /** Adds or replaces an object. One that comes with an id may or may not be held already. */
@@ -109,7 +110,7 @@ public final class RegionIndex {
 
     /** Queries that share their work have equal shares of its cost. */
     public QueryCost cost(int handle) {
-        StandingQuery query = active().table.of(handle);
+        RegionQuery query = active().table.of(handle);
         return new QueryCost(
                 handle,
                 active().table.tag(handle),
@@ -122,7 +123,7 @@ public final class RegionIndex {
         Comparator<QueryCost> byTime = Comparator.comparingLong(QueryCost::nanosPerSecond);
         var dearest = new PriorityQueue<>(byTime);
         for (int number = 0; queries != null && most > 0 && number < queries.table.limit(); number++) {
-            StandingQuery query = queries.table.find(number);
+            RegionQuery query = queries.table.find(number);
             for (int i = 0; query != null && i < query.subscribers(); i++) {
                 if (dearest.size() == most) {
                     if (query.nanosPerSecond(snapshot) <= dearest.element().nanosPerSecond()) {
@@ -165,7 +166,7 @@ public final class RegionIndex {
         }
         step = (queries() - guestQueries()) / most + 1;
         for (int number = 0; queries != null && number < queries.table.limit(); number += step) {
-            StandingQuery query = queries.table.find(number);
+            RegionQuery query = queries.table.find(number);
             if (query != null && query.isLive() && !queries.isGuest(query)) {
                 sink.query(query.lonE7(), query.latE7(), query.reachMeters(), query.weight());
             }
@@ -178,6 +179,9 @@ public final class RegionIndex {
     }
 
     void settle(long next, long upkeepNanos, long startingNanos, PartialSink sink) {
+        if (next < snapshot) {
+            Invariant.check(false, "%s is to settle snapshot %d after %d", fleet.box, next, snapshot);
+        }
         snapshot = next;
         fleet.advance(next);
         if (queries != null) {
@@ -187,9 +191,9 @@ public final class RegionIndex {
         fleet.onSettled(next);
     }
 
-    private StandingQueries active() {
+    private RegionQueries active() {
         if (queries == null) {
-            queries = new StandingQueries(fleet);
+            queries = new RegionQueries(fleet);
         }
         return queries;
     }

@@ -209,6 +209,26 @@ class RegionIndexTest {
     }
 
     @Test
+    void queriesThatMoveAShortWayNeedNoSearch() {
+        for (int key = 0; key < 2_000; key++) {
+            putWithin(key, 100_000);
+        }
+        List<Long> tags = IntStream.range(0, 100)
+                .mapToObj(i -> region.move(region.watch(nearest(5), ANYWHERE, true), LON + 500 * i, LAT, ANYWHERE))
+                .toList();
+        region.settle(1);
+        for (int i = 0; i < tags.size(); i++) {
+            region.move(tags.get(i), LON + 500 * i, LAT + 5, ANYWHERE);
+            putWithin(i, 100_000);
+        }
+
+        // A search is priced at over 2,000 ns, before it has read an object.
+        region.settle(2, 0, 100 * 2_000);
+
+        assertThat(region.subscribers.values()).allMatch(each -> each.complete);
+    }
+
+    @Test
     void aLargeGridIsFilledInStepsWhileObjectsChangeAndQueriesForRareTagsGoOn() {
         int objects = 140_000;
         for (int key = 0; key < objects; key++) {

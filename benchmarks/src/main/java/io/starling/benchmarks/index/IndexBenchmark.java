@@ -43,7 +43,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     public Integer call() throws IOException {
         City city = City.build(planOptions.toPlan(1));
         Feed feed = new Feed(city.fleet(), regionObjects);
-        Askers askers = new Askers(city, feed.regions);
+        QuerySchedule askers = new QuerySchedule(city, feed.regions);
         play(feed, askers, city.plan().warmupSeconds());
         measure(feed, askers, city.plan());
         if (takeOver) {
@@ -52,7 +52,7 @@ public final class IndexBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private void loseActiveTwins(Feed feed, Askers askers) {
+    private void loseActiveTwins(Feed feed, QuerySchedule askers) {
         long since = snapshot();
         feed.regions.forEach(Region::lose);
         for (int i = 0; i < ROUNDS_TO_NOTICE_A_LOSS; i++) {
@@ -62,7 +62,7 @@ public final class IndexBenchmark implements Callable<Integer> {
         takeOver(feed, askers);
     }
 
-    private void takeOver(Feed feed, Askers askers) {
+    private void takeOver(Feed feed, QuerySchedule askers) {
         askers.startAgain();
         playRound(feed, null);
         playRound(feed, null);
@@ -72,19 +72,19 @@ public final class IndexBenchmark implements Callable<Integer> {
                 longestMillis(feed.regions));
     }
 
-    private void measure(Feed feed, Askers askers, Plan plan) {
+    private void measure(Feed feed, QuerySchedule askers, Plan plan) {
         feed.regions.forEach(Region::resetCounts);
         play(feed, askers, plan.endSecond());
         print(feed.regions, plan.seconds());
     }
 
-    private void play(Feed feed, Askers askers, int untilSecond) {
+    private void play(Feed feed, QuerySchedule askers, int untilSecond) {
         while (seconds() < untilSecond) {
             playRound(feed, askers);
         }
     }
 
-    private void playRound(Feed feed, @Nullable Askers askers) {
+    private void playRound(Feed feed, @Nullable QuerySchedule askers) {
         round++;
         feed.report(seconds(), snapshot());
         if (askers != null) {

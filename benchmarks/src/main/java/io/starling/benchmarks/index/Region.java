@@ -16,8 +16,8 @@ final class Region implements PartialSink {
     private static final long BUDGET_NANOS = 3_000_000;
 
     final Box box;
-    final List<Part> starting = new ArrayList<>();
-    final List<Part> ending = new ArrayList<>();
+    final List<WatchPart> starting = new ArrayList<>();
+    final List<WatchPart> ending = new ArrayList<>();
 
     long standbyNanos;
     long putNanos;
@@ -34,7 +34,7 @@ final class Region implements PartialSink {
     private final List<ObjectState> queued = new ArrayList<>();
     private int queuedRows;
     private final IntArrayList removals = new IntArrayList();
-    private final List<Part> paused = new ArrayList<>();
+    private final List<WatchPart> paused = new ArrayList<>();
 
     /** A part's tag is this plus its place among those that are starting. Later results are not read. */
     private long firstTag;
@@ -107,7 +107,7 @@ final class Region implements PartialSink {
         changes++;
         bytes += length;
         if (tag >= firstTag) {
-            Part part = starting.get((int) (tag - firstTag));
+            WatchPart part = starting.get((int) (tag - firstTag));
             part.count = count;
             part.lastMeters = lastMeters;
         }
@@ -154,7 +154,7 @@ final class Region implements PartialSink {
         for (int i = 0; i < queuedRows; i++) {
             sum += queued.get(i).key + queued.get(i).expires + queued.get(i).idLength;
         }
-        for (Part part : starting) {
+        for (WatchPart part : starting) {
             sum += part.handle;
         }
         bytes += sum == 1 ? 1 : 0;

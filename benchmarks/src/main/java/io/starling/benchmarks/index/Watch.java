@@ -12,7 +12,7 @@ final class Watch {
 
     private final List<Region> regions;
     private final List<Watch> widening;
-    private final List<Part> parts = new ArrayList<>(1);
+    private final List<WatchPart> parts = new ArrayList<>(1);
     private @Nullable Question question;
     private double reachMeters;
 
@@ -66,7 +66,7 @@ final class Watch {
     }
 
     void end() {
-        parts.forEach(Part::end);
+        parts.forEach(WatchPart::end);
         parts.clear();
         question = null;
         reachMeters = 0;
@@ -84,15 +84,15 @@ final class Watch {
         List<Region> touched = regions.stream()
                 .filter(each -> footprint.touches(each.box, reachMeters))
                 .toList();
-        parts.stream().filter(part -> !touched.contains(part.region)).forEach(Part::end);
+        parts.stream().filter(part -> !touched.contains(part.region)).forEach(WatchPart::end);
         parts.removeIf(part -> !touched.contains(part.region));
         for (Region region : touched) {
-            Part part = parts.stream()
+            WatchPart part = parts.stream()
                     .filter(each -> each.region == region)
                     .findAny()
                     .orElse(null);
             if (part == null) {
-                part = new Part(region);
+                part = new WatchPart(region);
                 parts.add(part);
             }
             part.aim(asked, footprint, touched.size() == 1 ? Double.POSITIVE_INFINITY : reachMeters);

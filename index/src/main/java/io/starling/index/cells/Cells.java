@@ -1,6 +1,6 @@
 package io.starling.index.cells;
 
-import io.starling.index.objects.Ids;
+import io.starling.index.objects.IdTable;
 import io.starling.index.objects.Motion;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
@@ -29,7 +29,7 @@ public final class Cells {
 
     public final CoverLists covers;
 
-    private final Ids ids;
+    private final IdTable ids;
     private final Numbers quads = new Numbers();
 
     /** By cell: the first of its four if above 0. For a leaf, its count of objects with a minus sign. */
@@ -53,13 +53,13 @@ public final class Cells {
     final IntArrayList overfull = new IntArrayList();
     final IntArrayList sparse = new IntArrayList();
 
-    public Cells(Ids ids, Slab slab) {
+    public Cells(IdTable ids, Slab slab) {
         covers = new CoverLists(slab);
         this.ids = ids;
         allocate(NO_PARENT); // No link may be 0.
     }
 
-    public Grid addGrid(Frame frame, int speedClass, double seconds, int selection) {
+    public Grid addGrid(GridFrame frame, int speedClass, double seconds, int selection) {
         Grid grid = new Grid(allocate(NO_PARENT), frame, speedClass, seconds, selection);
         grids[grid.root / 4] = grid;
         tiles[grid.root / 4] = Tiles.NONE;

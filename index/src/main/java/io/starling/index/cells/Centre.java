@@ -69,7 +69,7 @@ public final class Centre {
     }
 
     /** Returns at most the squared chord to any place in a cell. It is out by less than the cell's width. */
-    public double leastSquaredChord(long west, long south, int bits, Frame frame) {
+    public double leastSquaredChord(long west, long south, int bits, GridFrame frame) {
         long east = Math.min(frame.east(), west + (1L << bits) - 1);
         long north = Math.min(frame.north(), south + (1L << bits) - 1);
         long lonGap = Math.max(0, Math.max(west - lonE7, lonE7 - east));
@@ -92,7 +92,7 @@ public final class Centre {
     }
 
     /** Returns a bit for each quarter of a cell that is in the frame, and on a side of the middle that the window reaches. */
-    public int quartersInWindow(long west, long south, int bits, Frame frame) {
+    public int quartersInWindow(long west, long south, int bits, GridFrame frame) {
         long middleLon = west + (1L << (bits - 1));
         long middleLat = south + (1L << (bits - 1));
         long pastEast = (lonE7 + lonReachE7 - middleLon) | (frame.east() - middleLon);

@@ -20,7 +20,7 @@ public final class Grid {
     public static final int SPEED_CLASSES = TOP_SPEEDS.length;
 
     public final int root;
-    public final Frame frame;
+    public final GridFrame frame;
 
     /** That of {@link Motion#projectedClass}, or {@link #ALL_SPEEDS}. */
     public final int speedClass;
@@ -46,7 +46,7 @@ public final class Grid {
     /** The snapshot at which it was last known to be of use. */
     public long wantedAt;
 
-    Grid(int root, Frame frame, int speedClass, double seconds, int selection) {
+    Grid(int root, GridFrame frame, int speedClass, double seconds, int selection) {
         this.root = root;
         this.frame = frame;
         this.speedClass = speedClass;

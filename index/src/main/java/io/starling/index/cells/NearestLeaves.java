@@ -24,7 +24,7 @@ public final class NearestLeaves {
 
     private long[] words = {};
     private int end;
-    private Frame frame = Frame.of(Box.GLOBE);
+    private GridFrame frame = GridFrame.of(Box.GLOBE);
     private int leaf;
     private int grid;
 
@@ -34,7 +34,7 @@ public final class NearestLeaves {
 
     /** Estimates how far from the centre this many objects reach, from the size of the leaves there. It may be infinite. */
     public double guessMeters(Grid[] grids, int objects) {
-        Frame around = grids[0].frame;
+        GridFrame around = grids[0].frame;
         long place = Place.of(centre.lonE7(), centre.latE7());
         if (around.clamp(centre.lonE7(), centre.latE7()) != place) {
             return Double.POSITIVE_INFINITY;
@@ -46,7 +46,7 @@ public final class NearestLeaves {
             int cell = entry >>> Tiles.DEPTH_BITS;
             int depth = entry & Tiles.DEPTH_MASK;
             while (cells.link(cell) > 0) {
-                cell = cells.link(cell) + Frame.quarter(path, depth++);
+                cell = cells.link(cell) + GridFrame.quarter(path, depth++);
             }
             // A leaf that is nearly empty has fuller siblings, or it would not be so small.
             double side = (double) (1L << (around.bits() - depth));

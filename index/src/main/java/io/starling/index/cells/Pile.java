@@ -1,6 +1,6 @@
 package io.starling.index.cells;
 
-import io.starling.index.objects.Ids;
+import io.starling.index.objects.IdTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
@@ -22,7 +22,7 @@ public final class Pile {
     /** The first in id order. */
     private final IntArrayList head = new IntArrayList(0);
 
-    Pile(Ids ids, int[] marked, int start, int end) {
+    Pile(IdTable ids, int[] marked, int start, int end) {
         // An id can be here under its new key before its old key is dropped.
         byId = (slot, other) -> {
             int order = ids.compare(slot, other);

@@ -34,7 +34,7 @@ public final class Reshaper {
             int entry = cells.entry(grid.root, path);
             int cell = entry >>> Tiles.DEPTH_BITS;
             for (int depth = entry & Tiles.DEPTH_MASK; cells.link(cell) > 0; depth++) {
-                cell = cells.link(cell) + Frame.quarter(path, depth);
+                cell = cells.link(cell) + GridFrame.quarter(path, depth);
             }
             cells.add(cell, Cells.marked(slot, table.motion(slot)));
         }

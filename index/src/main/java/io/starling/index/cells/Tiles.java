@@ -70,7 +70,7 @@ public final class Tiles {
 
     /** Leads to a cell in place of those that were joined in it. */
     void onJoined(Cells cells, CellPosition cell) {
-        Frame frame = cell.grid().frame;
+        GridFrame frame = cell.grid().frame;
         int cellDepth = frame.bits() - cell.bits();
         if (cellDepth < depth) {
             int column = (int) ((cell.west() - frame.west()) >> cell.bits());

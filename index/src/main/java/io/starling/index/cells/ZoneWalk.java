@@ -35,7 +35,7 @@ public final class ZoneWalk {
     private int size;
 
     // Of the grid that is being walked.
-    private Frame frame = Frame.of(Box.GLOBE);
+    private GridFrame frame = GridFrame.of(Box.GLOBE);
     private double marginMeters;
     private double squaredChord;
     private long discShape;

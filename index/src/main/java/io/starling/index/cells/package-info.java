@@ -1,4 +1,7 @@
-/** Owns the grids of cells: which objects are in each cell, and which queries cover it. */
+/**
+ * Owns the grids of cells: which objects are in each cell, and which queries cover it. Reads {@code objects}, and knows a
+ * query only by its ticket and its zone.
+ */
 @NullMarked
 package io.starling.index.cells;
 

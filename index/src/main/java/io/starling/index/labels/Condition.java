@@ -20,7 +20,7 @@ public final class Condition {
         return condition % 2 == 0;
     }
 
-    public static boolean holds(int condition, int set, LabelSets sets) {
+    public static boolean holds(int condition, int set, LabelTable sets) {
         return sets.has(set, tag(condition)) == isHaving(condition);
     }
 }

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class Filters {
     private static final int[] NONE = {};
 
-    private final LabelSets sets;
+    private final LabelTable sets;
     private final Map<List<List<String>>, LabelFilter> bySource = new HashMap<>();
     private final Numbers numbers = new Numbers();
     private @Nullable LabelFilter[] byNumber = {};
 
-    public Filters(LabelSets sets) {
+    public Filters(LabelTable sets) {
         this.sets = sets;
     }
 

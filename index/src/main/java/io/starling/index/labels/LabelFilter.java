@@ -24,9 +24,9 @@ public final class LabelFilter {
         this.alternatives = alternatives;
     }
 
-    /** The set may be {@link LabelSets#ABSENT}, which matches nothing. */
-    public boolean accepts(int set, LabelSets sets) {
-        if (set == LabelSets.ABSENT) {
+    /** The set may be {@link LabelTable#ABSENT}, which matches nothing. */
+    public boolean accepts(int set, LabelTable sets) {
+        if (set == LabelTable.ABSENT) {
             return false;
         }
         for (int condition : required) {

@@ -1,4 +1,4 @@
-/** Owns a region's tags, the sets of them that objects have, and the filters that queries have. */
+/** Owns a region's tags, the sets of them that objects have, and the filters that queries have. Uses {@code store} only. */
 @NullMarked
 package io.starling.index.labels;
 

@@ -7,14 +7,14 @@ import static io.starling.index.matching.Visits.RECLASSED;
 import static io.starling.index.matching.Visits.TO;
 
 import io.starling.index.cells.Cells;
-import io.starling.index.cells.Frame;
 import io.starling.index.cells.Grid;
-import io.starling.index.labels.LabelSets;
+import io.starling.index.cells.GridFrame;
+import io.starling.index.labels.LabelTable;
 import io.starling.index.objects.ChangeLog;
-import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
-import io.starling.index.selections.Routes;
+import io.starling.index.objects.RegionObjects;
+import io.starling.index.selections.GridRoutes;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -24,8 +24,8 @@ public final class Matcher {
 
     private final ObjectTable table;
     private final Cells cells;
-    private final Frame frame;
-    private final Routes routes;
+    private final GridFrame frame;
+    private final GridRoutes routes;
     private final ChangeLog log;
     private final CoverScan scan;
     private final Visits present;
@@ -37,9 +37,9 @@ public final class Matcher {
     private final IntConsumer sieve;
 
     public Matcher(
-            Fleet fleet,
+            RegionObjects fleet,
             Cells cells,
-            Routes routes,
+            GridRoutes routes,
             ChangeLog log,
             Hits nearestHits,
             Hits areaHits,
@@ -50,7 +50,7 @@ public final class Matcher {
         this.routes = routes;
         this.log = log;
         table = fleet.table;
-        frame = Frame.of(fleet.box);
+        frame = GridFrame.of(fleet.box);
         tracks = new Tracks(log);
         scan = new CoverScan(cells, log, tracks, nearestHits, areaHits);
         present = new Visits(cells);
@@ -96,7 +96,7 @@ public final class Matcher {
             routeRelabeled(change, subject);
             return;
         }
-        if (labels == LabelSets.ABSENT) {
+        if (labels == LabelTable.ABSENT) {
             return;
         }
         long oldPath = frame.path(log.oldPlace(change));
@@ -106,14 +106,14 @@ public final class Matcher {
         boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0 && !relabeled;
         int classes = -1;
         for (int route : routes.of(labels, log.slot(change))) {
-            if (Routes.speedClass(route) == Grid.ALL_SPEEDS) {
+            if (GridRoutes.speedClass(route) == Grid.ALL_SPEEDS) {
                 if (!stays) {
-                    present.add(subject, Routes.root(route), oldPath, path);
+                    present.add(subject, GridRoutes.root(route), oldPath, path);
                 }
                 continue;
             }
             classes = classes < 0 ? classesToVisit(change, stays) : classes;
-            if ((classes >> Routes.speedClass(route) & 1) != 0) {
+            if ((classes >> GridRoutes.speedClass(route) & 1) != 0) {
                 visitAhead(route, subject);
             }
         }
@@ -133,8 +133,8 @@ public final class Matcher {
         int before = log.oldLabels(change);
         int after = log.labels(change);
         routes.confirm(after);
-        return before != LabelSets.ABSENT
-                && after != LabelSets.ABSENT
+        return before != LabelTable.ABSENT
+                && after != LabelTable.ABSENT
                 && Arrays.equals(routes.of(before, log.slot(change)), routes.of(after, log.slot(change)));
     }
 
@@ -145,15 +145,15 @@ public final class Matcher {
     }
 
     private void visitAll(int labels, int subject, long place, int gain) {
-        if (labels == LabelSets.ABSENT) {
+        if (labels == LabelTable.ABSENT) {
             return;
         }
         for (int route : routes.of(labels, log.slot(subject >>> FLAG_BITS))) {
-            if (Routes.speedClass(route) != Grid.ALL_SPEEDS) {
+            if (GridRoutes.speedClass(route) != Grid.ALL_SPEEDS) {
                 visitAhead(route, subject);
             } else {
-                cells.gridAt(Routes.root(route)).objects += gain;
-                present.add(subject, Routes.root(route), frame.path(place), frame.path(place));
+                cells.gridAt(GridRoutes.root(route)).objects += gain;
+                present.add(subject, GridRoutes.root(route), frame.path(place), frame.path(place));
             }
         }
     }
@@ -161,10 +161,10 @@ public final class Matcher {
     /** It is in the grid before and after only as far as it is in the grid's speed class. */
     private void visitAhead(int route, int subject) {
         tracks.lay(subject >>> FLAG_BITS);
-        boolean from = (subject & FROM) != 0 && tracks.oldClass == Routes.speedClass(route);
-        boolean to = (subject & TO) != 0 && tracks.speedClass == Routes.speedClass(route);
+        boolean from = (subject & FROM) != 0 && tracks.oldClass == GridRoutes.speedClass(route);
+        boolean to = (subject & TO) != 0 && tracks.speedClass == GridRoutes.speedClass(route);
         if (from || to) {
-            Grid grid = cells.gridAt(Routes.root(route));
+            Grid grid = cells.gridAt(GridRoutes.root(route));
             grid.objects += (to ? 1 : 0) - (from ? 1 : 0);
             ahead.add(
                     subject & ~(from ? 0 : FROM) & ~(to ? 0 : TO),

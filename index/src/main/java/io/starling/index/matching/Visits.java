@@ -1,7 +1,7 @@
 package io.starling.index.matching;
 
 import io.starling.index.cells.Cells;
-import io.starling.index.cells.Frame;
+import io.starling.index.cells.GridFrame;
 import io.starling.index.cells.Tiles;
 import io.starling.index.objects.ChangeLog;
 import java.util.Arrays;
@@ -73,7 +73,7 @@ final class Visits {
         int end = count;
         for (int visit = 0; visit < count; visit++) {
             int subject = subjects[visit];
-            int parted = Frame.sharedDepth(paths[visit], oldPaths[visit]) - (entries[visit] & Tiles.DEPTH_MASK);
+            int parted = GridFrame.sharedDepth(paths[visit], oldPaths[visit]) - (entries[visit] & Tiles.DEPTH_MASK);
             int apart = (parted | -(subject & RECLASSED)) >>> 31;
             subjects[end] = subject & ~TO;
             roots[end] = roots[visit];
@@ -132,7 +132,7 @@ final class Visits {
             int depth = entry & Tiles.DEPTH_MASK;
             int link = links[entry >>> Tiles.DEPTH_BITS];
             int divided = -link >> 31;
-            int next = (link + Frame.quarter(paths[visit], depth)) << Tiles.DEPTH_BITS | (depth + 1);
+            int next = (link + GridFrame.quarter(paths[visit], depth)) << Tiles.DEPTH_BITS | (depth + 1);
             entries[visit] = entry ^ ((entry ^ next) & divided);
             going[left] = visit;
             left -= divided;

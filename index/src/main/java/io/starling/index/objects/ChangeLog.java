@@ -1,6 +1,6 @@
 package io.starling.index.objects;
 
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelTable;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Slack;
@@ -42,7 +42,7 @@ public final class ChangeLog {
         return Packed.high(words[change * WORDS + SLOT_AND_OLD_LABELS]);
     }
 
-    /** Returns {@link LabelSets#ABSENT} if the object did not exist. It then counts as having been where it is. */
+    /** Returns {@link LabelTable#ABSENT} if the object did not exist. It then counts as having been where it is. */
     public int oldLabels(int change) {
         return Packed.low(words[change * WORDS + SLOT_AND_OLD_LABELS]);
     }
@@ -55,7 +55,7 @@ public final class ChangeLog {
         return words[change * WORDS + OLD_MOTION];
     }
 
-    /** Returns {@link LabelSets#ABSENT} if the object has been dropped. */
+    /** Returns {@link LabelTable#ABSENT} if the object has been dropped. */
     public int labels(int change) {
         return (int) words[change * WORDS + LABELS];
     }
@@ -69,7 +69,7 @@ public final class ChangeLog {
     }
 
     /** Brings the tags of the objects into the cache. */
-    public void fetchTags(LabelSets sets) {
+    public void fetchTags(LabelTable sets) {
         if (sets.areMany()) {
             for (int change = 0; change < size; change++) {
                 sets.fetchLater(labels(change));
@@ -113,7 +113,7 @@ public final class ChangeLog {
 
     /** Adds an object as if it had been absent, unless it is here already. */
     public void addAsNew(int slot) {
-        addIfNew(Packed.of(slot, LabelSets.ABSENT), 0, 0);
+        addIfNew(Packed.of(slot, LabelTable.ABSENT), 0, 0);
     }
 
     void addIfNew(long slotAndOldLabels, long oldPlace, long oldMotion) {
@@ -143,7 +143,7 @@ public final class ChangeLog {
             into[at + LABELS] = table.labels(slot);
             into[at + PLACE] = table.place(slot);
             into[at + MOTION] = table.motion(slot);
-            if (Packed.low(into[at + SLOT_AND_OLD_LABELS]) == LabelSets.ABSENT) {
+            if (Packed.low(into[at + SLOT_AND_OLD_LABELS]) == LabelTable.ABSENT) {
                 into[at + OLD_PLACE] = into[at + PLACE];
                 into[at + OLD_MOTION] = into[at + MOTION];
             }

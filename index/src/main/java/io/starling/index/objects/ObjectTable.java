@@ -1,6 +1,6 @@
 package io.starling.index.objects;
 
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelTable;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Packed;
@@ -26,7 +26,7 @@ public final class ObjectTable {
 
     private final Numbers slots = new Numbers();
     private final Bits held = new Bits();
-    private long[][] pages = {{0, Packed.of(0, LabelSets.ABSENT), 0, 0, 0, 0, 0}};
+    private long[][] pages = {{0, Packed.of(0, LabelTable.ABSENT), 0, 0, 0, 0, 0}};
 
     /** Every slot in use is below this. */
     public int slots() {
@@ -60,9 +60,9 @@ public final class ObjectTable {
         }
     }
 
-    /** An object that was dropped keeps its slot, key and id for as long as {@link History} remembers it. */
+    /** An object that was dropped keeps its slot, key and id for as long as {@link ObjectHistory} remembers it. */
     public boolean isPresent(int slot) {
-        return labels(slot) != LabelSets.ABSENT;
+        return labels(slot) != LabelTable.ABSENT;
     }
 
     public long place(int slot) {
@@ -77,7 +77,7 @@ public final class ObjectTable {
         return Packed.high(get(slot, KEY_AND_LABELS));
     }
 
-    /** Returns the number of its label set, or {@link LabelSets#ABSENT}. */
+    /** Returns the number of its label set, or {@link LabelTable#ABSENT}. */
     public int labels(int slot) {
         return Packed.low(get(slot, KEY_AND_LABELS));
     }
@@ -128,7 +128,7 @@ public final class ObjectTable {
         } else if (start(slot) == page(slot).length) {
             pages[0] = Arrays.copyOf(pages[0], 2 * pages[0].length);
         }
-        page(slot)[start(slot) + KEY_AND_LABELS] = Packed.of(key, LabelSets.ABSENT);
+        page(slot)[start(slot) + KEY_AND_LABELS] = Packed.of(key, LabelTable.ABSENT);
         return slot;
     }
 

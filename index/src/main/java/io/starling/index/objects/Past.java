@@ -1,6 +1,6 @@
 package io.starling.index.objects;
 
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelTable;
 import io.starling.index.store.Bits;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
@@ -9,13 +9,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongPredicate;
 
 /**
- * The objects that have changed since one settle, found by where they were then. It reads only the {@link History}, and
+ * The objects that have changed since one settle, found by where they were then. It reads only the {@link ObjectHistory}, and
  * what it knows stays true as more objects change. It is valid while the fleet remembers that settle.
  */
 public final class Past {
     private static final int ENTRIES_PER_TILE = 8;
 
-    private final History history;
+    private final ObjectHistory history;
     private final long first;
     private final Bits changed = new Bits();
     private long end;
@@ -29,7 +29,7 @@ public final class Past {
     private int tilesPerSide = 1;
     private int[] tileStarts = {0, 0};
 
-    Past(History history, long first) {
+    Past(ObjectHistory history, long first) {
         this.history = history;
         this.first = first;
         end = first;
@@ -39,7 +39,7 @@ public final class Past {
     public int update() {
         int read = (int) (history.end() - end);
         for (; end < history.end(); end++) {
-            if (changed.add(history.slot(end)) && history.labels(end) != LabelSets.ABSENT) {
+            if (changed.add(history.slot(end)) && history.labels(end) != LabelTable.ABSENT) {
                 places.add(history.place(end));
                 entries.add((int) (end - first));
             }

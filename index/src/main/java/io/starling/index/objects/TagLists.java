@@ -1,6 +1,6 @@
 package io.starling.index.objects;
 
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +17,14 @@ public final class TagLists {
     private static final int LEAST_COMMON = 256;
 
     private final ObjectTable table;
-    private final LabelSets sets;
+    private final LabelTable sets;
 
     // By tag. A list starts with its length. A tag that one object has had all along needs none.
     private int[] counts = {};
     private int[] onlySlots = {};
     private int[] @Nullable [] lists = {};
 
-    TagLists(ObjectTable table, LabelSets sets) {
+    TagLists(ObjectTable table, LabelTable sets) {
         this.table = table;
         this.sets = sets;
     }
@@ -51,7 +51,7 @@ public final class TagLists {
         }
     }
 
-    /** The record has the new labels already. Either set may be {@link LabelSets#ABSENT}. */
+    /** The record has the new labels already. Either set may be {@link LabelTable#ABSENT}. */
     void onRelabeled(int slot, int oldSet, int newSet) {
         // Joining comes first, so that the tags that stay never seem unused.
         for (int tag : sets.tags(newSet)) {

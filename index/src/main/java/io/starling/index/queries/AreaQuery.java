@@ -3,8 +3,8 @@ package io.starling.index.queries;
 import io.starling.api.v1.Query;
 import io.starling.index.cells.Zone;
 import io.starling.index.labels.LabelFilter;
-import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Motion;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Blocks;
 import io.starling.model.geo.Degrees;
@@ -19,7 +19,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A standing circle or area. It keeps no members: whether an object was one follows from its old state. */
-final class AreaQuery extends StandingQuery {
+final class AreaQuery extends RegionQuery {
     static final long NO_SNAPSHOT = Long.MIN_VALUE;
 
     private static final long[] NO_CORNERS = {};
@@ -185,7 +185,7 @@ final class AreaQuery extends StandingQuery {
     }
 
     /** Whether the object can be a member at all, wherever it is. */
-    boolean admits(int slot, Fleet fleet) {
+    boolean admits(int slot, RegionObjects fleet) {
         boolean sampled = sampleOneIn <= 1
                 || Integer.remainderUnsigned(HashCommon.murmurHash3(fleet.table.key(slot)), sampleOneIn) == 0;
         return sampled && !excludes(slot, fleet.ids);

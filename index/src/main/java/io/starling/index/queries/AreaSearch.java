@@ -4,8 +4,8 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.Grid;
 import io.starling.index.cells.ZoneWalk;
-import io.starling.index.objects.Fleet;
 import io.starling.index.objects.ObjectTable;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.AreaQuery.Unjudged;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Bits;
@@ -23,9 +23,9 @@ final class AreaSearch {
     private static final int BATCH = 256;
     private static final int LEAF_NANOS = 150;
 
-    private final Settling settling;
-    private final Fleet fleet;
-    private final Plans plans;
+    private final Settlement settlement;
+    private final RegionObjects fleet;
+    private final QueryGrids plans;
     private final Cells cells;
     private final AreaUpkeep upkeep;
     private final ZoneWalk walk;
@@ -44,13 +44,13 @@ final class AreaSearch {
     /** That of the query's cover. */
     private long shape;
 
-    AreaSearch(Settling settling, Plans plans, AreaUpkeep upkeep) {
-        this.settling = settling;
+    AreaSearch(Settlement settlement, QueryGrids plans, AreaUpkeep upkeep) {
+        this.settlement = settlement;
         this.plans = plans;
         this.upkeep = upkeep;
-        fleet = settling.fleet;
+        fleet = settlement.fleet;
         cells = plans.cells;
-        walk = new ZoneWalk(cells, settling.effort);
+        walk = new ZoneWalk(cells, settlement.effort);
     }
 
     /** Sends the result, or its first piece. */
@@ -58,7 +58,7 @@ final class AreaSearch {
         collect(query);
         int objects = inside.size() + doubtful.size();
         query.addMembers(-query.members());
-        settling.writer.reset();
+        settlement.writer.reset();
         beginStep(query);
         if (objects <= PIECE_MEMBERS) {
             if (query.hasOverlappingGrids()) {
@@ -103,18 +103,18 @@ final class AreaSearch {
     }
 
     private void beginStep(AreaQuery query) {
-        mostEffortNanos = settling.effort.nanos() + Settling.STEP_NANOS;
+        mostEffortNanos = settlement.effort.nanos() + Settlement.STEP_NANOS;
         query.describe(walk.zone);
         walk.zone.ignoresMoves = true;
         shape = walk.zone.shape(0);
     }
 
     private boolean hasTime() {
-        return settling.effort.nanos() < mostEffortNanos;
+        return settlement.effort.nanos() < mostEffortNanos;
     }
 
     private boolean hasRoom() {
-        return settling.writer.bytes() < PartialSink.PIECE_BYTES;
+        return settlement.writer.bytes() < PartialSink.PIECE_BYTES;
     }
 
     private void gather(AreaQuery query, Unjudged unjudged) {
@@ -135,13 +135,13 @@ final class AreaSearch {
             return;
         }
         unjudged.paused = !query.isCountOnly();
-        settling.writer.unfinished(unjudged.paused);
-        settling.send(query.row, query.members(), 0);
+        settlement.writer.unfinished(unjudged.paused);
+        settlement.send(query.row, query.members(), 0);
     }
 
     private void finish(AreaQuery query) {
         query.setUnjudged(null);
-        settling.send(query.row, query.members(), 0);
+        settlement.send(query.row, query.members(), 0);
     }
 
     private void collect(AreaQuery query) {
@@ -157,8 +157,8 @@ final class AreaSearch {
         }
         collect(true, inside);
         collect(false, doubtful);
-        settling.budget.spend(
-                Settling.SEARCH_NANOS + (long) LEAF_NANOS * walk.size() + 3L * (inside.size() + doubtful.size()));
+        settlement.budget.spend(
+                Settlement.SEARCH_NANOS + (long) LEAF_NANOS * walk.size() + 3L * (inside.size() + doubtful.size()));
         walk.clear();
     }
 
@@ -183,7 +183,7 @@ final class AreaSearch {
 
     /** Takes the objects out of the two lists as it judges them. It leaves some if the piece is full or its time is up. */
     private void judgeAll(AreaQuery query) {
-        settling.budget.spend((long) Settling.OBJECT_NANOS * (inside.size() + 2L * doubtful.size()));
+        settlement.budget.spend((long) Settlement.OBJECT_NANOS * (inside.size() + 2L * doubtful.size()));
         while (!inside.isEmpty() && hasRoom()) {
             judgeLast(query, inside, true);
         }
@@ -224,7 +224,7 @@ final class AreaSearch {
                 mismatchedSet = table.labels(slot);
             } else if ((areInside
                             || (query.aheadSeconds == 0 && reach < Cover.core(shape))
-                            || query.contains(place, table.motion(slot), settling.projection, settling.effort))
+                            || query.contains(place, table.motion(slot), settlement.projection, settlement.effort))
                     && query.admits(slot, fleet)) {
                 upkeep.enter(query, slot, place, table.motion(slot));
             }

@@ -35,13 +35,13 @@ final class AreaSieve {
 
     private int[] lines = {};
 
-    AreaSieve(Settling settling, Tickets tickets) {
+    AreaSieve(Settlement settlement, Tickets tickets) {
         this.tickets = tickets;
-        table = settling.table;
+        table = settlement.table;
         rows = table.rows;
         areas = table.areas;
-        log = settling.fleet.log;
-        effort = settling.effort;
+        log = settlement.fleet.log;
+        effort = settlement.effort;
     }
 
     void sift(Hits hits, int first) {

@@ -3,7 +3,7 @@ package io.starling.index.queries;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.results.PartialSink;
 
@@ -16,21 +16,21 @@ final class AreaUpkeep {
     /** Far more than judging one change takes, unless the edges lie in thousands of layers. */
     private static final int USUAL_EFFORT_NANOS = 20_000;
 
-    private final Settling settling;
-    private final Fleet fleet;
+    private final Settlement settlement;
+    private final RegionObjects fleet;
     private final ChangeWriter writer;
-    private final Plans plans;
+    private final QueryGrids plans;
     private final QueryTable table;
     private final QueryRows rows;
     private final AreaRows areas;
     private final ChangeLog log;
 
-    AreaUpkeep(Settling settling, Plans plans) {
-        this.settling = settling;
+    AreaUpkeep(Settlement settlement, QueryGrids plans) {
+        this.settlement = settlement;
         this.plans = plans;
-        fleet = settling.fleet;
-        writer = settling.writer;
-        table = settling.table;
+        fleet = settlement.fleet;
+        writer = settlement.writer;
+        table = settlement.table;
         rows = table.rows;
         areas = table.areas;
         log = fleet.log;
@@ -56,17 +56,17 @@ final class AreaUpkeep {
                 gain += applySifted(row, change, member);
             }
         }
-        settling.countHits(1 + writer.events());
+        settlement.countHits(1 + writer.events());
         if (rows.is(row, QueryRows.COUNTS)) {
             writer.cancel();
         }
-        if (writer.bytes() > PartialSink.CHANGE_BYTES || settling.isOverlong(row)) {
-            settling.sendPutOff(row, areas.members(row));
+        if (writer.bytes() > PartialSink.CHANGE_BYTES || settlement.isOverlong(row)) {
+            settlement.sendPutOff(row, areas.members(row));
             return false;
         }
         if (writer.events() > 0 || gain != 0) {
             areas.addMembers(row, gain);
-            settling.send(row, areas.members(row), 0);
+            settlement.send(row, areas.members(row), 0);
         }
         return true;
     }
@@ -105,13 +105,13 @@ final class AreaUpkeep {
     private boolean follow(AreaQuery query, Hits hits) {
         AreaQuery.Unjudged unjudged = query.unjudged();
         int before = query.members();
-        long effortNanos = settling.effort.nanos();
+        long effortNanos = settlement.effort.nanos();
         for (int hit = hits.first(query.ticket); hit != Hits.END; hit = hits.next(hit)) {
             int change = hits.take(hit, query.ticket);
             if (change == Hits.REPEATED) {
                 continue;
             }
-            settling.countHits(1);
+            settlement.countHits(1);
             if (unjudged != null && unjudged.slots.has(log.slot(change))) {
                 unjudged.inside.remove(log.slot(change));
                 continue;
@@ -121,27 +121,27 @@ final class AreaUpkeep {
                 apply(query, log, change, matches);
                 effortNanos += USUAL_EFFORT_NANOS;
                 if (writer.bytes() > PartialSink.CHANGE_BYTES
-                        || settling.isOverlong(query.row)
-                        || (settling.effort.nanos() > effortNanos && isOverBudget(effortNanos))) {
-                    settling.sendPutOff(query.row, before);
+                        || settlement.isOverlong(query.row)
+                        || (settlement.effort.nanos() > effortNanos && isOverBudget(effortNanos))) {
+                    settlement.sendPutOff(query.row, before);
                     return false;
                 }
-                effortNanos = Math.max(effortNanos, settling.effort.nanos());
+                effortNanos = Math.max(effortNanos, settlement.effort.nanos());
             }
         }
         if (writer.events() > 0 || (query.isCountOnly() && query.members() != before)) {
             if (unjudged != null) {
                 writer.unfinished(false);
             }
-            settling.send(query.row, query.members(), 0);
+            settlement.send(query.row, query.members(), 0);
         }
         return true;
     }
 
     /** Only what is beyond the usual counts, so no ordinary area is ever put off. */
     private boolean isOverBudget(long usualEffortNanos) {
-        settling.budget.spend(settling.effort.nanos() - usualEffortNanos);
-        return settling.budget.isSpent();
+        settlement.budget.spend(settlement.effort.nanos() - usualEffortNanos);
+        return settlement.budget.isSpent();
     }
 
     /** Applies a change from any log, whether or not it hit the query. */
@@ -158,7 +158,7 @@ final class AreaUpkeep {
             fleet.table.hold(slot);
         }
         if (!query.isCountOnly()) {
-            writer.entered(slot, query.memberMeters(place, motion, settling.projection));
+            writer.entered(slot, query.memberMeters(place, motion, settlement.projection));
         }
     }
 
@@ -180,8 +180,8 @@ final class AreaUpkeep {
                         log.oldMotion(change),
                         place,
                         motion,
-                        settling.projection,
-                        settling.effort);
+                        settlement.projection,
+                        settlement.effort);
         if (member == 0 || (member == (WAS | IS) && !query.reportsMoves()) || !query.admits(slot, fleet)) {
             return;
         }
@@ -194,7 +194,7 @@ final class AreaUpkeep {
             }
         } else {
             fleet.table.hold(slot);
-            writer.moved(slot, query.memberMeters(place, motion, settling.projection));
+            writer.moved(slot, query.memberMeters(place, motion, settlement.projection));
         }
     }
 }

@@ -3,8 +3,8 @@ package io.starling.index.queries;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.Zone;
 import io.starling.index.objects.ChangeLog;
-import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Past;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.PartialSink;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
@@ -22,8 +22,8 @@ final class CatchUp {
     /** What a large polygon may take for each change. Past that it is gathered afresh, which can be done in steps. */
     private static final int USUAL_EFFORT_NANOS = 1_000;
 
-    private final Settling settling;
-    private final Fleet fleet;
+    private final Settlement settlement;
+    private final RegionObjects fleet;
     private final AreaSearch search;
     private final AreaUpkeep upkeep;
     private final ChangeLog log;
@@ -33,11 +33,11 @@ final class CatchUp {
     /** By snapshot, the one that was used last at the end. Many areas come at once, from a few snapshots. */
     private final Long2ObjectLinkedOpenHashMap<Past> pasts = new Long2ObjectLinkedOpenHashMap<>(0);
 
-    CatchUp(Settling settling, AreaSearch search, AreaUpkeep upkeep) {
-        this.settling = settling;
+    CatchUp(Settlement settlement, AreaSearch search, AreaUpkeep upkeep) {
+        this.settlement = settlement;
         this.search = search;
         this.upkeep = upkeep;
-        fleet = settling.fleet;
+        fleet = settlement.fleet;
         log = new ChangeLog(fleet.table);
     }
 
@@ -47,13 +47,13 @@ final class CatchUp {
             return false;
         }
         logChangesNear(query, pastOf(since));
-        settling.budget.spend((long) Settling.HIT_NANOS * log.size());
-        long mostEffortNanos = settling.effort.nanos() + Settling.STEP_NANOS;
+        settlement.budget.spend((long) Settlement.HIT_NANOS * log.size());
+        long mostEffortNanos = settlement.effort.nanos() + Settlement.STEP_NANOS;
         int change = 0;
         for (;
                 change < log.size()
-                        && settling.effort.nanos() < mostEffortNanos
-                        && settling.writer.bytes() < PartialSink.CHANGE_BYTES;
+                        && settlement.effort.nanos() < mostEffortNanos
+                        && settlement.writer.bytes() < PartialSink.CHANGE_BYTES;
                 change++) {
             upkeep.apply(query, log, change);
             mostEffortNanos += USUAL_EFFORT_NANOS;
@@ -61,9 +61,9 @@ final class CatchUp {
         boolean done = change == log.size();
         log.clear();
         if (done) {
-            settling.send(query.row, query.members(), 0);
+            settlement.send(query.row, query.members(), 0);
         } else {
-            settling.writer.cancel();
+            settlement.writer.cancel();
         }
         return done;
     }
@@ -85,7 +85,7 @@ final class CatchUp {
                 pasts.removeFirst();
             }
         }
-        settling.budget.spend((long) ENTRY_NANOS * past.update());
+        settlement.budget.spend((long) ENTRY_NANOS * past.update());
         return past;
     }
 

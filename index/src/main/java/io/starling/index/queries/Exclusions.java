@@ -1,7 +1,7 @@
 package io.starling.index.queries;
 
 import io.starling.api.v1.Query;
-import io.starling.index.objects.Ids;
+import io.starling.index.objects.IdTable;
 import io.starling.index.store.Hashes;
 import io.starling.index.store.Packed;
 import java.util.Arrays;
@@ -37,7 +37,7 @@ final class Exclusions {
         return query.getExcludeCount() == 0 ? null : new Exclusions(query);
     }
 
-    boolean has(int slot, Ids ids) {
+    boolean has(int slot, IdTable ids) {
         int hash = ids.hash(slot);
         if ((signature(hash) & ~signature) != 0) {
             return false;

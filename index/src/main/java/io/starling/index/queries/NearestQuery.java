@@ -8,7 +8,7 @@ import io.starling.model.geo.Trig;
 import org.jspecify.annotations.Nullable;
 
 /** A standing nearest query. Its candidates are in the {@link Ranking}. */
-final class NearestQuery extends StandingQuery {
+final class NearestQuery extends RegionQuery {
     final int k;
 
     /** How many candidates a search looks for. Their number then drifts by about its square root. */

@@ -3,8 +3,8 @@ package io.starling.index.queries;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.NearestLeaves;
 import io.starling.index.cells.Pile;
-import io.starling.index.objects.Fleet;
-import io.starling.index.selections.Waste;
+import io.starling.index.objects.RegionObjects;
+import io.starling.index.selections.WasteAccounts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -15,11 +15,11 @@ final class NearestSearch {
 
     private static final int BATCH_OBJECTS = 48;
 
-    private final Settling settling;
-    private final Fleet fleet;
+    private final Settlement settlement;
+    private final RegionObjects fleet;
     private final Cells cells;
-    private final Plans plans;
-    private final Waste waste;
+    private final QueryGrids plans;
+    private final WasteAccounts waste;
     private final Ranking ranking;
     private final NearestLeaves leaves;
     private final Shortlist shortlist;
@@ -32,13 +32,13 @@ final class NearestSearch {
     /** By grid of the plan, the objects that were read. */
     private int[] met = {};
 
-    NearestSearch(Settling settling, Plans plans) {
-        this.settling = settling;
+    NearestSearch(Settlement settlement, QueryGrids plans) {
+        this.settlement = settlement;
         this.plans = plans;
         cells = plans.cells;
         waste = plans.waste;
-        fleet = settling.fleet;
-        ranking = settling.table.ranking;
+        fleet = settlement.fleet;
+        ranking = settlement.table.ranking;
         leaves = new NearestLeaves(cells);
         shortlist = new Shortlist(fleet, leaves.centre);
     }
@@ -58,7 +58,7 @@ final class NearestSearch {
 
     /** Returns false if it gave up because the query can now have a better plan. */
     private boolean run(NearestQuery query) {
-        settling.budget.spend(Settling.SEARCH_NANOS);
+        settlement.budget.spend(Settlement.SEARCH_NANOS);
         leaves.centre.moveTo(query.lonE7, query.latE7, query.cosLat);
         met = met.length < query.plan.length ? new int[query.plan.length] : met;
         Arrays.fill(met, 0, query.plan.length, 0);
@@ -111,7 +111,7 @@ final class NearestSearch {
         for (int rank = 0; rank < pile.size() && taken < query.wanted; rank++) {
             int slot = pile.get(rank);
             int set = fleet.table.labels(slot);
-            settling.budget.spend(Settling.OBJECT_NANOS);
+            settlement.budget.spend(Settlement.OBJECT_NANOS);
             if (query.isExact() || query.filter.accepts(set, fleet.labels)) {
                 if (!query.excludes(slot, fleet.ids)) {
                     slots.add(slot);
@@ -127,7 +127,7 @@ final class NearestSearch {
 
     private boolean readWaiting(NearestQuery query) {
         cells.collectAll(waitingLeaves, slots);
-        settling.budget.spend((long) Settling.OBJECT_NANOS * slots.size());
+        settlement.budget.spend((long) Settlement.OBJECT_NANOS * slots.size());
         int mismatches = shortlist.offer(slots.elements(), slots.size());
         forgetWaiting();
         return mismatches == 0 || !waste.onMismatches(query.plan, query.filter, shortlist.mismatchedSet(), mismatches);

@@ -4,17 +4,17 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Finds and sends the first result of a nearest query that is new, or that has moved. */
 final class NearestStart {
-    private final Settling settling;
+    private final Settlement settlement;
     private final Ranking ranking;
-    private final Plans plans;
+    private final QueryGrids plans;
     private final NearestSearch search;
     private final IntArrayList kept = new IntArrayList();
 
-    NearestStart(Settling settling, Plans plans, NearestSearch search) {
-        this.settling = settling;
+    NearestStart(Settlement settlement, QueryGrids plans, NearestSearch search) {
+        this.settlement = settlement;
         this.plans = plans;
         this.search = search;
-        ranking = settling.table.ranking;
+        ranking = settlement.table.ranking;
     }
 
     /** Whether a live query that has been aimed elsewhere is likely to find its result among its candidates. */
@@ -36,12 +36,12 @@ final class NearestStart {
 
     /** Sends the result of a live query to the subscribers of an equal one, or to its own. */
     void send(NearestQuery to, NearestQuery of) {
-        settling.writer.reset();
+        settlement.writer.reset();
         for (int rank = 0; rank < ranking.members(of.row); rank++) {
-            settling.writer.entered(ranking.slot(of.row, rank), 0);
-            settling.writer.measureLater(of.row);
+            settlement.writer.entered(ranking.slot(of.row, rank), 0);
+            settlement.writer.measureLater(of.row);
         }
-        settling.send(to.row, ranking.members(of.row), ranking.lastMeters(of.row));
+        settlement.send(to.row, ranking.members(of.row), ranking.lastMeters(of.row));
     }
 
     /** Its guard shrinks by as far as it has moved. Returns whether that leaves it a result. */
@@ -52,8 +52,8 @@ final class NearestStart {
         for (int rank = 0; rank < ranking.size(row); rank++) {
             kept.add(ranking.slot(row, rank));
         }
-        settling.fleet.table.fetch(kept.elements(), kept.size());
-        settling.countHits(kept.size());
+        settlement.fleet.table.fetch(kept.elements(), kept.size());
+        settlement.countHits(kept.size());
         ranking.aim(query);
         ranking.setKnownMeters(row, known);
         for (int i = 0; i < kept.size(); i++) {

@@ -2,8 +2,8 @@ package io.starling.index.queries;
 
 import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
-import io.starling.index.objects.Fleet;
 import io.starling.index.objects.Motion;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;
 
 /** Keeps nearest queries current. It re-ranks the objects that changed, and searches only when fewer than k are left. */
@@ -11,30 +11,30 @@ final class NearestUpkeep {
     /** With more hits than this, as when a crowd appears inside the guard, a search is quicker than all of them. */
     private static final int HITS_PER_CANDIDATE = 3;
 
-    private final Settling settling;
+    private final Settlement settlement;
     private final QueryTable table;
     private final QueryRows rows;
     private final Ranking ranking;
-    private final Fleet fleet;
+    private final RegionObjects fleet;
     private final ChangeLog log;
     private final ChangeWriter writer;
-    private final Plans plans;
+    private final QueryGrids plans;
     private final NearestSearch search;
     private final Roster roster;
 
     /** The changes that have hit the query whose turn it is. */
     private int[] changes = {};
 
-    NearestUpkeep(Settling settling, Plans plans, NearestSearch search) {
-        this.settling = settling;
+    NearestUpkeep(Settlement settlement, QueryGrids plans, NearestSearch search) {
+        this.settlement = settlement;
         this.plans = plans;
         this.search = search;
-        table = settling.table;
+        table = settlement.table;
         rows = table.rows;
         ranking = table.ranking;
-        fleet = settling.fleet;
+        fleet = settlement.fleet;
         log = fleet.log;
-        writer = settling.writer;
+        writer = settlement.writer;
         roster = new Roster(log, writer);
     }
 
@@ -57,18 +57,18 @@ final class NearestUpkeep {
         }
         if (!known && !refill(row)) {
             roster.clear();
-            settling.sendPutOff(row, members);
+            settlement.sendPutOff(row, members);
             return false;
         }
         if (count > 1 || !known) {
             roster.write(row);
         }
         if (writer.events() > 0) {
-            if (settling.isOverlong(row)) {
-                settling.sendPutOff(row, members);
+            if (settlement.isOverlong(row)) {
+                settlement.sendPutOff(row, members);
                 return false;
             }
-            settling.send(row, ranking.members(row), ranking.lastMeters(row));
+            settlement.send(row, ranking.members(row), ranking.lastMeters(row));
         }
         if (ranking.guard(row) != guard) {
             plans.refit((NearestQuery) table.at(row));
@@ -89,7 +89,7 @@ final class NearestUpkeep {
             changes[count] = hits.take(hit, ticket);
             count += ~changes[count] >>> 31;
         }
-        settling.countHits(count);
+        settlement.countHits(count);
         return count;
     }
 
@@ -219,7 +219,7 @@ final class NearestUpkeep {
     }
 
     private boolean refill(int row) {
-        if (settling.budget.isSpent()) {
+        if (settlement.budget.isSpent()) {
             return false;
         }
         for (int rank = 0; rank < ranking.members(row); rank++) {

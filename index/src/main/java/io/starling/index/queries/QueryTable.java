@@ -2,7 +2,7 @@ package io.starling.index.queries;
 
 import io.starling.index.labels.Filters;
 import io.starling.index.labels.LabelFilter;
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Numbers;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,7 +21,7 @@ public final class QueryTable {
     final Filters filters;
 
     private final Numbers numbers = new Numbers();
-    private @Nullable StandingQuery[] byNumber = {};
+    private @Nullable RegionQuery[] byNumber = {};
 
     /** Nearest queries that have started lately, by the hash of what decides their results. Some have changed since. */
     private int[] recent = {};
@@ -33,7 +33,7 @@ public final class QueryTable {
     private int[] positions = {};
     private long[] tags = {};
 
-    QueryTable(Fleet fleet) {
+    QueryTable(RegionObjects fleet) {
         ranking = new Ranking(rows, fleet);
         filters = new Filters(fleet.labels);
     }
@@ -47,11 +47,11 @@ public final class QueryTable {
         return numbers.limit();
     }
 
-    public @Nullable StandingQuery find(int number) {
+    public @Nullable RegionQuery find(int number) {
         return byNumber[number];
     }
 
-    public StandingQuery of(int handle) {
+    public RegionQuery of(int handle) {
         if (handle < 0 || handle >= handles.limit() || queries[handle] == NONE) {
             Invariant.check(false, "No query has handle %d", handle);
         }
@@ -62,11 +62,11 @@ public final class QueryTable {
         return tags[handle];
     }
 
-    StandingQuery get(int number) {
+    RegionQuery get(int number) {
         return Objects.requireNonNull(byNumber[number]);
     }
 
-    StandingQuery at(int row) {
+    RegionQuery at(int row) {
         return get(rows.number(row));
     }
 
@@ -93,21 +93,21 @@ public final class QueryTable {
         handles.giveBack(handle);
     }
 
-    void add(StandingQuery query) {
+    void add(RegionQuery query) {
         if (query.number == byNumber.length) {
             byNumber = Arrays.copyOf(byNumber, query.number + query.number / 2 + 2);
         }
         byNumber[query.number] = query;
     }
 
-    void remove(StandingQuery query) {
+    void remove(RegionQuery query) {
         byNumber[query.number] = null;
         numbers.giveBack(query.number);
         query.release();
         filters.release(query.filter);
     }
 
-    void setFirstSubscriber(StandingQuery query, int handle, long tag) {
+    void setFirstSubscriber(RegionQuery query, int handle, long tag) {
         query.handle = handle;
         rows.setTag(query.row, tag);
         queries[handle] = query.number;
@@ -115,7 +115,7 @@ public final class QueryTable {
     }
 
     /** Takes one of several subscribers from a query. */
-    void unsubscribe(StandingQuery query, int handle) {
+    void unsubscribe(RegionQuery query, int handle) {
         IntArrayList followers = Objects.requireNonNull(query.followers);
         int last = followers.popInt();
         if (handle == query.handle) {
@@ -129,7 +129,7 @@ public final class QueryTable {
     }
 
     /** Gives all the subscribers of one query to another. */
-    void handOver(StandingQuery from, StandingQuery to) {
+    void handOver(RegionQuery from, RegionQuery to) {
         follow(to, from.handle);
         if (from.followers != null) {
             from.followers.forEach((int handle) -> follow(to, handle));
@@ -157,7 +157,7 @@ public final class QueryTable {
         return null;
     }
 
-    private void follow(StandingQuery query, int handle) {
+    private void follow(RegionQuery query, int handle) {
         if (query.followers == null) {
             query.followers = new IntArrayList(2);
             rows.set(query.row, QueryRows.SHARED, true);

@@ -1,9 +1,9 @@
 package io.starling.index.queries;
 
-import io.starling.index.objects.Fleet;
-import io.starling.index.objects.Ids;
+import io.starling.index.objects.IdTable;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.store.Packed;
 import io.starling.model.geo.Place;
@@ -39,10 +39,10 @@ final class Ranking implements ChangeWriter.Ruler {
 
     private final QueryRows rows;
     private final ObjectTable table;
-    private final Ids ids;
+    private final IdTable ids;
     private final Projection projection = new Projection();
 
-    Ranking(QueryRows rows, Fleet fleet) {
+    Ranking(QueryRows rows, RegionObjects fleet) {
         this.rows = rows;
         table = fleet.table;
         ids = fleet.ids;

@@ -2,8 +2,8 @@ package io.starling.index.queries;
 
 import io.starling.index.cells.Centre;
 import io.starling.index.cells.Track;
-import io.starling.index.objects.Fleet;
 import io.starling.index.objects.ObjectTable;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Packed;
 import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,7 +11,7 @@ import java.util.Arrays;
 
 /** The objects of one search that may still be among the nearest. It goes by rough distances until the end. */
 final class Shortlist {
-    private final Fleet fleet;
+    private final RegionObjects fleet;
     private final ObjectTable table;
     private final Centre centre;
     private final Track track = new Track();
@@ -34,7 +34,7 @@ final class Shortlist {
 
     private int mismatchedSet;
 
-    Shortlist(Fleet fleet, Centre centre) {
+    Shortlist(RegionObjects fleet, Centre centre) {
         this.fleet = fleet;
         this.centre = centre;
         table = fleet.table;

@@ -14,25 +14,30 @@ final class Turns {
     /** As many as the usual nearest query fills. */
     private static final int FIRST_LINES = 3;
 
-    private final Settling settling;
+    private final Settlement settlement;
     private final QueryTable table;
     private final QueryRows rows;
-    private final Plans plans;
+    private final QueryGrids plans;
     private final NearestUpkeep nearest;
     private final AreaUpkeep areas;
-    private final Consumer<StandingQuery> putOff;
+    private final Consumer<RegionQuery> putOff;
 
     // Of the present batch.
     private final int[] batchRows = new int[BATCH];
     private final IntArrayList lines = new IntArrayList();
 
-    Turns(Settling settling, Plans plans, NearestUpkeep nearest, AreaUpkeep areas, Consumer<StandingQuery> putOff) {
-        this.settling = settling;
+    Turns(
+            Settlement settlement,
+            QueryGrids plans,
+            NearestUpkeep nearest,
+            AreaUpkeep areas,
+            Consumer<RegionQuery> putOff) {
+        this.settlement = settlement;
         this.plans = plans;
         this.nearest = nearest;
         this.areas = areas;
         this.putOff = putOff;
-        table = settling.table;
+        table = settlement.table;
         rows = table.rows;
     }
 
@@ -42,7 +47,7 @@ final class Turns {
     }
 
     private void takeAll(Hits hits, PartialSink sink) {
-        hits.chain(settling.fleet.log.size());
+        hits.chain(settlement.fleet.log.size());
         for (int from = 0; from < hits.awakeCount(); from += BATCH) {
             int count = Math.min(hits.awakeCount() - from, BATCH);
             for (int i = 0; i < count; i++) {
@@ -81,12 +86,12 @@ final class Turns {
             putOff.accept(table.at(row));
         }
         plans.afterTurn(row);
-        rows.charge(row, spentNanos() - nanosBefore, settling.snapshot);
-        settling.writer.flushIfFull(sink);
+        rows.charge(row, spentNanos() - nanosBefore, settlement.snapshot);
+        settlement.writer.flushIfFull(sink);
     }
 
     private long spentNanos() {
-        return settling.workedNanos() - settling.budget.nanosLeft();
+        return settlement.workedNanos() - settlement.budget.nanosLeft();
     }
 
     private void fetchCandidates(int count) {
@@ -115,11 +120,11 @@ final class Turns {
             if (rows.is(batchRows[i], QueryRows.CHOOSY)) {
                 sum += table.at(batchRows[i]).exclusionBytes();
                 int hit = hits.peek(hits.awake(from + i));
-                lines.add(hit == Hits.END ? 0 : settling.fleet.log.slot(hits.change(hit)));
+                lines.add(hit == Hits.END ? 0 : settlement.fleet.log.slot(hits.change(hit)));
             }
         }
         Prefetch.keep(sum);
-        settling.fleet.ids.fetch(lines.elements(), lines.size());
+        settlement.fleet.ids.fetch(lines.elements(), lines.size());
     }
 
     /** Fetches the queries whose flag has this value, and the filters that will be asked. Each pass follows one reference. */

@@ -8,11 +8,11 @@ import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import io.starling.api.Varints;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
-import io.starling.index.labels.LabelSets;
-import io.starling.index.objects.Fleet;
-import io.starling.index.objects.Ids;
+import io.starling.index.labels.LabelTable;
+import io.starling.index.objects.IdTable;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
+import io.starling.index.objects.RegionObjects;
 import io.starling.model.Limits;
 import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -32,13 +32,13 @@ final class ChangeEncoder {
     private static final int KEPT_BYTES = 1 << 17;
 
     private final ObjectTable table;
-    private final Ids ids;
-    private final LabelSets labels;
+    private final IdTable ids;
+    private final LabelTable labels;
     private final IntArrayList leftKeys = new IntArrayList();
     private byte[] bytes = new byte[MEMBER_BYTES];
     private int length;
 
-    ChangeEncoder(Fleet fleet) {
+    ChangeEncoder(RegionObjects fleet) {
         table = fleet.table;
         ids = fleet.ids;
         labels = fleet.labels;

@@ -1,7 +1,7 @@
 package io.starling.index.results;
 
 import io.starling.api.v1.Change;
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Packed;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -41,7 +41,7 @@ public final class ChangeWriter {
     private static final int EVENTS_END = 3;
     private static final int WORDS = 4;
 
-    private final Fleet fleet;
+    private final RegionObjects fleet;
     private final ChangeEncoder encoder;
     private final Ruler ruler;
 
@@ -66,7 +66,7 @@ public final class ChangeWriter {
 
     private int[] entered = {};
 
-    public ChangeWriter(Fleet fleet, Ruler ruler) {
+    public ChangeWriter(RegionObjects fleet, Ruler ruler) {
         this.fleet = fleet;
         this.ruler = ruler;
         encoder = new ChangeEncoder(fleet);

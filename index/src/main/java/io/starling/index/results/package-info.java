@@ -1,4 +1,4 @@
-/** Encodes the changes of results, and hands them to the host. */
+/** Encodes the changes of results, and hands them to the host. Reads {@code objects} and changes nothing. */
 @NullMarked
 package io.starling.index.results;
 

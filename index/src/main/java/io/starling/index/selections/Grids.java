@@ -1,12 +1,12 @@
 package io.starling.index.selections;
 
 import io.starling.index.cells.Cells;
-import io.starling.index.cells.Frame;
 import io.starling.index.cells.Grid;
+import io.starling.index.cells.GridFrame;
 import io.starling.index.cells.Reshaper;
 import io.starling.index.labels.Condition;
-import io.starling.index.objects.Fleet;
-import io.starling.index.store.Budget;
+import io.starling.index.objects.RegionObjects;
+import io.starling.index.store.SearchBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
@@ -28,25 +28,25 @@ public final class Grids {
     private static final int BATCH = 256;
     private static final int NO_TAG = -1;
 
-    private final Fleet fleet;
+    private final RegionObjects fleet;
     private final Cells cells;
     private final Reshaper reshaper;
     private final SelectionTree tree;
-    private final Routes routes;
-    private final Frame present;
-    private final Frame ahead;
+    private final GridRoutes routes;
+    private final GridFrame present;
+    private final GridFrame ahead;
     private int count;
     private long entries;
     private boolean routesAreWrong;
 
-    public Grids(Fleet fleet, Cells cells, Reshaper reshaper, SelectionTree tree, Routes routes) {
+    public Grids(RegionObjects fleet, Cells cells, Reshaper reshaper, SelectionTree tree, GridRoutes routes) {
         this.fleet = fleet;
         this.cells = cells;
         this.reshaper = reshaper;
         this.tree = tree;
         this.routes = routes;
-        present = Frame.of(fleet.box);
-        ahead = Frame.ahead(fleet.box);
+        present = GridFrame.of(fleet.box);
+        ahead = GridFrame.ahead(fleet.box);
     }
 
     public boolean isEmpty() {
@@ -54,7 +54,7 @@ public final class Grids {
     }
 
     /** Fills the grid, or as much of it as the budget allows and at least a step. Returns whether it is filled. */
-    public boolean fill(Grid grid, Budget budget) {
+    public boolean fill(Grid grid, SearchBudget budget) {
         if (grid.filled) {
             return true;
         }
@@ -135,7 +135,7 @@ public final class Grids {
         return rarest;
     }
 
-    private void fillFromList(Grid grid, int tag, Budget budget) {
+    private void fillFromList(Grid grid, int tag, SearchBudget budget) {
         IntArrayList slots = new IntArrayList(0);
         fleet.tagLists.collect(tag, slots);
         budget.spend(NANOS_PER_GRID + (long) NANOS_PER_OBJECT * slots.size());
@@ -146,7 +146,7 @@ public final class Grids {
         grid.filled = true;
     }
 
-    private void fillStep(List<Grid> filling, int from, Budget budget) {
+    private void fillStep(List<Grid> filling, int from, SearchBudget budget) {
         Selection selection = tree.of(filling.get(0));
         int to = Math.min(fleet.table.slots(), from + SLOTS_PER_STEP);
         IntArrayList slots = new IntArrayList(to - from);
@@ -175,7 +175,7 @@ public final class Grids {
         fleet.labels.fetchTags();
     }
 
-    private void insert(Grid grid, IntArrayList selected, Budget budget) {
+    private void insert(Grid grid, IntArrayList selected, SearchBudget budget) {
         IntArrayList slots = grid.looksAhead() ? selected.clone() : selected;
         if (grid.looksAhead()) {
             slots.removeIf(slot -> !grid.takes(fleet.table.motion(slot)));

@@ -2,7 +2,7 @@ package io.starling.index.selections;
 
 import io.starling.index.cells.Grid;
 import io.starling.index.labels.Condition;
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +50,7 @@ final class Selection {
         return false;
     }
 
-    boolean accepts(int set, LabelSets sets) {
+    boolean accepts(int set, LabelTable sets) {
         for (int condition : conditions) {
             if (!Condition.holds(condition, set, sets)) {
                 return false;

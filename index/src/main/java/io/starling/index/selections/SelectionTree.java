@@ -2,7 +2,7 @@ package io.starling.index.selections;
 
 import io.starling.index.cells.Grid;
 import io.starling.index.labels.Condition;
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Packed;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class SelectionTree {
     final Selection everything;
 
-    private final Fleet fleet;
+    private final RegionObjects fleet;
     private final Numbers numbers = new Numbers();
     private final Long2ObjectOpenHashMap<Selection> children = new Long2ObjectOpenHashMap<>(0);
     private @Nullable Selection[] byNumber;
 
-    public SelectionTree(Fleet fleet) {
+    public SelectionTree(RegionObjects fleet) {
         this.fleet = fleet;
         everything = new Selection(numbers.take());
         byNumber = new Selection[] {everything};

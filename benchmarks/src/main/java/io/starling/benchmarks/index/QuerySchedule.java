@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Starts, moves and ends the city's queries when they are due. */
-final class Askers {
+final class QuerySchedule {
     private final City city;
     private final Seats seats;
     private final List<Region> regions;
@@ -21,7 +21,7 @@ final class Askers {
 
     private long oneShots;
 
-    Askers(City city, List<Region> regions) {
+    QuerySchedule(City city, List<Region> regions) {
         this.city = city;
         this.regions = regions;
         seats = city.seats();

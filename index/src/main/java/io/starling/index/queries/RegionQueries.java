@@ -3,7 +3,7 @@ package io.starling.index.queries;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.index.labels.LabelFilter;
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.PartialSink;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
@@ -13,15 +13,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends a region's standing queries, and orders their work in a settle. */
-public final class StandingQueries {
+public final class RegionQueries {
     /** Buffers that large results have grown are kept this long, since more are likely to come. */
     private static final long TRIM_MICROS = 10_000_000;
 
     public final QueryTable table;
 
-    private final Fleet fleet;
-    private final Settling settling;
-    private final Plans plans;
+    private final RegionObjects fleet;
+    private final Settlement settlement;
+    private final QueryGrids plans;
     private final Turns turns;
     private final NearestStart nearest;
     private final AreaSearch areaSearch;
@@ -37,17 +37,17 @@ public final class StandingQueries {
     private int guests;
     private long trimmedAt;
 
-    public StandingQueries(Fleet fleet) {
+    public RegionQueries(RegionObjects fleet) {
         this.fleet = fleet;
         table = new QueryTable(fleet);
-        settling = new Settling(fleet, table);
-        plans = new Plans(settling, table);
-        NearestSearch search = new NearestSearch(settling, plans);
-        AreaUpkeep areas = new AreaUpkeep(settling, plans);
-        turns = new Turns(settling, plans, new NearestUpkeep(settling, plans, search), areas, this::putOff);
-        nearest = new NearestStart(settling, plans, search);
-        areaSearch = new AreaSearch(settling, plans, areas);
-        catchUp = new CatchUp(settling, areaSearch, areas);
+        settlement = new Settlement(fleet, table);
+        plans = new QueryGrids(settlement, table);
+        NearestSearch search = new NearestSearch(settlement, plans);
+        AreaUpkeep areas = new AreaUpkeep(settlement, plans);
+        turns = new Turns(settlement, plans, new NearestUpkeep(settlement, plans, search), areas, this::putOff);
+        nearest = new NearestStart(settlement, plans, search);
+        areaSearch = new AreaSearch(settlement, plans, areas);
+        catchUp = new CatchUp(settlement, areaSearch, areas);
     }
 
     /** Whether it has no queries, and nothing left that it had made for any. */
@@ -64,14 +64,14 @@ public final class StandingQueries {
         return guests;
     }
 
-    public boolean isGuest(StandingQuery query) {
+    public boolean isGuest(RegionQuery query) {
         return !fleet.box.contains(query.lonE7, query.latE7);
     }
 
     /** The polygons are null for a nearest query or a circle. */
     public int watch(Query source, @Nullable Polygons polygons, double reachMeters, boolean moves, long tag) {
         LabelFilter filter = table.filters.acquire(source.getFilter());
-        StandingQuery query = polygons == null && source.hasNearest()
+        RegionQuery query = polygons == null && source.hasNearest()
                 ? nearestQuery(source, filter, reachMeters)
                 : new AreaQuery(table, source, polygons, filter, moves);
         table.add(query);
@@ -99,7 +99,7 @@ public final class StandingQueries {
     }
 
     public void unwatch(int handle) {
-        StandingQuery query = table.of(handle);
+        RegionQuery query = table.of(handle);
         guests -= isGuest(query) ? 1 : 0;
         if (query.followers == null) {
             remove(query);
@@ -126,36 +126,36 @@ public final class StandingQueries {
 
     /** Live queries may spend the first budget on searching again, and those that wait may spend the second. */
     public void settle(long snapshot, long upkeepNanos, long startingNanos, PartialSink sink) {
-        settling.begin(snapshot);
+        settlement.begin(snapshot);
         plans.matchChanges();
-        settling.budget.renew(upkeepNanos);
+        settlement.budget.renew(upkeepNanos);
         turns.takeAll(sink);
-        settling.budget.renew(startingNanos);
+        settlement.budget.renew(startingNanos);
         startWaiting(sink);
         gatherPieces(sink);
-        settling.writer.flush(sink);
+        settlement.writer.flush(sink);
         fleet.logChanges(plans.hasGrids());
         if (!hasWork()) {
             catchUp.dropForgotten();
         }
         if (!hasWork() && snapshot - trimmedAt > TRIM_MICROS) {
             trimmedAt = snapshot;
-            settling.writer.trim();
+            settlement.writer.trim();
             areaSearch.trim();
         }
     }
 
-    private void putOff(StandingQuery query) {
+    private void putOff(RegionQuery query) {
         stop(query);
         waiting.add(query.number);
     }
 
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
     private void startWaiting(PartialSink sink) {
-        while (!waiting.isEmpty() && !settling.isSpent()) {
-            StandingQuery query = table.get(waiting.removeFirstInt());
-            long before = settling.workedNanos();
-            long left = settling.budget.nanosLeft();
+        while (!waiting.isEmpty() && !settlement.isSpent()) {
+            RegionQuery query = table.get(waiting.removeFirstInt());
+            long before = settlement.workedNanos();
+            long left = settlement.budget.nanosLeft();
             if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query))) {
                 waiting.add(query.number);
             }
@@ -165,10 +165,10 @@ public final class StandingQueries {
 
     /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */
     private void gatherPieces(PartialSink sink) {
-        for (int done = 0; !gathering.isEmpty() && (done == 0 || !settling.isSpent()); done++) {
+        for (int done = 0; !gathering.isEmpty() && (done == 0 || !settlement.isSpent()); done++) {
             AreaQuery query = (AreaQuery) table.get(gathering.removeFirstInt());
-            long before = settling.workedNanos();
-            long left = settling.budget.nanosLeft();
+            long before = settlement.workedNanos();
+            long left = settlement.budget.nanosLeft();
             areaSearch.gatherPiece(query, Objects.requireNonNull(query.unjudged()));
             noteIfGathering(query);
             endStep(query, before, left, sink);
@@ -178,10 +178,10 @@ public final class StandingQueries {
     }
 
     /** In a first result, encoding and polygons count against the budget too. */
-    private void endStep(StandingQuery query, long workedBefore, long budgetBefore, PartialSink sink) {
-        settling.budget.spend(settling.workedNanos() - workedBefore);
-        table.rows.charge(query.row, budgetBefore - settling.budget.nanosLeft(), settling.snapshot);
-        settling.writer.flushIfFull(sink);
+    private void endStep(RegionQuery query, long workedBefore, long budgetBefore, PartialSink sink) {
+        settlement.budget.spend(settlement.workedNanos() - workedBefore);
+        table.rows.charge(query.row, budgetBefore - settlement.budget.nanosLeft(), settlement.snapshot);
+        settlement.writer.flushIfFull(sink);
     }
 
     private boolean start(NearestQuery query) {
@@ -205,7 +205,7 @@ public final class StandingQueries {
         if (!plans.replan(query)) {
             return false;
         }
-        settling.budget.spend((long) Settling.CORNER_NANOS * query.prepare());
+        settlement.budget.spend((long) Settlement.CORNER_NANOS * query.prepare());
         query.live = true;
         plans.relist(query);
         long since = query.since;
@@ -233,14 +233,14 @@ public final class StandingQueries {
         return query;
     }
 
-    private void subscribe(StandingQuery query, int handle, long tag) {
+    private void subscribe(RegionQuery query, int handle, long tag) {
         table.setFirstSubscriber(query, handle, tag);
         guests += isGuest(query) ? 1 : 0;
         waiting.add(query.number);
     }
 
     /** It no longer follows the changes. */
-    private void stop(StandingQuery query) {
+    private void stop(RegionQuery query) {
         if (query.isGathering()) {
             ((AreaQuery) query).setUnjudged(null);
             gathering.remove(query.number);
@@ -250,7 +250,7 @@ public final class StandingQueries {
         query.live = false;
     }
 
-    private void remove(StandingQuery query) {
+    private void remove(RegionQuery query) {
         stop(query);
         plans.release(query);
         waiting.remove(query.number);

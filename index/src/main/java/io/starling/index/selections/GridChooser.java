@@ -3,19 +3,19 @@ package io.starling.index.selections;
 import io.starling.index.cells.Grid;
 import io.starling.index.labels.Condition;
 import io.starling.index.labels.LabelFilter;
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Chooses the grids in which a query searches and is listed: those of the narrowest selections that together hold every
- * match. It makes a selection at once for a tag that is plainly rare. All others come from {@link Waste}.
+ * match. It makes a selection at once for a tag that is plainly rare. All others come from {@link WasteAccounts}.
  */
-public final class Planner {
+public final class GridChooser {
     private static final int NONE = -1;
     private static final int UNAVAILABLE = Integer.MAX_VALUE;
 
-    private final Fleet fleet;
+    private final RegionObjects fleet;
     private final SelectionTree tree;
     private final Grids grids;
     private final List<Selection> chosen = new ArrayList<>();
@@ -23,7 +23,7 @@ public final class Planner {
     private boolean exact;
     private long snapshot;
 
-    public Planner(Fleet fleet, SelectionTree tree, Grids grids) {
+    public GridChooser(RegionObjects fleet, SelectionTree tree, Grids grids) {
         this.fleet = fleet;
         this.tree = tree;
         this.grids = grids;

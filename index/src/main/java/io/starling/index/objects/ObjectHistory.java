@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The state that objects had before each of their recent changes, in order. Entries are known by their position, which
  * only rises. It tells what has changed since the last settle, or since an earlier one.
  */
-final class History {
+final class ObjectHistory {
     static final long FORGOTTEN = -1;
 
     /** Long enough for a subscriber to come over from another region or gateway with the result that it has. */

@@ -9,7 +9,7 @@ import io.starling.model.geo.Polygons;
 import org.jspecify.annotations.Nullable;
 
 /** One query's share in one region, with its first result. */
-final class Part {
+final class WatchPart {
     final Region region;
     int handle = -1;
     int count;
@@ -22,7 +22,7 @@ final class Part {
     private double reachMeters;
     private boolean moves;
 
-    Part(Region region) {
+    WatchPart(Region region) {
         this.region = region;
     }
 

@@ -2,7 +2,7 @@ package io.starling.index.selections;
 
 import io.starling.index.cells.Grid;
 import io.starling.index.labels.Condition;
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelTable;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
@@ -16,14 +16,14 @@ import java.util.Map;
  * Remembers for each label set which grids have its objects. So a report costs the grids that its object is in, however
  * many tags, filters and grids the region has. A route is a grid's root and its speed class.
  */
-public final class Routes {
+public final class GridRoutes {
     private static final int[] UNKNOWN = {0};
 
     private static final int CLASS_BITS = 3;
     private static final int MOST_SHARED = 1 << 12;
 
     private final SelectionTree tree;
-    private final LabelSets sets;
+    private final LabelTable sets;
     private final IntArrayList found = new IntArrayList();
 
     /** Recent routes, so that sets with the same ones share an array that is likely to be in the cache. */
@@ -41,7 +41,7 @@ public final class Routes {
     private List<Grid> filling = List.of();
     private int filledSlots = Integer.MAX_VALUE;
 
-    public Routes(SelectionTree tree, LabelSets sets) {
+    public GridRoutes(SelectionTree tree, LabelTable sets) {
         this.tree = tree;
         this.sets = sets;
     }
@@ -80,7 +80,7 @@ public final class Routes {
 
     /** An object has taken the set. Its routes may be those of an earlier set, or have missed grids while none had it. */
     public void confirm(int set) {
-        if (set == LabelSets.ABSENT) {
+        if (set == LabelTable.ABSENT) {
             return;
         }
         long stamp = Packed.of(sets.generation(set), version);

@@ -3,7 +3,7 @@ package io.starling.index.queries;
 import io.starling.index.cells.Grid;
 import io.starling.index.cells.Zone;
 import io.starling.index.labels.LabelFilter;
-import io.starling.index.objects.Ids;
+import io.starling.index.objects.IdTable;
 import io.starling.index.store.Blocks;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What all shapes of query have: a centre, a filter, a look-ahead time, a plan and subscribers. Its usual turn does not
  * come here, but only to its row.
  */
-public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
+public abstract sealed class RegionQuery permits NearestQuery, AreaQuery {
     static final double UNLISTED = -1;
     static final Grid[] NO_PLAN = {};
 
@@ -49,8 +49,7 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
     double listedMeters = UNLISTED;
     int ticket;
 
-    StandingQuery(
-            QueryTable table, LabelFilter filter, double aheadSeconds, @Nullable Exclusions exclusions, int words) {
+    RegionQuery(QueryTable table, LabelFilter filter, double aheadSeconds, @Nullable Exclusions exclusions, int words) {
         this.table = table;
         this.filter = filter;
         this.aheadSeconds = aheadSeconds + 0.0; // Not minus zero.
@@ -131,7 +130,7 @@ public abstract sealed class StandingQuery permits NearestQuery, AreaQuery {
         return Sphere.meters(lonE7, latE7, cosLat, Place.lon(place), Place.lat(place));
     }
 
-    final boolean excludes(int slot, Ids ids) {
+    final boolean excludes(int slot, IdTable ids) {
         return exclusions != null && exclusions.has(slot, ids);
     }
 

@@ -1,7 +1,7 @@
 package io.starling.index.objects;
 
 import com.google.protobuf.ByteString;
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelTable;
 import io.starling.index.store.IntsByKey;
 import io.starling.index.store.Packed;
 import io.starling.model.Invariant;
@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.function.IntConsumer;
 
 /** A region's objects: applies their reports to the table, and remembers what they were before. */
-public final class Fleet {
+public final class RegionObjects {
     private static final int BATCH = 256;
 
     /** A region with fewer objects than this stays in the cache, and is spared the batch's memory. */
@@ -24,8 +24,8 @@ public final class Fleet {
 
     public final Box box;
     public final ObjectTable table = new ObjectTable();
-    public final Ids ids = new Ids();
-    public final LabelSets labels = new LabelSets();
+    public final IdTable ids = new IdTable();
+    public final LabelTable labels = new LabelTable();
     public final TagLists tagLists = new TagLists(table, labels);
 
     /** The changes since the last settle, while they are {@link #logChanges logged}. */
@@ -35,7 +35,7 @@ public final class Fleet {
     private final Expiry expiry = new Expiry(table);
     private final IntConsumer dropper = this::drop;
     private final PendingReports pending = new PendingReports();
-    private final History history = new History();
+    private final ObjectHistory history = new ObjectHistory();
     private int[] likelySlots = {};
 
     /** Pairs: a position in the history, and the label set or the complement of the slot that it is the last to need. */
@@ -44,7 +44,7 @@ public final class Fleet {
     private boolean logging;
     private int size;
 
-    public Fleet(Box box) {
+    public RegionObjects(Box box) {
         this.box = box;
     }
 
@@ -81,7 +81,7 @@ public final class Fleet {
 
     /** Whether it settled the snapshot, and still knows what has changed since. */
     public boolean remembers(long snapshot) {
-        return history.positionAfter(snapshot) != History.FORGOTTEN;
+        return history.positionAfter(snapshot) != ObjectHistory.FORGOTTEN;
     }
 
     /** Returns a view of the changes since a snapshot that it {@link #remembers}. */
@@ -199,7 +199,7 @@ public final class Fleet {
 
     private void drop(int slot) {
         remember(slot);
-        relabel(slot, LabelSets.ABSENT);
+        relabel(slot, LabelTable.ABSENT);
         table.setDroppedAt(slot, history.end());
         retire(~slot);
         size--;
@@ -217,7 +217,7 @@ public final class Fleet {
         int oldSet = table.labels(slot);
         table.setLabels(slot, set);
         tagLists.onRelabeled(slot, oldSet, set);
-        if (oldSet != LabelSets.ABSENT) {
+        if (oldSet != LabelTable.ABSENT) {
             retire(oldSet);
         }
     }

@@ -1,7 +1,7 @@
 package io.starling.index.store;
 
 /** The time that is left for searching. Work is counted and priced, not timed, so that a simulation can repeat it. */
-public final class Budget {
+public final class SearchBudget {
     private long nanosLeft;
 
     /** Even a budget of nothing allows one step. */

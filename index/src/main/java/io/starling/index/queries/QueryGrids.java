@@ -4,20 +4,20 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Grid;
 import io.starling.index.cells.Listings;
 import io.starling.index.cells.Reshaper;
-import io.starling.index.labels.LabelSets;
+import io.starling.index.labels.LabelTable;
 import io.starling.index.matching.Hits;
 import io.starling.index.matching.Matcher;
 import io.starling.index.matching.Tickets;
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
+import io.starling.index.selections.GridChooser;
+import io.starling.index.selections.GridRoutes;
 import io.starling.index.selections.Grids;
-import io.starling.index.selections.Planner;
-import io.starling.index.selections.Routes;
 import io.starling.index.selections.SelectionTree;
-import io.starling.index.selections.Waste;
+import io.starling.index.selections.WasteAccounts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Keeps each query listed in the right grids, and the grids up to date. */
-final class Plans {
+final class QueryGrids {
     /** One in this many hits that fail a filter is looked into. */
     private static final int MISMATCHES_PER_LOOK = 64;
 
@@ -28,18 +28,18 @@ final class Plans {
     private static final double LOOSEST_DISC = 1.4;
 
     final Cells cells;
-    final Waste waste;
+    final WasteAccounts waste;
     final Tickets tickets = new Tickets();
     final Hits nearestHits = new Hits(tickets);
     final Hits areaHits = new Hits(tickets);
 
-    private final Settling settling;
+    private final Settlement settlement;
     private final QueryTable table;
     private final SelectionTree tree;
     private final Listings listings;
     private final Reshaper reshaper;
     private final Grids grids;
-    private final Planner planner;
+    private final GridChooser chooser;
     private final Matcher matcher;
 
     /** The queries to list before the next matching. Some may have ended since. */
@@ -51,20 +51,20 @@ final class Plans {
     private int mismatches;
     private boolean wasteful;
 
-    Plans(Settling settling, QueryTable table) {
-        this.settling = settling;
+    QueryGrids(Settlement settlement, QueryTable table) {
+        this.settlement = settlement;
         this.table = table;
-        Fleet fleet = settling.fleet;
+        RegionObjects fleet = settlement.fleet;
         cells = new Cells(fleet.ids, table.rows);
         listings = new Listings(
                 cells, (ticket, zone) -> table.at(tickets.row(ticket)).describe(zone));
         reshaper = new Reshaper(cells, fleet.table, listings);
         tree = new SelectionTree(fleet);
-        Routes routes = new Routes(tree, fleet.labels);
+        GridRoutes routes = new GridRoutes(tree, fleet.labels);
         grids = new Grids(fleet, cells, reshaper, tree, routes);
-        planner = new Planner(fleet, tree, grids);
-        waste = new Waste(fleet, tree, grids);
-        AreaSieve sieve = new AreaSieve(settling, tickets);
+        chooser = new GridChooser(fleet, tree, grids);
+        waste = new WasteAccounts(fleet, tree, grids);
+        AreaSieve sieve = new AreaSieve(settlement, tickets);
         matcher = new Matcher(
                 fleet, cells, routes, fleet.log, nearestHits, areaHits, first -> sieve.sift(areaHits, first));
     }
@@ -85,48 +85,48 @@ final class Plans {
 
     /** Brings the cells to the snapshot, and finds the hits. */
     void matchChanges() {
-        listings.sweep(settling.snapshot);
+        listings.sweep(settlement.snapshot);
         for (int i = 0; i < unlisted.size(); i++) {
-            StandingQuery query = table.find(unlisted.getInt(i));
-            if (query != null && query.live && query.listedMeters == StandingQuery.UNLISTED) {
+            RegionQuery query = table.find(unlisted.getInt(i));
+            if (query != null && query.live && query.listedMeters == RegionQuery.UNLISTED) {
                 list(query);
             }
         }
         unlisted.clear();
         listings.flush();
         if (!grids.isEmpty()) {
-            tickets.fetchFor(2 * settling.fleet.log.size());
+            tickets.fetchFor(2 * settlement.fleet.log.size());
             matcher.matchChanges();
             reshaper.reshape();
             if (inexact > 0) {
-                settling.fleet.log.fetchTags(settling.fleet.labels);
+                settlement.fleet.log.fetchTags(settlement.fleet.labels);
             }
         }
-        if (waste.onSnapshot(settling.snapshot)) {
-            grids.dropIdle(settling.snapshot);
+        if (waste.onSnapshot(settlement.snapshot)) {
+            grids.dropIdle(settlement.snapshot);
         }
     }
 
     /** Gives the query the best plan that there is now. Returns false, and leaves it as it is, if that is not filled yet. */
-    boolean replan(StandingQuery query) {
-        Grid[] plan = planner.plan(query.filter, query.aheadSeconds, query.plan, settling.snapshot);
+    boolean replan(RegionQuery query) {
+        Grid[] plan = chooser.plan(query.filter, query.aheadSeconds, query.plan, settlement.snapshot);
         if (plan == query.plan) {
             return true;
         }
         for (Grid grid : plan) {
-            if (!grids.fill(grid, settling.budget)) {
+            if (!grids.fill(grid, settlement.budget)) {
                 return false;
             }
         }
         relist(query);
-        setPlan(query, plan, planner.wasExact());
+        setPlan(query, plan, chooser.wasExact());
         return true;
     }
 
     /** Notes a hit by an object that fails the query's filter. */
     void onMismatch(int row, int set) {
-        if (set != LabelSets.ABSENT && ++mismatches % MISMATCHES_PER_LOOK == 0) {
-            StandingQuery query = table.at(row);
+        if (set != LabelTable.ABSENT && ++mismatches % MISMATCHES_PER_LOOK == 0) {
+            RegionQuery query = table.at(row);
             waste.onMismatches(query.plan, query.filter, set, MISMATCHES_PER_LOOK * WASTE_PER_HIT);
             wasteful = true;
         }
@@ -136,11 +136,11 @@ final class Plans {
     void afterTurn(int row) {
         if (wasteful) {
             wasteful = false;
-            StandingQuery query = table.at(row);
+            RegionQuery query = table.at(row);
             if (query.live
                     && !query.isGathering()
                     && !table.rows.is(row, QueryRows.LEAVING)
-                    && !settling.budget.isSpent()) {
+                    && !settlement.budget.isSpent()) {
                 replan(query);
             }
         }
@@ -149,7 +149,7 @@ final class Plans {
     /** Lists it afresh unless the disc under which it is listed still fits its guard. */
     void refit(NearestQuery query) {
         double meters = query.reachMeters();
-        boolean shifted = query.listedMeters != StandingQuery.UNLISTED && query.listedPlace != query.place();
+        boolean shifted = query.listedMeters != RegionQuery.UNLISTED && query.listedPlace != query.place();
         double shift = shifted ? query.metersTo(query.listedPlace) + Ranking.ROUNDING_METERS : 0;
         if (meters + shift > query.listedMeters || meters * LOOSEST_DISC < query.listedMeters) {
             relist(query);
@@ -157,25 +157,25 @@ final class Plans {
     }
 
     /** Lists it afresh before the next matching, if it is live then. */
-    void relist(StandingQuery query) {
+    void relist(RegionQuery query) {
         unlist(query);
         unlisted.add(query.number);
     }
 
-    void unlist(StandingQuery query) {
-        if (query.listedMeters != StandingQuery.UNLISTED) {
+    void unlist(RegionQuery query) {
+        if (query.listedMeters != RegionQuery.UNLISTED) {
             listings.cancel(query.ticket);
             tickets.cancel(query.ticket);
-            query.listedMeters = StandingQuery.UNLISTED;
+            query.listedMeters = RegionQuery.UNLISTED;
         }
     }
 
-    void release(StandingQuery query) {
+    void release(RegionQuery query) {
         unlist(query);
-        setPlan(query, StandingQuery.NO_PLAN, true);
+        setPlan(query, RegionQuery.NO_PLAN, true);
     }
 
-    private void list(StandingQuery query) {
+    private void list(RegionQuery query) {
         int ticket = listings.newTicket();
         query.ticket = ticket;
         query.listedPlace = query instanceof NearestQuery ? table.ranking.centre(query.row) : query.place();
@@ -184,7 +184,7 @@ final class Plans {
         listings.list(ticket, query.plan);
     }
 
-    private void setPlan(StandingQuery query, Grid[] plan, boolean exact) {
+    private void setPlan(RegionQuery query, Grid[] plan, boolean exact) {
         inexact += (exact ? 0 : 1) - (query.isExact() ? 0 : 1);
         table.rows.set(query.row, QueryRows.EXACT, exact);
         for (Grid grid : query.plan) {

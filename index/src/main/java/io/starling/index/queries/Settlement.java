@@ -1,14 +1,14 @@
 package io.starling.index.queries;
 
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.results.PartialSink;
-import io.starling.index.store.Budget;
+import io.starling.index.store.SearchBudget;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Projection;
 
 /** The settle that is going on: its snapshot, what has changed, the time that is left, and where results go. */
-final class Settling {
+final class Settlement {
     // The prices of work, in nanoseconds. They were fitted to IndexBenchmark.
     static final int HIT_NANOS = 100;
     static final int MEMBER_NANOS = 80;
@@ -20,9 +20,9 @@ final class Settling {
     /** No query spends much longer than this on its polygons without a look at the budget. */
     static final int STEP_NANOS = 2_000_000;
 
-    final Fleet fleet;
+    final RegionObjects fleet;
     final QueryTable table;
-    final Budget budget = new Budget();
+    final SearchBudget budget = new SearchBudget();
     final ChangeWriter writer;
     final Projection projection = new Projection();
     final Effort effort = new Effort();
@@ -32,7 +32,7 @@ final class Settling {
     private long workedNanos;
     private long sentBytes;
 
-    Settling(Fleet fleet, QueryTable table) {
+    Settlement(RegionObjects fleet, QueryTable table) {
         this.fleet = fleet;
         this.table = table;
         writer = new ChangeWriter(fleet, table.ranking);

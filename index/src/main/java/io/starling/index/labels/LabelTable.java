@@ -12,7 +12,7 @@ import java.util.Arrays;
  * Keeps each tag once, and each combination of tags and marks once. Both are known by small numbers. A mark counts as the
  * tag with the same text.
  */
-public final class LabelSets {
+public final class LabelTable {
     /** In place of a set: there is no such object. */
     public static final int ABSENT = -1;
 

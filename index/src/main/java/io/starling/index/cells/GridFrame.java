@@ -7,15 +7,15 @@ import io.starling.model.geo.Sphere;
 import java.util.List;
 
 /** The places that a grid can hold. Its largest cells start at the south-west corner, and are 2^bits wide and high. */
-public record Frame(int west, int south, int east, int north, int bits) {
-    public static Frame of(Box box) {
+public record GridFrame(int west, int south, int east, int north, int bits) {
+    public static GridFrame of(Box box) {
         int span = (box.east() - box.west()) | (box.north() - box.south()) | 1;
-        return new Frame(
+        return new GridFrame(
                 box.west(), box.south(), box.east(), box.north(), Integer.SIZE - Integer.numberOfLeadingZeros(span));
     }
 
     /** Holds every place to which look-ahead can take an object from the box. */
-    public static Frame ahead(Box box) {
+    public static GridFrame ahead(Box box) {
         List<Box> reached = box.widenedBy(Sphere.TOP_SPEED * Limits.AHEAD_SECONDS);
         return of(reached.stream().reduce(Box::joinedWith).orElseThrow());
     }

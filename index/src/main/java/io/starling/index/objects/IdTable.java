@@ -5,7 +5,7 @@ import io.starling.index.store.Prefetch;
 import java.util.Arrays;
 
 /** The objects' ids by slot. Each page spaces its ids by the longest of them, so reading one is a single fetch. */
-public final class Ids {
+public final class IdTable {
     private static final int PAGE_BITS = 10;
     private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 

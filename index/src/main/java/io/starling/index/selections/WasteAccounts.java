@@ -4,7 +4,7 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Grid;
 import io.starling.index.labels.Condition;
 import io.starling.index.labels.LabelFilter;
-import io.starling.index.objects.Fleet;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Packed;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
@@ -15,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
  *
  * <p>The unit is one object read by a search.
  */
-public final class Waste {
+public final class WasteAccounts {
     /** The accounts start afresh this often, so a grid's price is its upkeep for that long. */
     public static final long PERIOD_MICROS = 2_000_000;
 
@@ -29,7 +29,7 @@ public final class Waste {
 
     private static final double LEAST_SECONDS_APART = 0.25;
 
-    private final Fleet fleet;
+    private final RegionObjects fleet;
     private final SelectionTree tree;
     private final Grids grids;
 
@@ -39,7 +39,7 @@ public final class Waste {
     private long snapshot;
     private long periodStart = Long.MIN_VALUE / 2;
 
-    public Waste(Fleet fleet, SelectionTree tree, Grids grids) {
+    public WasteAccounts(RegionObjects fleet, SelectionTree tree, Grids grids) {
         this.fleet = fleet;
         this.tree = tree;
         this.grids = grids;
