@@ -174,6 +174,32 @@ class LargeClusterTest {
         assertThat(sharesOf(status, slow)).isZero();
     }
 
+    @Test
+    void aNodeThatIsSlowForAWhileKeepsItsCopiesAndSoonWorksAgain() {
+        var cluster = new TestCluster(5);
+        cluster.place(2000, 10);
+        cluster.world.runFor(World.millis(5_000));
+        long copies = copiesOf(cluster.await(s -> true), name(4));
+        for (int turn = 0; turn < 110; turn++) {
+            cluster.world.node(name(4)).pause();
+            cluster.world.runFor(World.millis(67));
+            cluster.world.node(name(4)).resume();
+            cluster.world.runFor(World.millis(7));
+        }
+        ClusterStatus slow = cluster.await(s -> true);
+        cluster.world.runFor(World.millis(7_000));
+
+        assertThat(slow.getProblemsList()).anyMatch(problem -> problem.contains("n4 has been short of CPU"));
+        assertThat(copiesOf(slow, name(4))).isEqualTo(copies);
+        assertThat(cluster.await(s -> true).getProblemsList()).isEmpty();
+    }
+
+    private static long copiesOf(ClusterStatus status, String node) {
+        return status.getShardsList().stream()
+                .filter(shard -> shard.getReplicasList().contains(node))
+                .count();
+    }
+
     private static int sharesOf(ClusterStatus status, String node) {
         return status.getRegionsList().stream()
                 .filter(region -> region.getOwner().equals(node))

@@ -30,7 +30,7 @@ final class Simulation {
     /** A large cluster takes as long to simulate as fifteen small ones. */
     private static final int SEEDS_PER_LARGE = 100;
 
-    /** Of CPU time. The longest turn that ends is the oracle's verdict. */
+    /** Of CPU time. */
     private static final Duration LONGEST_TURN = Duration.ofSeconds(20);
 
     private static final long RECOVERY_NANOS = millis(20_000);
@@ -98,13 +98,21 @@ final class Simulation {
     /** Throws an {@link AssertionError} whose cause is the first thing that went wrong. */
     Summary run() {
         try {
-            return Watchdog.watch(world, LONGEST_TURN, this::play);
+            int writes = Watchdog.watch(world, LONGEST_TURN, this::play);
+            return new Summary(
+                    world.fingerprint(),
+                    world.nanos() / 1_000_000,
+                    writes,
+                    history.judge(),
+                    moments.count(Moment.Kind.REGIONS),
+                    log.size() - 1);
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("Seed " + seed + ": " + failure + "\n  after " + String.join("; ", log), failure);
         }
     }
 
-    private Summary play() {
+    /** Returns the number of writes. */
+    private int play() {
         note(cluster.names().size() + " nodes");
         startClients();
         if (random.nextInt(8) == 0) {
@@ -126,15 +134,7 @@ final class Simulation {
         loaded = false;
         proveProgress();
         riders.forEach(Rider::close);
-        int writes = writers.finish();
-        int answers = history.judge();
-        return new Summary(
-                world.fingerprint(),
-                world.nanos() / 1_000_000,
-                writes,
-                answers,
-                moments.count(Moment.Kind.REGIONS),
-                log.size() - 1);
+        return writers.finish();
     }
 
     private void startClients() {

@@ -51,7 +51,7 @@ final class Health {
         links = new Links(configuration, leader);
         configuration.members().stream()
                 .filter(member -> member.getHealth() == NodeRecord.Health.SLOW)
-                .forEach(member -> rests.put(member.getPeer(), new Rest(nowNanos, RELAPSE * PATIENCE_NANOS)));
+                .forEach(member -> rests.put(member.getPeer(), new Rest(nowNanos, PATIENCE_NANOS)));
     }
 
     /** Comes before each round of verdicts. */

@@ -55,7 +55,7 @@ final class LedgerNodes {
         List<NodeRecord> nodes = Spread.pick(
                 able,
                 count,
-                node -> Spread.Fitness.of(node, configuration.keepers()),
+                node -> Spread.Fitness.of(node, configuration.keepers(), this::keepsUp),
                 situation.kept(chosen),
                 Comparator.<NodeRecord, Boolean>comparing(
                                 node -> node.getHosts() == 0 && !node.getApi().isEmpty())
@@ -66,6 +66,13 @@ final class LedgerNodes {
                         .thenComparing(situation.votersLast()));
         chosen = Set.copyOf(Spread.names(nodes));
         return nodes;
+    }
+
+    private boolean keepsUp(NodeRecord node) {
+        return roll.of(node)
+                .filter(contact -> contact.beat().getLedger().getCopiesList().stream()
+                        .allMatch(copy -> contact.isUpToDate(copy.getShard())))
+                .isPresent();
     }
 
     private double load(NodeRecord node) {

@@ -113,7 +113,7 @@ public final class Replicas {
             return shardOn(without(replicas, shard.getLeavingList()));
         }
         leftByStep.remove(number);
-        List<NodeRecord> wanted = wanted(shard, able);
+        List<NodeRecord> wanted = wanted(number, shard, able);
         List<String> missing = without(Spread.names(wanted), replicas);
         List<String> surplus = without(replicas, Spread.names(wanted));
         surplus.forEach(irreplaceable::remove);
@@ -134,7 +134,7 @@ public final class Replicas {
     }
 
     /** The copy of a silent node waits for it, unless the shard cannot commit meanwhile. */
-    private List<NodeRecord> wanted(Shard shard, List<NodeRecord> able) {
+    private List<NodeRecord> wanted(int number, Shard shard, List<NodeRecord> able) {
         List<String> replicas = shard.getReplicasList();
         List<NodeRecord> answering = answering(shard);
         List<String> holders = answering.size() < 2 ? Spread.names(answering) : replicas;
@@ -147,7 +147,11 @@ public final class Replicas {
         Comparator<NodeRecord> awaited =
                 Comparator.comparing(node -> Spread.isFit(node) || !holders.contains(Configuration.name(node)));
         return Spread.pick(
-                able, COPIES, node -> Spread.Fitness.of(node, holders), List.of(), awaited.thenComparing(lightest));
+                able,
+                COPIES,
+                node -> Spread.Fitness.of(node, holders, holder -> isUpToDate(holder, number)),
+                List.of(),
+                awaited.thenComparing(lightest));
     }
 
     private boolean mayAdd(int number, Shard shard, String node) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Picks nodes that are unlikely to fail together. */
 public final class Spread {
@@ -30,6 +31,14 @@ public final class Spread {
                 return holds ? DRAINING_HOLDER : DRAINED;
             }
             return isFit(node) || (holds && node.getHealth() != NodeRecord.Health.SLOW) ? FIT : RESTING;
+        }
+
+        /** A slow holder's copies stay while they keep up, since it may soon be well and moving them is dear. */
+        static Fitness of(NodeRecord node, Collection<String> holders, Predicate<NodeRecord> keepsUp) {
+            Fitness fitness = of(node, holders);
+            return fitness == RESTING && holders.contains(Configuration.name(node)) && keepsUp.test(node)
+                    ? FIT
+                    : fitness;
         }
     }
 
