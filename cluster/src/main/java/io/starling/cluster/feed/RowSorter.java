@@ -92,7 +92,7 @@ final class RowSorter {
         for (int at = 0; at < entries.size; at += ENTRY_BYTES) {
             int piece = Buffer.intAt(all, at);
             int length = Buffer.intAt(all, at + 2 * Integer.BYTES);
-            System.arraycopy(from, Buffer.intAt(all, at + Integer.BYTES), out, sizes[piece], length);
+            Rows.copy(from, Buffer.intAt(all, at + Integer.BYTES), out, sizes[piece], length);
             sizes[piece] += length;
         }
         rows.clear();

@@ -61,6 +61,18 @@ final class Rows {
         }
     }
 
+    /** Most rows have no extras, and for so few bytes a call would cost more than the copying. */
+    static void copy(byte[] in, int from, byte[] out, int to, int length) {
+        if (length != EXTRAS) {
+            System.arraycopy(in, from, out, to, length);
+            return;
+        }
+        for (int at = 0; at < EXPIRES; at += Long.BYTES) {
+            LONG.set(out, to + at, (long) LONG.get(in, from + at));
+        }
+        LONG.set(out, to + EXPIRES, (long) LONG.get(in, from + EXPIRES));
+    }
+
     /** Gives the row at this offset to the sink, and returns where the next one starts. */
     static int apply(byte[] in, int at, long snapshot, ObjectState scratch, RegionSink sink) {
         int flags = in[at];

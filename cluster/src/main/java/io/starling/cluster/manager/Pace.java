@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ final class Pace {
     private static final long MOST_MILLIS = 100;
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
+
+    /** A host that its queries make late ends the dearest. It holds up writes only before it would lose its feeds. */
+    private static final long LAG_FOR_QUERIES_MICROS = 1_500_000;
 
     private long roundMillis = LEAST_MILLIS;
     private long hostLagMicros;
@@ -54,8 +58,10 @@ final class Pace {
             if (node != null && member.getHealth() != NodeRecord.Health.SILENT) {
                 hosts += Math.min(1, member.getHosts());
                 coresByMachine.merge(member.getMachine(), member.getMachineCores(), Math::max);
-                for (int thread = 0; thread < member.getHosts(); thread++) {
-                    lags.add(lateMicros(node, thread, timeOffsetMicros));
+                HostReport host = node.host(0);
+                if (host != null) {
+                    long ownAffair = host.getMostlyQueries() ? LAG_FOR_QUERIES_MICROS : 0;
+                    lags.add(Math.max(0, lateMicros(node, 0, timeOffsetMicros) - ownAffair));
                 }
             }
         }

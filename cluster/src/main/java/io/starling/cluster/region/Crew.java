@@ -41,6 +41,10 @@ final class Crew {
         countedNanos = env.nanos();
     }
 
+    int size() {
+        return hands.length;
+    }
+
     /** The results go to the sink on the host's own thread, each region's in their order. */
     Shift newShift(PartialSink sink, Task task) {
         return new Shift(sink, task);

@@ -46,6 +46,7 @@ final class PartServer {
     private final Crew.Shift searching;
     private final Crew.Shift loading;
     private final Strain strain;
+    private final int threads;
     private final DoubleConsumer evictions;
     private final LongConsumer fed;
     private final LongConsumer indexed;
@@ -66,6 +67,7 @@ final class PartServer {
         loading = crew.newShift(
                 sessions,
                 (region, sink) -> region.load(snapshot, LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
+        threads = crew.size();
         strain = new Strain(env.nanos());
         evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
         fed = Stage.FED.meter(env);
@@ -187,8 +189,8 @@ final class PartServer {
         if (shift.size() == 0) {
             return 0;
         }
-        int threads = shift.threads();
-        searchNanos = Math.max(LEAST_SEARCH_NANOS, SEARCH_NANOS_PER_TURN * threads / shift.size());
+        int working = shift.threads();
+        searchNanos = Math.max(LEAST_SEARCH_NANOS, SEARCH_NANOS_PER_TURN * working / shift.size());
         shift.run();
         for (GatewaySession session : sessions.all()) {
             session.afterSettling();
@@ -197,12 +199,12 @@ final class PartServer {
         for (HostedRegion region : regions.values()) {
             unfinished += region.hasWork() ? 1 : 0;
         }
-        return searchNanos * ((unfinished + threads - 1) / threads);
+        return searchNanos * ((unfinished + working - 1) / working);
     }
 
     private void shed() {
         List<QueryCost> costs = dearest(Integer.MAX_VALUE);
-        List<QueryCost> evicted = strain.toShed(costs, PartServer::loadOf);
+        List<QueryCost> evicted = strain.toShed(costs, cost -> loadOf(cost) / threads);
         evicted.forEach(cost -> sessions.of(cost.tag()).evict(cost.tag(), loadOf(cost)));
         if (!evicted.isEmpty()) {
             evictions.accept(evicted.size());

@@ -8,6 +8,7 @@ import io.starling.cluster.feed.FeedReader;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionReport;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
@@ -128,14 +129,18 @@ public final class RegionHost implements Actor {
         HostReport.Builder report = HostReport.newBuilder().setBusy(env.busy()).setCpu(crew.meanCpu());
         long objects = 0;
         long parts = 0;
+        double queriesOverRows = 0;
         for (HostedRegion region : regions.values()) {
-            report.addRegions(region.report());
+            RegionReport own = region.report();
+            report.addRegions(own);
+            queriesOverRows += own.getBusy() - 2 * own.getRowsBusy();
             objects += region.index.objects();
             parts += region.index.queries();
             if (region.isReady()) {
                 report.setSnapshot(server.snapshot());
             }
         }
+        report.setMostlyQueries(queriesOverRows > 0);
         regionGauge.accept(regions.size());
         objectGauge.accept((double) objects);
         partGauge.accept((double) parts);
