@@ -64,7 +64,8 @@ final class Lifecycle {
     /** The last record of a box stays until there is another, since nothing else says that the box exists. */
     private void dropFailed(Tile tile) {
         for (Copy copy : tile.any(Lifecycle::hasFailed) ? List.copyOf(tile.copies) : List.<Copy>of()) {
-            if (hasFailed(copy) && copy.worker != null) {
+            // A host that has lost its regions by being away has most room for new ones.
+            if (hasFailed(copy) && copy.builds() && copy.worker != null) {
                 tile.failed.add(copy.worker);
             }
             if (hasFailed(copy) && tile.copies.size() > 1) {

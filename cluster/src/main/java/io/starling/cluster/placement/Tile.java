@@ -20,7 +20,7 @@ final class Tile {
 
     final List<Copy> retiring = new ArrayList<>(0);
 
-    /** The hosts on which a copy has just failed. */
+    /** The hosts on which a copy has just failed to load. */
     final List<Worker> failed = new ArrayList<>(0);
 
     /** While it waits to replace other boxes together with its neighbours, the path of all that is redrawn. */

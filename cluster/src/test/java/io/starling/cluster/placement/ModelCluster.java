@@ -73,6 +73,7 @@ final class ModelCluster {
     private static final class Held {
         double seconds;
         boolean ready;
+        boolean lost;
         double queryPart;
         double noise;
         PlaceSample sample;
@@ -133,6 +134,10 @@ final class ModelCluster {
         List<Member> lost = members.values().stream().filter(which).toList();
         members.values().removeAll(lost);
         return lost;
+    }
+
+    void breakFeeds(Member member) {
+        regionsOf(member).forEach(region -> held.get(region.getId()).lost = true);
     }
 
     void elect() {
@@ -320,7 +325,9 @@ final class ModelCluster {
             }
             report.setSample(has.sample);
         }
-        if (!isReady(region)) {
+        if (has.lost) {
+            return report.setLost(true);
+        } else if (!isReady(region)) {
             return report.setExpectedObjects((int) contents.objects());
         }
         has.ready = true;

@@ -165,6 +165,17 @@ class PlacementTest {
     }
 
     @Test
+    void aHostThatLostItsFeedsGetsRegionsBackAtOnce() {
+        var cluster = loaded(24, 1);
+        Member away = cluster.members.get("n3");
+        cluster.breakFeeds(away);
+        cluster.step();
+        cluster.step();
+        assertThat(cluster.regionsOf(away)).isNotEmpty().allMatch(region -> region.getPhase() == Region.Phase.BUILDING);
+        cluster.await(20, cluster::isWhole);
+    }
+
+    @Test
     void aClusterOfOneGetsTwinsAsItGrows() {
         var cluster = loaded(1, 2);
         assertApart(cluster, 1, member -> member.machine);

@@ -1,0 +1,34 @@
+package io.starling.cluster.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.HostReport;
+import io.starling.cluster.wire.Turn;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LateHostsTest {
+    private Turn turn = Turn.getDefaultInstance();
+
+    @ParameterizedTest(name = "{0} ms late, for queries: {1}")
+    @CsvSource({"1000, false, true", "1000, true, false", "2500, true, true"})
+    void hostsHoldUpWritesForTheirRowsAndForTheirQueriesOnlyAtLast(long lateMillis, boolean queries, boolean holdsUp) {
+        var cluster = new TestCluster(3);
+        cluster.place(100, 10);
+        cluster.world.network().tap((from, to, message) -> {
+            turn = message.getCuts().hasTurn() ? message.getCuts().getTurn() : turn;
+            if (message.getReport().getHost().getSnapshot() == 0) {
+                return message;
+            }
+            Envelope.Builder late = message.toBuilder();
+            HostReport.Builder host = late.getReportBuilder().getHostBuilder();
+            host.setSnapshot(host.getSnapshot() - 1_000 * lateMillis).setMostlyQueries(queries);
+            return late.build();
+        });
+        cluster.world.runFor(World.millis(3_000));
+
+        assertThat(turn.getSnapshot() - turn.getAbsorbed() > 500_000).isEqualTo(holdsUp);
+    }
+}
