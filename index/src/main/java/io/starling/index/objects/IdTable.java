@@ -2,10 +2,14 @@ package io.starling.index.objects;
 
 import io.starling.index.store.Hashes;
 import io.starling.index.store.Prefetch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** The objects' ids by slot. Each page spaces its ids by the longest of them, so reading one is a single fetch. */
 public final class IdTable {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int PAGE_BITS = 10;
     private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
@@ -20,10 +24,10 @@ public final class IdTable {
         if (page == pages.length) {
             pages = Arrays.copyOf(pages, page + 1);
             strides = Arrays.copyOf(strides, page + 1);
-            pages[page] = new byte[0];
+            pages[page] = new byte[Long.BYTES];
             strides[page] = 1;
         }
-        if (length >= strides[page] || start(slot) >= pages[page].length) {
+        if (length >= strides[page] || start(slot) >= pages[page].length - Long.BYTES) {
             widen(page, slot & (PAGE_SLOTS - 1), Math.max(strides[page], length + 1));
         }
         pages[page][start(slot)] = (byte) length;
@@ -48,8 +52,12 @@ public final class IdTable {
 
     /** Writes the length byte and the id, and returns where they end. It may write on as far as the longest id would. */
     public int write(int slot, byte[] target, int offset) {
-        // Copying the same length each time spares a branch that would be mispredicted.
-        System.arraycopy(pages[slot >>> PAGE_BITS], start(slot), target, offset, strides[slot >>> PAGE_BITS]);
+        // Copying the same length each time spares a branch. The library's copy reads on, into lines that are cold.
+        byte[] page = pages[slot >>> PAGE_BITS];
+        int start = start(slot);
+        for (int at = 0, end = (strides[slot >>> PAGE_BITS] + Long.BYTES - 1) & -Long.BYTES; at != end; at += Long.BYTES) {
+            LONGS.set(target, offset + at, (long) LONGS.get(page, start + at));
+        }
         return offset + 1 + length(slot);
     }
 
@@ -74,9 +82,9 @@ public final class IdTable {
 
     private void widen(int page, int slotInPage, int stride) {
         int oldStride = strides[page];
-        int oldSlots = pages[page].length / oldStride;
+        int oldSlots = (pages[page].length - Long.BYTES) / oldStride;
         int slots = page > 0 ? PAGE_SLOTS : Math.min(PAGE_SLOTS, Math.max(oldSlots, 2 * slotInPage + 2));
-        byte[] widened = new byte[slots * stride];
+        byte[] widened = new byte[slots * stride + Long.BYTES];
         for (int i = 0; i < oldSlots; i++) {
             System.arraycopy(pages[page], i * oldStride, widened, i * stride, oldStride);
         }

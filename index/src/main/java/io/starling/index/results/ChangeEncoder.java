@@ -27,7 +27,7 @@ final class ChangeEncoder {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** The most that a member takes besides its labels. */
-    private static final int MEMBER_BYTES = 88 + Limits.ID_BYTES;
+    private static final int MEMBER_BYTES = 96 + Limits.ID_BYTES;
 
     private static final int KEPT_BYTES = 1 << 17;
 
