@@ -12,7 +12,7 @@ final class NearestQuery extends RegionQuery {
     final int k;
 
     /** How many candidates a search looks for. Their number then drifts by about its square root. */
-    final int wanted;
+    int wanted;
 
     final double maxMeters;
 
@@ -37,8 +37,14 @@ final class NearestQuery extends RegionQuery {
         return k + (int) Math.sqrt(k) + 1;
     }
 
+    /** One that has run short is likely to lose more, so its next search looks for more. */
+    void wantMore(boolean more) {
+        wanted = more ? (wanted(k) + 3 * room()) / 4 : wanted(k);
+    }
+
     void aim(int toLonE7, int toLatE7, double reachMeters) {
         setCentre(toLonE7, toLatE7);
+        wantMore(false);
         limitMeters = Math.min(reachMeters, maxMeters);
     }
 
@@ -95,6 +101,6 @@ final class NearestQuery extends RegionQuery {
     }
 
     private static int room(int k) {
-        return wanted(k) + wanted(k) / 3 + 2;
+        return wanted(k) + wanted(k) / 2 + 2;
     }
 }

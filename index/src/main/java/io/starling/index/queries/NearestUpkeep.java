@@ -225,7 +225,9 @@ final class NearestUpkeep {
         for (int rank = 0; rank < ranking.members(row); rank++) {
             roster.quit(ranking.slot(row, rank));
         }
-        if (!search.fill((NearestQuery) table.at(row))) {
+        NearestQuery query = (NearestQuery) table.at(row);
+        query.wantMore(ranking.isShort(row));
+        if (!search.fill(query)) {
             return false;
         }
         for (int rank = 0; rank < ranking.members(row); rank++) {
