@@ -55,7 +55,9 @@ public final class IdTable {
         // Copying the same length each time spares a branch. The library's copy reads on, into lines that are cold.
         byte[] page = pages[slot >>> PAGE_BITS];
         int start = start(slot);
-        for (int at = 0, end = (strides[slot >>> PAGE_BITS] + Long.BYTES - 1) & -Long.BYTES; at != end; at += Long.BYTES) {
+        for (int at = 0, end = (strides[slot >>> PAGE_BITS] + Long.BYTES - 1) & -Long.BYTES;
+                at != end;
+                at += Long.BYTES) {
             LONGS.set(target, offset + at, (long) LONGS.get(page, start + at));
         }
         return offset + 1 + length(slot);
