@@ -42,7 +42,7 @@ final class FrameSender {
 
     void reuseIfHeard() {
         if (session.unheardBytes() == 0 && frame.getBatchesCount() == 0) {
-            entries.spool.reuse();
+            entries.buffer.reuse();
         }
     }
 
@@ -67,7 +67,7 @@ final class FrameSender {
 
     private void endBatch() {
         if (entries.size() > 0) {
-            frame.addBatches(EntryBatch.newBuilder().setSnapshot(snapshot).setEntries(entries.spool.take()));
+            frame.addBatches(EntryBatch.newBuilder().setSnapshot(snapshot).setEntries(entries.buffer.take()));
             begun = true;
         }
     }

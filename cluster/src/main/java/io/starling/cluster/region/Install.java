@@ -67,7 +67,7 @@ public final class Install {
      * @param query a {@code starling.v1.Query}. A nearest one lacks its place, and one with polygons its shape.
      * @param polygons empty, or the region's piece of a large area, from {@code Polygons.toBytes}
      */
-    public void write(Spool to, ByteString query, ByteString polygons) {
+    public void write(SessionBuffer to, ByteString query, ByteString polygons) {
         int at = to.extend(HEADER_BYTES + query.size() + polygons.size());
         byte[] bytes = to.array();
         long flags = (once ? ONCE : 0) | (moves ? MOVES : 0) | (urgent ? URGENT : 0);

@@ -45,11 +45,11 @@ public final class PartialEntries {
     }
 
     static final class Writer {
-        final Spool spool = new Spool();
+        final SessionBuffer buffer = new SessionBuffer();
 
         void add(long part, Kind kind, int count, double measure, byte[] change, int offset, int length) {
-            int at = spool.extend(HEADER_BYTES + length);
-            byte[] bytes = spool.array();
+            int at = buffer.extend(HEADER_BYTES + length);
+            byte[] bytes = buffer.array();
             LONGS.set(bytes, at, (long) kind.ordinal() << PartIds.BITS | part);
             INTS.set(bytes, at + 8, count);
             LONGS.set(bytes, at + 12, Double.doubleToRawLongBits(measure));
@@ -62,7 +62,7 @@ public final class PartialEntries {
         }
 
         int size() {
-            return spool.size();
+            return buffer.size();
         }
     }
 

@@ -1,7 +1,7 @@
 package io.starling.cluster.queries;
 
 import io.starling.cluster.region.Install;
-import io.starling.cluster.region.Spool;
+import io.starling.cluster.region.SessionBuffer;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,13 +26,13 @@ public final class Installs {
 
     public static Envelope rewritten(Envelope message, Consumer<Install> edit) {
         byte[] bytes = message.getRegion().getOrders().getInstalls().toByteArray();
-        Spool spool = new Spool();
+        SessionBuffer buffer = new SessionBuffer();
         for (Seen seen : in(message)) {
             edit.accept(seen.install);
-            seen.install.write(spool, seen.install.query(bytes), seen.install.polygons(bytes));
+            seen.install.write(buffer, seen.install.query(bytes), seen.install.polygons(bytes));
         }
         Envelope.Builder changed = message.toBuilder();
-        changed.getRegionBuilder().getOrdersBuilder().setInstalls(spool.take());
+        changed.getRegionBuilder().getOrdersBuilder().setInstalls(buffer.take());
         return changed.build();
     }
 }

@@ -337,6 +337,19 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void aFilterThatContradictsItselfNeedsOnePart() {
+        Rig rig = new Rig(29, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        Query.Builder query = nearest(0, 1).toBuilder();
+        query.getFilterBuilder().addAll("rare").addNone("rare");
+        subscriber.watch("rider", query.build(), false, 0);
+        rig.world.runFor(millis(400));
+
+        assertThat(subscriber.allFresh()).isTrue();
+        assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
+    }
+
+    @Test
     void aLargePolygonGoesToEachRegionAsItsOwnPiece() {
         Rig rig = new Rig(19, OBJECTS);
         Query.Builder query = square(0, 0, Town.STEPS).toBuilder();

@@ -125,7 +125,9 @@ final class Town {
         List<Member> members = new ArrayList<>();
         for (Row row : Objects.requireNonNull(history.get(snapshot), "No such snapshot")) {
             double meters = meters(query, row);
-            if (meters >= 0 && query.getFilter().getAllList().stream().allMatch(row.tag::equals)) {
+            if (meters >= 0
+                    && query.getFilter().getAllList().stream().allMatch(row.tag::equals)
+                    && !query.getFilter().getNoneList().contains(row.tag)) {
                 members.add(Member.newBuilder()
                         .setId("id-" + row.key)
                         .setSeq(row.seq)

@@ -47,15 +47,16 @@ final class Failover {
     boolean review(Collection<HostLink> links, RegionMap map, long nowNanos) {
         boolean changed = false;
         for (HostLink link : links) {
-            link.onReview(nowNanos);
+            link.delay.onReview(nowNanos);
             Conduct conduct = link.conduct;
-            boolean inDoubt = conduct.avoided || (link.isLagging() && link.overdueNanos(nowNanos) > link.graceNanos());
+            boolean inDoubt = conduct.avoided
+                    || (link.delay.isLagging() && link.delay.overdueNanos(nowNanos) > link.delay.graceNanos());
             HostLink twin = inDoubt ? quickestTwin(link, map, nowNanos) : null;
             boolean suspected = conduct.suspected;
-            conduct.suspected = twin != null && twin.outruns(link, nowNanos);
+            conduct.suspected = twin != null && twin.delay.outruns(link.delay, nowNanos);
             if (conduct.avoided) {
                 link.ask();
-                if (twin == null || link.lateNanos(nowNanos) <= twin.lateNanos(nowNanos)) {
+                if (twin == null || link.delay.lateNanos(nowNanos) <= twin.delay.lateNanos(nowNanos)) {
                     conduct.avoided = false;
                     conduct.recoveredNanos = nowNanos;
                     changed = true;
@@ -71,7 +72,7 @@ final class Failover {
     private void avoid(HostLink link, long nowNanos) {
         Conduct conduct = link.conduct;
         if (conduct.isTrusted(nowNanos)) {
-            String fault = link.isMute(1, nowNanos) ? "does not answer" : "is behind";
+            String fault = link.delay.isMute(1, nowNanos) ? "does not answer" : "is behind";
             LOG.info("Moving queries off {}, which {}", link, fault);
             failovers.accept(1);
             boolean relapse =
@@ -93,7 +94,8 @@ final class Failover {
                     if (link.isWanted(nowNanos)) {
                         twin.link.compare();
                     }
-                    if (quickest == null || twin.link.doubtNanos(nowNanos) < quickest.doubtNanos(nowNanos)) {
+                    if (quickest == null
+                            || twin.link.delay.doubtNanos(nowNanos) < quickest.delay.doubtNanos(nowNanos)) {
                         quickest = twin.link;
                     }
                 }

@@ -7,7 +7,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.region.Install;
 import io.starling.cluster.region.Session;
-import io.starling.cluster.region.Spool;
+import io.starling.cluster.region.SessionBuffer;
 import io.starling.cluster.region.Strain;
 import io.starling.cluster.wire.EntryBatch;
 import io.starling.cluster.wire.Orders;
@@ -20,17 +20,11 @@ import java.util.concurrent.TimeUnit;
 
 /** The gateway's end of its sessions with one region host: the orders to send, and what the host has said of itself. */
 public final class HostLink {
-    /** How much more than the grace a host may be later than a twin. */
-    private static final long MARGIN_NANOS = MILLISECONDS.toNanos(50);
-
     /** How long a host goes on reporting after it was asked to, and how far its word on its spare time lags. */
     private static final long INTEREST_NANOS = MILLISECONDS.toNanos(300);
 
     /** Well before the host takes silence for the session's end. An unused one is forgotten after two of these. */
     private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(1000);
-
-    /** In this time the memory of its lateness fades to about a third. */
-    private static final long MEMORY_NANOS = 2 * KEEP_ALIVE_NANOS;
 
     private static final int MESSAGE_BYTES = 1 << 20;
 
@@ -49,6 +43,8 @@ public final class HostLink {
     /** It outlasts a session, since what was said of earlier snapshots stays true. */
     public final Reported reported = new Reported();
 
+    public final HostDelay delay;
+
     /** How many installs the host has not answered yet. */
     public int starting;
 
@@ -61,23 +57,15 @@ public final class HostLink {
     private final Timeline timeline;
     private final List<EntryBatch> batches = new ArrayList<>();
     private Session session;
-    private Spool installs = new Spool();
+    private SessionBuffer installs = new SessionBuffer();
     private Orders.Builder orders = Orders.newBuilder();
     private int parts;
     private long unconfirmedBytes;
     private long sessionSnapshot;
     private long sentNanos;
-    private long heardNanos;
     private long interestNanos;
     private long wantedNanos;
 
-    /** Since when the gateway has expected frames without a break, if it does. */
-    private long expectedNanos;
-
-    private boolean expected;
-    private boolean lagging;
-    private long recentLateNanos;
-    private long reviewedNanos;
     private float hostLoad;
     private double promised;
     private long promisedNanos;
@@ -90,11 +78,10 @@ public final class HostLink {
         this.number = number;
         session = new Session(env, address, env.incarnation(), (long) number << Integer.SIZE);
         sentNanos = env.nanos() - TimeUnit.DAYS.toNanos(1);
-        heardNanos = sentNanos;
         interestNanos = sentNanos;
         wantedNanos = sentNanos;
         promisedNanos = sentNanos;
-        reviewedNanos = sentNanos;
+        delay = new HostDelay(timeline, reported, now -> session.unheardNanos(now), sentNanos);
     }
 
     /** If it is {@code replacing}, the part has another install here, which this one takes the place of. */
@@ -134,64 +121,13 @@ public final class HostLink {
         return hasParts() || nowNanos - wantedNanos < INTEREST_NANOS;
     }
 
-    /** The most that it can be behind: in speaking, in its snapshots, or in confirming orders. */
-    long delayNanos(long nowNanos) {
-        long lagNanos = timeline.lagNanos(reported.newest(), nowNanos);
-        return Math.max(nowNanos - heardNanos, Math.max(lagNanos, session.unheardNanos(nowNanos)));
-    }
-
-    /** The same, counting only the time in which it should have spoken. */
-    long overdueNanos(long nowNanos) {
-        return expected ? Math.min(delayNanos(nowNanos), nowNanos - expectedNanos) : 0;
-    }
-
-    /** 0 if it is known to be on time. */
-    public long lateNanos(long nowNanos) {
-        return Math.max(0, delayNanos(nowNanos) - graceNanos());
-    }
-
-    /** Whether it has failed to speak, or to hear, for so many times the grace. */
-    boolean isMute(int graces, long nowNanos) {
-        return Math.max(silentNanos(nowNanos), session.unheardNanos(nowNanos)) > graces * graceNanos();
-    }
-
-    /** Notes how late it is, at each review of the hosts. */
-    void onReview(long nowNanos) {
-        long overdueNanos = overdueNanos(nowNanos);
-        lagging = overdueNanos > graceNanos() / 2;
-        long fadedNanos =
-                recentLateNanos - recentLateNanos * Math.min(MEMORY_NANOS, nowNanos - reviewedNanos) / MEMORY_NANOS;
-        recentLateNanos = Math.max(Math.min(MEMORY_NANOS, overdueNanos - graceNanos()), fadedNanos);
-        reviewedNanos = nowNanos;
-    }
-
-    /** Whether it had missed a cut or so at the last review. */
-    boolean isLagging() {
-        return lagging;
-    }
-
-    /**
-     * The one test for taking parts off a host. The later this one is itself, or has lately been, the greater its lead
-     * must be. So hosts that pause or fall behind in turn keep their parts. A host that still speaks has longer, since its
-     * feed may be turning to another copy.
-     */
-    public boolean outruns(HostLink other, long nowNanos) {
-        long otherNanos = Math.max(other.silentNanos(nowNanos), other.overdueNanos(nowNanos) - graceNanos());
-        return otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos);
-    }
-
-    /** How much of its lead over another host may be luck. */
-    long doubtNanos(long nowNanos) {
-        return 2 * Math.max(recentLateNanos, lateNanos(nowNanos));
-    }
-
     public boolean isAvoided() {
         return conduct.avoided;
     }
 
     /** 0 unless it is avoided. Of such hosts the least late is the best. */
     long handicapNanos(long nowNanos) {
-        return conduct.avoided ? 1 + delayNanos(nowNanos) : 0;
+        return conduct.avoided ? 1 + delay.mostNanos(nowNanos) : 0;
     }
 
     /** Whether it has been well for long enough to get back the parts that left it. */
@@ -206,7 +142,7 @@ public final class HostLink {
     /** Whether it can be given a part that could also stay where it is. If that is not known, it is asked. */
     public boolean isAtEase(long nowNanos) {
         ask();
-        return hasRoom() && lateNanos(nowNanos) == 0;
+        return hasRoom() && delay.lateNanos(nowNanos) == 0;
     }
 
     /** Whether the host has time for a part that takes this share of a thread. If so, it is counted as taken. */
@@ -242,16 +178,18 @@ public final class HostLink {
      * is asked to answer at once. A live one does, even while the cuts pause or its feed turns to another ledger copy.
      */
     void sendIfDue(long nowNanos) {
-        expectedNanos = expected ? expectedNanos : nowNanos;
-        expected = hasParts() || nowNanos - interestNanos < INTEREST_NANOS;
+        boolean expected = hasParts() || nowNanos - interestNanos < INTEREST_NANOS;
+        delay.expect(expected, nowNanos);
+        long graceNanos = timeline.graceNanos();
         long sinceSentNanos = nowNanos - sentNanos;
         long unansweredNanos = session.unheardNanos(nowNanos);
-        boolean overdue = expected && (hasParts() ? silentNanos(nowNanos) : nowNanos - heardNanos) > graceNanos();
-        boolean inquiring = overdue || (expected && !hasParts()) || unansweredNanos > graceNanos();
+        boolean overdue =
+                expected && (hasParts() ? delay.silentNanos(nowNanos) : delay.unheardNanos(nowNanos)) > graceNanos;
+        boolean inquiring = overdue || (expected && !hasParts()) || unansweredNanos > graceNanos;
         // A host that does not answer is asked ever less often.
-        boolean mayInquire = unansweredNanos < 0 || sinceSentNanos >= Math.max(graceNanos() / 2, unansweredNanos / 4);
+        boolean mayInquire = unansweredNanos < 0 || sinceSentNanos >= Math.max(graceNanos / 2, unansweredNanos / 4);
         if (hasInstallsToSend()
-                || (orders.getDropsCount() > 0 && sinceSentNanos >= graceNanos())
+                || (orders.getDropsCount() > 0 && sinceSentNanos >= graceNanos)
                 || (inquiring && mayInquire)
                 || session.hasMissed()
                 || unconfirmedBytes >= UNCONFIRMED_BYTES
@@ -272,7 +210,7 @@ public final class HostLink {
 
     /** Returns whether the message is the next part of a frame. */
     boolean receive(RegionMessage message) {
-        heardNanos = env.nanos();
+        delay.onHeard(env.nanos());
         boolean next = session.receive(message);
         if (session.unheardBytes() == 0) {
             installs.reuse();
@@ -307,19 +245,11 @@ public final class HostLink {
     /** Every part of the present session has ended. The host drops them all when it hears of the next. */
     void startSession() {
         session = new Session(env, address, env.incarnation(), session.id() + 1);
-        installs = new Spool();
+        installs = new SessionBuffer();
         orders = Orders.newBuilder();
         unconfirmedBytes = 0;
         sessionSnapshot = 0;
         batches.clear();
-    }
-
-    long graceNanos() {
-        return timeline.graceNanos();
-    }
-
-    private long silentNanos(long nowNanos) {
-        return expected ? Math.min(nowNanos - heardNanos, nowNanos - expectedNanos) : 0;
     }
 
     private void sendIfFull() {

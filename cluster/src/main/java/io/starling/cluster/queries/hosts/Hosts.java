@@ -186,7 +186,7 @@ public final class Hosts {
     public void describe(GatewayStatus.Builder status) {
         long now = env.nanos();
         for (HostLink link : links.values()) {
-            if (link.isMute(link.isAvoided() ? 2 : GRACES_TO_BE_UNREACHABLE, now)) {
+            if (link.delay.isMute(link.isAvoided() ? 2 : GRACES_TO_BE_UNREACHABLE, now)) {
                 if (status.getUnreachableHostsCount() < MOST_NAMED_HOSTS) {
                     status.addUnreachableHosts(link.toString());
                 }
@@ -200,7 +200,7 @@ public final class Hosts {
         Twins twins = map().twinsOf(route.box);
         return twins != null
                 && twins.routes().stream()
-                        .anyMatch(twin -> twin.link.hasRoom() && twin.link.outruns(route.link, nowNanos));
+                        .anyMatch(twin -> twin.link.hasRoom() && twin.link.delay.outruns(route.link.delay, nowNanos));
     }
 
     private boolean any(Predicate<HostLink> test) {

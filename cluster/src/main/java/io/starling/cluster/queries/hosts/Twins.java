@@ -36,12 +36,13 @@ public record Twins(Box box, List<Route> routes) {
 
     /** For a query that is answered once: the region itself, or a twin that is known to be a cut or more ahead. */
     public Route quickerThan(Route route, long nowNanos) {
-        if (!route.link.isLagging()) {
+        if (!route.link.delay.isLagging()) {
             return route;
         }
-        long leadNanos = route.link.overdueNanos(nowNanos) - route.link.graceNanos() / 2;
+        long leadNanos = route.link.delay.overdueNanos(nowNanos) - route.link.delay.graceNanos() / 2;
         routes.forEach(twin -> twin.link.ask());
-        Route quicker = find(twin -> leadNanos > twin.link.delayNanos(nowNanos) + twin.link.doubtNanos(nowNanos));
+        Route quicker =
+                find(twin -> leadNanos > twin.link.delay.mostNanos(nowNanos) + twin.link.delay.doubtNanos(nowNanos));
         return quicker == null ? route : quicker;
     }
 

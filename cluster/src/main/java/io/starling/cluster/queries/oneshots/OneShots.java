@@ -6,7 +6,7 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Audience;
-import io.starling.cluster.queries.plans.Pace;
+import io.starling.cluster.queries.plans.FirstResultPace;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Touched;
@@ -41,7 +41,7 @@ public final class OneShots implements Audience {
     private final ReadBarrier barrier;
     private final Plans plans;
     private final QueryRoom room;
-    private final Pace pace;
+    private final FirstResultPace pace;
     private final Touched touched = new Touched();
     private final DoubleConsumer seconds;
     private final DoubleConsumer failures;
@@ -56,7 +56,7 @@ public final class OneShots implements Audience {
         this.barrier = barrier;
         this.plans = plans;
         room = new QueryRoom(heapBytes / HEAP_PARTS);
-        pace = new Pace(env.nanos());
+        pace = new FirstResultPace(env.nanos());
         seconds = env.meters().histogram("one_shot_seconds", "From a one-shot query's arrival to its answer.");
         failures = env.meters().counter("one_shots_refused_total", "One-shot queries that got no answer.");
     }
@@ -160,7 +160,7 @@ public final class OneShots implements Audience {
     }
 
     @Override
-    public Pace pace() {
+    public FirstResultPace pace() {
         return pace;
     }
 

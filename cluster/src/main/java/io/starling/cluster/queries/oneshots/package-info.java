@@ -1,5 +1,6 @@
 /**
- * Owns the queries that are answered once. Each reads a plan up to its first whole result.
+ * Owns the queries that are answered once. Each is a plan that ends with its first whole result. It knows nothing of parts
+ * or hosts, and is bounded in the count, the memory and the time of its queries.
  */
 @NullMarked
 package io.starling.cluster.queries.oneshots;

@@ -20,7 +20,7 @@ public interface Audience {
         return 0;
     }
 
-    Pace pace();
+    FirstResultPace pace();
 
     /** What its plans are charged to. */
     QueryRoom room();

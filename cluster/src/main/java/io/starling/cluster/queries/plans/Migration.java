@@ -75,7 +75,7 @@ final class Migration {
     /** Whether there is time to give the plan a narrower reach. If so, it is counted as taken. */
     boolean mayNarrow(Plan plan) {
         boolean may =
-                budget > 0 && table.route(placer.frontier.lastPart(plan)).link.isAtEase(env.nanos());
+                budget > 0 && table.route(placer.snapshots.lastPart(plan)).link.isAtEase(env.nanos());
         budget -= may ? plan.parts : 0;
         return may;
     }
@@ -90,7 +90,9 @@ final class Migration {
             Plan plan = table.plan(rescueSlot);
             Route refuge = homeOf(plan, route, nowNanos);
             route.fleeing = !route.isServing()
-                    || (refuge != null && refuge.link.hasRoom() && refuge.link.outruns(route.link, nowNanos));
+                    || (refuge != null
+                            && refuge.link.hasRoom()
+                            && refuge.link.delay.outruns(route.link.delay, nowNanos));
             if (route.fleeing && plan.isPlaced()) {
                 left -= move(plan, refuge, Upset.RESCUED, publisher);
             }
@@ -165,12 +167,12 @@ final class Migration {
     private boolean canTakeOver(Plan plan, Route from, Route home, long nowNanos) {
         HostLink link = home.link;
         link.ask();
-        long exactAt = placer.frontier.exactBefore(plan, Long.MAX_VALUE);
+        long exactAt = placer.snapshots.exactBefore(plan, Long.MAX_VALUE);
         boolean hasSnapshot =
                 exactAt >= home.readyBy && (link.reported.has(exactAt) || link.reported.newest() < exactAt);
         return link.hasRoom()
-                && link.lateNanos(nowNanos) <= from.link.lateNanos(nowNanos)
-                && (hasSnapshot || link.outruns(from.link, nowNanos));
+                && link.delay.lateNanos(nowNanos) <= from.link.delay.lateNanos(nowNanos)
+                && (hasSnapshot || link.delay.outruns(from.link.delay, nowNanos));
     }
 
     /** Returns about how much work it was. */

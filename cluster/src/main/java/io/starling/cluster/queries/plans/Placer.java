@@ -27,7 +27,7 @@ final class Placer {
     private static final long LONGEST_RESUME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     final PartTable table = new PartTable();
-    final Frontier frontier = new Frontier(table);
+    final PartSnapshots snapshots = new PartSnapshots(table);
     final Backlogs backlogs = new Backlogs();
     final Parts parts;
 
@@ -55,7 +55,7 @@ final class Placer {
     /** Stops a plan's results. Its reader has had all its changes before the snapshot. */
     void pause(Plan plan, long snapshot) {
         if (plan.isLive()) {
-            plan.exactAt = frontier.exactBefore(plan, snapshot);
+            plan.exactAt = snapshots.exactBefore(plan, snapshot);
             untie(plan);
             plan.onInterrupted(plan.exactAt);
         }
@@ -67,7 +67,7 @@ final class Placer {
             plan.enter(Plan.State.STARTING);
             table.closeShortcut(plan.firstPart);
             for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-                plan.onUntied(frontier.reported(part));
+                plan.onUntied(snapshots.reported(part));
             }
         }
     }
@@ -183,6 +183,7 @@ final class Placer {
         List<Twins> boxes =
                 home != null && insideMeters >= plan.idealMeters ? List.of(home) : map.tile(plan.boxesNeeded());
         plan.reachMeters = plan.idealMeters;
+        plan.wastefulChanges = 0;
         plan.clearMeters =
                 map.isCoveredBy(boxes.size()) ? Double.POSITIVE_INFINITY : Math.max(insideMeters, plan.idealMeters);
         return boxes;
@@ -237,7 +238,7 @@ final class Placer {
         }
         long now = env.nanos();
         Route chosen = twins.choose(plan.salt, now);
-        if (present != null && present.isServing() && !chosen.link.outruns(present.link, now)) {
+        if (present != null && present.isServing() && !chosen.link.delay.outruns(present.link.delay, now)) {
             return present;
         }
         return plan.once ? twins.quickerThan(chosen, now) : chosen;

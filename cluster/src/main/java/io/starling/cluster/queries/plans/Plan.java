@@ -84,6 +84,9 @@ public abstract class Plan {
     /** The least of that and its parts' reaches, when it was last judged in full. */
     double leastReachMeters;
 
+    /** How many changes it has had since it was placed, while it reached needlessly far. */
+    int wastefulChanges;
+
     /** How many times in a row it has found too few members to tell how far to look. */
     byte blindTries;
 

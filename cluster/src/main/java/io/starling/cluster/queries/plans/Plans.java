@@ -277,7 +277,7 @@ public final class Plans implements Hosts.Listener {
             case EVICTED -> giveWay(part, Resting.Cause.HOST_TIME, notice.load);
             case REFUSED -> giveWay(part, Resting.Cause.HOST_MEMORY, 0);
             case WHOLE, UNFINISHED, AWAITING_PULL ->
-                giveWay(placer.frontier.lastPart(table.plan(part)), Resting.Cause.HOST_LATE, 0);
+                giveWay(placer.snapshots.lastPart(table.plan(part)), Resting.Cause.HOST_LATE, 0);
         }
     }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * reported, and waits for no other host.
  */
 final class Publisher {
-    private static final int KEPT_CHANGE_BYTES = 1 << 20;
+    static final int KEPT_CHANGE_BYTES = 1 << 20;
     private static final long NEVER = Long.MAX_VALUE;
 
     /** This many plans are fetched into the cache together, ahead of their turns. */
@@ -29,10 +29,9 @@ final class Publisher {
 
     private final Placer placer;
     private final PartTable table;
-    private final Frontier frontier;
+    private final PartSnapshots snapshots;
     private final Backlogs backlogs;
-    private final Reach reach;
-    private final Predicate<Plan> mayNarrow;
+    private final Delivery delivery;
     private final NetChange netChange = new NetChange();
     private final PartialEntries.Reader held = new PartialEntries.Reader();
     private final ChangeReader changeReader = new ChangeReader();
@@ -46,10 +45,9 @@ final class Publisher {
     /** @param mayNarrow whether there is time to place a plan again that is exact, but reaches too far */
     Publisher(Placer placer, Reach reach, Predicate<Plan> mayNarrow) {
         this.placer = placer;
-        this.reach = reach;
-        this.mayNarrow = mayNarrow;
+        delivery = new Delivery(placer, reach, mayNarrow, change);
         table = placer.table;
-        frontier = placer.frontier;
+        snapshots = placer.snapshots;
         backlogs = placer.backlogs;
     }
 
@@ -80,7 +78,7 @@ final class Publisher {
         }
         if (passes) {
             table.apply(part, entry);
-            conclude(plan, snapshot, false, entry.bytes(), entry.changeOffset(), entry.changeLength());
+            delivery.conclude(plan, snapshot, false, entry.bytes(), entry.changeOffset(), entry.changeLength());
             return true;
         }
         backlogs.add(plan, snapshot, entry);
@@ -206,7 +204,7 @@ final class Publisher {
             if (from <= published) {
                 Invariant.check(false, "A plan that is %s is still due at %d after publishing", plan.state(), from);
             }
-            long snapshot = frontier.commonFrom(plan, from);
+            long snapshot = snapshots.commonFrom(plan, from);
             if (snapshot == 0) {
                 await(plan);
                 return;
@@ -218,7 +216,7 @@ final class Publisher {
 
     /** Hosts can come to have a new snapshot in common only when the last of them goes on. */
     private void await(Plan plan) {
-        int last = table.route(frontier.lastPart(plan)).link.number;
+        int last = table.route(snapshots.lastPart(plan)).link.number;
         if (plan.awaited != last) {
             plan.awaited = last;
             awaiting.computeIfAbsent(last, host -> new ArrayList<>()).add(plan);
@@ -233,8 +231,8 @@ final class Publisher {
         long from = backlogs.oldest(plan);
         if (plan.state() == Plan.State.STARTING && (plan.search.isNearest() || plan.exactAt != 0)) {
             // One part's word is worth nothing without the others'.
-            long begunAt = frontier.begunAt(plan);
-            from = begunAt == NEVER || frontier.isWhole(plan) ? begunAt : Math.max(from, begunAt);
+            long begunAt = snapshots.begunAt(plan);
+            from = begunAt == NEVER || snapshots.isWhole(plan) ? begunAt : Math.max(from, begunAt);
         }
         return Math.max(from, Math.max(plan.floor, plan.exactAt));
     }
@@ -274,105 +272,6 @@ final class Publisher {
             netChange.fold(backlogs.bytes(), plan.search.moves, change);
         }
         backlogs.removeThrough(plan, snapshot);
-        conclude(plan, snapshot, usual, change.array(), 0, change.size());
-    }
-
-    /**
-     * The parts stand at the snapshot. A merge has yet to add its change to {@link #change}.
-     *
-     * @param usual whether it is live and only members have changed, so that its parts need no look
-     */
-    private void conclude(Plan plan, long snapshot, boolean usual, byte[] bytes, int offset, int length) {
-        if (snapshot < plan.floor) {
-            Invariant.check(false, "A query's result would go back from the snapshot %d to %d", plan.floor, snapshot);
-        }
-        plan.floor = snapshot;
-        boolean whole = usual || frontier.isWhole(plan);
-        if (!whole) {
-            placer.pause(plan, snapshot);
-        }
-        if (plan.search.counts) {
-            concludeCount(plan, snapshot, whole);
-        } else if (!plan.search.isNearest()) {
-            deliver(plan, snapshot, bytes, offset, length, !whole);
-        } else if (whole) {
-            concludeNearest(plan, snapshot, usual, bytes, offset, length);
-        }
-    }
-
-    /** Each object is in one part at most, so the parts' counts add up. */
-    private void concludeCount(Plan plan, long snapshot, boolean whole) {
-        int count = 0;
-        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-            count += table.count(part);
-        }
-        change.clear(KEPT_CHANGE_BYTES);
-        if (whole && count != plan.toldCount) {
-            plan.toldCount = count;
-            change.append(
-                    Change.newBuilder().setReset(true).setCount(count).build().toByteString());
-        }
-        deliver(plan, snapshot, change.array(), 0, change.size(), !whole);
-    }
-
-    private void concludeNearest(Plan plan, long snapshot, boolean usual, byte[] bytes, int offset, int length) {
-        boolean explored = plan.exploring;
-        Reach.Verdict verdict = reach.judge(plan, table, usual);
-        NearestMerge merge = plan.merge;
-        if (verdict == Reach.Verdict.UNCERTAIN) {
-            placer.interrupt(plan, snapshot, Upset.WIDENED);
-        } else if (merge == null) {
-            deliver(plan, snapshot, bytes, offset, length, false);
-        } else {
-            if (plan.exactAt == 0) {
-                merge.forgetSent();
-            }
-            merge.diff(plan.search.k, change);
-            deliver(plan, snapshot, change.array(), 0, change.size(), false);
-            plan.charge();
-            // What it needed only to find its members goes at once, since that saves more than it costs.
-            if (verdict == Reach.Verdict.EXACT_BUT_WASTEFUL && plan.isLive() && (explored || mayNarrow.test(plan))) {
-                placer.interrupt(plan, snapshot + 1, Upset.NARROWED);
-            }
-        }
-    }
-
-    private void deliver(Plan plan, long snapshot, byte[] bytes, int offset, int length, boolean more) {
-        boolean live = plan.isLive();
-        if (!(live && length == 0) && !plan.audience.isReading()) {
-            placer.pause(plan, snapshot);
-            placer.clear(plan, Plan.State.IDLE);
-            plan.onLeftBehind();
-            return;
-        }
-        if (!live) {
-            catchUp(plan, snapshot, bytes, offset, length, more);
-        } else if (length > 0) {
-            plan.audience.onChange(plan.number, snapshot, bytes, offset, length);
-        }
-        plan.exactAt = more ? 0 : snapshot;
-        if (plan.isLive() && plan.passesThrough() && !plan.search.counts) {
-            boolean bounded = plan.search.isNearest() && plan.clearMeters < plan.search.limitMeters;
-            table.openShortcut(
-                    plan, bounded ? plan.search.k : 0, bounded ? plan.clearMeters : Double.POSITIVE_INFINITY);
-        }
-    }
-
-    private void catchUp(Plan plan, long snapshot, byte[] bytes, int offset, int length, boolean more) {
-        plan.onCatchingUp(snapshot, bytes, offset, length, more);
-        if (more) {
-            plan.enter(Plan.State.GATHERING);
-            return;
-        }
-        if (plan.once) {
-            placer.clear(plan, Plan.State.IDLE);
-        } else {
-            plan.enter(Plan.State.LIVE);
-            plan.urgent = true;
-            for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-                plan.onTied(frontier.reported(part), snapshot);
-            }
-        }
-        plan.onLive(snapshot);
+        delivery.conclude(plan, snapshot, usual, change.array(), 0, change.size());
     }
 }

@@ -19,7 +19,7 @@ final class Reach {
     private static final int BLIND_WIDENINGS = 3;
 
     /** A reach this many times the ideal is worth a new placing. */
-    private static final double WASTEFUL = 2;
+    private static final double WASTEFUL = 3;
 
     /** Cells of about 400 m, 12 km and 400 km. The last is too coarse for a first guess. */
     private static final int[] CELL_SHIFTS = {15, 20, 25};
@@ -116,6 +116,9 @@ final class Reach {
         if (count < search.k && horizonMeters == Double.POSITIVE_INFINITY) {
             boolean exact = clearMeters >= search.limitMeters;
             plan.idealMeters = exact ? search.limitMeters : widened(plan, clearMeters, count);
+            if (exact) {
+                remember(plan);
+            }
             return exact ? Verdict.EXACT : Verdict.UNCERTAIN;
         }
         double lastMeters = merge == null
@@ -134,10 +137,7 @@ final class Reach {
             plan.idealMeters =
                     Math.min(plan.idealMeters, Math.nextUp((float) merge.meters(idealMembers(search.k) - 1)));
         }
-        if (plan.exploring) {
-            plan.exploring = false;
-            remember(plan);
-        }
+        remember(plan);
         boolean overfull = horizonMeters < Double.POSITIVE_INFINITY;
         return merge != null && (overfull || plan.reachMeters > WASTEFUL * plan.idealMeters)
                 ? Verdict.EXACT_BUT_WASTEFUL
@@ -191,12 +191,17 @@ final class Reach {
     }
 
     private void remember(Plan plan) {
+        if (!plan.exploring) {
+            return;
+        }
+        plan.exploring = false;
         if (guesses.length == 0) {
             guesses = new long[GUESSES];
         }
         for (int shift : CELL_SHIFTS) {
             long hash = hash(plan, shift);
-            guesses[(int) hash & (GUESSES - 1)] = hash >>> 32 << 32 | Float.floatToIntBits((float) plan.idealMeters);
+            guesses[(int) hash & (GUESSES - 1)] =
+                    hash >>> 32 << 32 | Float.floatToIntBits(Math.nextUp((float) plan.idealMeters));
         }
     }
 

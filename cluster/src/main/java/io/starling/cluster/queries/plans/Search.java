@@ -1,11 +1,14 @@
 package io.starling.cluster.queries.plans;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.v1.Filter;
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Sphere;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +47,7 @@ public final class Search {
     /** How many members a nearest query wants, or else 0. */
     final int k;
 
-    /** A nearest query's {@code maxMeters}, which may be infinite. */
+    /** How far a nearest query's members can be: its {@code maxMeters}, infinite, or 0 if it can have none. */
     final double limitMeters;
 
     /** What one part takes, apart from its piece of a large area. */
@@ -59,7 +62,9 @@ public final class Search {
         footprint = query.hasIds() || query.hasNearest() ? null : Footprint.of(query);
         aheadSeconds = query.getAheadSeconds();
         k = query.getNearest().getK();
-        limitMeters = query.getNearest().hasMaxMeters() ? query.getNearest().getMaxMeters() : Double.POSITIVE_INFINITY;
+        double maxMeters =
+                query.getNearest().hasMaxMeters() ? query.getNearest().getMaxMeters() : Double.POSITIVE_INFINITY;
+        limitMeters = canMatch(query.getFilter()) ? maxMeters : 0;
         Polygons polygons = footprint instanceof Footprint.Area area ? area.polygons() : null;
         largeArea = query.getWithin().getSerializedSize() > MOST_WHOLE_AREA_BYTES ? polygons : null;
         encoded = (largeArea == null ? query : query.toBuilder().clearWithin().build()).toByteString();
@@ -107,6 +112,13 @@ public final class Search {
         return shape == null
                 ? new Surroundings(lonE7, latE7, Math.min(limitMeters, reachMeters) + travelMeters())
                 : box -> shape.touches(box, 0);
+    }
+
+    private static boolean canMatch(Filter filter) {
+        List<String> none = filter.getNoneList();
+        return none.isEmpty()
+                || (Collections.disjoint(filter.getAllList(), none)
+                        && (filter.getAnyCount() == 0 || !none.containsAll(filter.getAnyList())));
     }
 
     boolean isSameNearestAs(Search other) {

@@ -40,11 +40,11 @@ final class Inbox implements QueryPort.Stream {
         if (!begun.getAndSet(true) && request.getEager()) {
             streams.mailbox.post(() -> stream().becomeEager());
         }
-        List<Operation> checked = new ArrayList<>(request.getOpsCount());
+        List<CheckedOp> checked = new ArrayList<>(request.getOpsCount());
         long bytes = 0;
         boolean onlyPings = true;
         for (WatchOp op : request.getOpsList()) {
-            Operation operation = Operation.of(op, streams.searches, nowNanos);
+            CheckedOp operation = CheckedOp.of(op, streams.searches, nowNanos);
             checked.add(operation);
             bytes += operation.heapBytes();
             onlyPings &= op.hasPing();

@@ -228,8 +228,8 @@ public final class Streams {
     }
 
     /** A ping counts at once. The others wait for their read barrier. */
-    void accept(WatchStream stream, List<Operation> operations) {
-        for (Operation op : operations) {
+    void accept(WatchStream stream, List<CheckedOp> operations) {
+        for (CheckedOp op : operations) {
             if (op.kind() == WatchOp.OpCase.PING) {
                 stream.outlet.pings.add(op.number(), op.arrivedNanos());
             }
@@ -246,7 +246,7 @@ public final class Streams {
         if (!stream.closed) {
             stream.closed = true;
             stream.inbox.hold(
-                    -stream.operations.stream().mapToLong(Operation::heapBytes).sum());
+                    -stream.operations.stream().mapToLong(CheckedOp::heapBytes).sum());
             stream.operations.clear();
             open.remove(stream);
             waiting.remove(stream);
@@ -300,7 +300,7 @@ public final class Streams {
         while (done < share
                 && !stream.operations.isEmpty()
                 && barrier.hasPassed(stream.operations.getFirst().arrivedNanos())) {
-            Operation op = stream.operations.removeFirst();
+            CheckedOp op = stream.operations.removeFirst();
             if (op.kind() == WatchOp.OpCase.WATCH) {
                 watches.watch(stream, op);
             } else if (op.kind() == WatchOp.OpCase.UNWATCH) {

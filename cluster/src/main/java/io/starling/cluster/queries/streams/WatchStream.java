@@ -2,7 +2,7 @@ package io.starling.cluster.queries.streams;
 
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Audience;
-import io.starling.cluster.queries.plans.Pace;
+import io.starling.cluster.queries.plans.FirstResultPace;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Touched;
 import io.starling.cluster.region.QueryRoom;
@@ -30,7 +30,7 @@ final class WatchStream implements Audience {
     final long openedNanos;
 
     /** Operations that wait for their read barrier, or for their turn. */
-    final ArrayDeque<Operation> operations = new ArrayDeque<>(1);
+    final ArrayDeque<CheckedOp> operations = new ArrayDeque<>(1);
 
     /** The numbers of queries that lost their plan while the subscriber was slow. */
     final IntLinkedOpenHashSet leftBehind = new IntLinkedOpenHashSet(0);
@@ -50,7 +50,7 @@ final class WatchStream implements Audience {
 
     private final Timeline timeline;
     private final Streams all;
-    private final Pace pace;
+    private final FirstResultPace pace;
     private final Touched touched = new Touched();
     private final Map<String, StandingQuery> byName = new HashMap<>();
     private final List<@Nullable StandingQuery> byNumber = new ArrayList<>();
@@ -63,7 +63,7 @@ final class WatchStream implements Audience {
         this.timeline = timeline;
         openedNanos = nowNanos;
         progressNanos = nowNanos - Streams.HEARTBEAT_NANOS;
-        pace = new Pace(nowNanos);
+        pace = new FirstResultPace(nowNanos);
         progression = new InOrder(timeline, coverage, outlet);
     }
 
@@ -88,7 +88,7 @@ final class WatchStream implements Audience {
     /** Looks up the queries of its next operations, in a loop so short that the cache misses overlap. */
     long fetchQueries(int most) {
         long sum = 0;
-        Iterator<Operation> next = operations.iterator();
+        Iterator<CheckedOp> next = operations.iterator();
         for (int left = most; left > 0 && next.hasNext(); left--) {
             StandingQuery query = byName.get(next.next().name());
             sum += query == null ? 0 : query.version + query.bytes();
@@ -198,7 +198,7 @@ final class WatchStream implements Audience {
     }
 
     @Override
-    public Pace pace() {
+    public FirstResultPace pace() {
         return pace;
     }
 

@@ -34,7 +34,7 @@ final class Watches {
     }
 
     /** Its read barrier has passed. The query that it replaces has been served until now. */
-    void watch(WatchStream stream, Operation op) {
+    void watch(WatchStream stream, CheckedOp op) {
         StandingQuery query = stream.find(op.name());
         Request request = op.request();
         String error = request == null ? op.error() : refusal(stream, query, op.number(), request);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number a watch's version, or a ping's token
  */
-record Operation(
+record CheckedOp(
         WatchOp.OpCase kind,
         String name,
         long number,
@@ -23,9 +23,9 @@ record Operation(
         long arrivedNanos) {
 
     /** Runs on the subscriber's thread. */
-    static Operation of(WatchOp op, Searches searches, long nowNanos) {
+    static CheckedOp of(WatchOp op, Searches searches, long nowNanos) {
         if (!op.hasWatch()) {
-            return new Operation(op.getOpCase(), op.getUnwatch(), op.getPing(), 0, null, "", nowNanos);
+            return new CheckedOp(op.getOpCase(), op.getUnwatch(), op.getPing(), 0, null, "", nowNanos);
         }
         Watch watch = op.getWatch();
         Request request = null;
@@ -37,7 +37,7 @@ record Operation(
         } catch (BadInput e) {
             error = e.getMessage();
         }
-        return new Operation(
+        return new CheckedOp(
                 op.getOpCase(), watch.getName(), watch.getVersion(), watch.getSince(), request, error, nowNanos);
     }
 

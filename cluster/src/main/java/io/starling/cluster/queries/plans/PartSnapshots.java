@@ -5,10 +5,10 @@ import static io.starling.cluster.queries.plans.PartTable.NONE;
 import io.starling.cluster.queries.hosts.Reported;
 
 /** Tells how far a plan's parts have come together. */
-final class Frontier {
+final class PartSnapshots {
     private final PartTable table;
 
-    Frontier(PartTable table) {
+    PartSnapshots(PartTable table) {
         this.table = table;
     }
 

@@ -7,7 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
  * Bytes that are written once, and that a session then sends and keeps where they lie. While the other end confirms
  * its messages in time, the same array serves for ever.
  */
-public final class Spool {
+public final class SessionBuffer {
     private static final int GROWN_BYTES = 1 << 20;
     private static final int KEPT_BYTES = 4 * GROWN_BYTES;
 

@@ -12,7 +12,7 @@ import java.util.List;
  * beforehand, so each request is charged a guess, and the charge is put right when the piece comes. The hosts gather
  * only what is asked for, so nothing piles up in the gateway.
  */
-public final class Pace {
+public final class FirstResultPace {
     /** About the most that a host sends for one request. */
     private static final int FULL_PIECE_BYTES = 600 << 10;
 
@@ -30,7 +30,7 @@ public final class Pace {
     private long creditNanos;
     private int usualBytes = 64 << 10;
 
-    public Pace(long nowNanos) {
+    public FirstResultPace(long nowNanos) {
         creditNanos = nowNanos;
     }
 

@@ -1,0 +1,109 @@
+package io.starling.cluster.queries.hosts;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.LongUnaryOperator;
+
+/** How late one host is, and whether it is later than another. A gateway judges its hosts by nothing else. */
+public final class HostDelay {
+    /** How much more than the grace a host may be later than a twin. */
+    private static final long MARGIN_NANOS = MILLISECONDS.toNanos(50);
+
+    /** In this time the memory of its lateness fades to about a third. */
+    private static final long MEMORY_NANOS = MILLISECONDS.toNanos(2000);
+
+    private final Timeline timeline;
+    private final Reported reported;
+    private final LongUnaryOperator unconfirmedNanos;
+    private long heardNanos;
+
+    /** Since when the gateway has expected frames without a break, if it does. */
+    private long expectedNanos;
+
+    private boolean expected;
+    private boolean lagging;
+    private long recentLateNanos;
+    private long reviewedNanos;
+
+    /** @param unconfirmedNanos for how long, at a given time, the host has left orders unconfirmed */
+    HostDelay(Timeline timeline, Reported reported, LongUnaryOperator unconfirmedNanos, long longAgoNanos) {
+        this.timeline = timeline;
+        this.reported = reported;
+        this.unconfirmedNanos = unconfirmedNanos;
+        heardNanos = longAgoNanos;
+        reviewedNanos = longAgoNanos;
+    }
+
+    void onHeard(long nowNanos) {
+        heardNanos = nowNanos;
+    }
+
+    /** Says whether the host should send a frame for each snapshot. */
+    void expect(boolean frames, long nowNanos) {
+        expectedNanos = expected ? expectedNanos : nowNanos;
+        expected = frames;
+    }
+
+    long unheardNanos(long nowNanos) {
+        return nowNanos - heardNanos;
+    }
+
+    /** The most that it can be behind: in speaking, in its snapshots, or in confirming orders. */
+    long mostNanos(long nowNanos) {
+        long lagNanos = timeline.lagNanos(reported.newest(), nowNanos);
+        return Math.max(nowNanos - heardNanos, Math.max(lagNanos, unconfirmedNanos.applyAsLong(nowNanos)));
+    }
+
+    /** The same, counting only the time in which it should have spoken. */
+    long overdueNanos(long nowNanos) {
+        return expected ? Math.min(mostNanos(nowNanos), nowNanos - expectedNanos) : 0;
+    }
+
+    /** 0 if it is known to be on time. */
+    public long lateNanos(long nowNanos) {
+        return Math.max(0, mostNanos(nowNanos) - graceNanos());
+    }
+
+    /** Whether it has failed to speak, or to hear, for so many times the grace. */
+    boolean isMute(int graces, long nowNanos) {
+        return Math.max(silentNanos(nowNanos), unconfirmedNanos.applyAsLong(nowNanos)) > graces * graceNanos();
+    }
+
+    /** Notes how late it is, at each review of the hosts. */
+    void onReview(long nowNanos) {
+        long overdueNanos = overdueNanos(nowNanos);
+        lagging = overdueNanos > graceNanos() / 2;
+        long fadedNanos =
+                recentLateNanos - recentLateNanos * Math.min(MEMORY_NANOS, nowNanos - reviewedNanos) / MEMORY_NANOS;
+        recentLateNanos = Math.max(Math.min(MEMORY_NANOS, overdueNanos - graceNanos()), fadedNanos);
+        reviewedNanos = nowNanos;
+    }
+
+    /** Whether it had missed a cut or so at the last review. */
+    boolean isLagging() {
+        return lagging;
+    }
+
+    /**
+     * The one test for taking parts off a host. The later this one is itself, or has lately been, the greater its lead
+     * must be. So hosts that pause or fall behind in turn keep their parts. A host that still speaks has longer, since its
+     * feed may be turning to another copy.
+     */
+    public boolean outruns(HostDelay other, long nowNanos) {
+        long otherNanos = Math.max(other.silentNanos(nowNanos), other.overdueNanos(nowNanos) - graceNanos());
+        return otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos);
+    }
+
+    /** How much of its lead over another host may be luck. */
+    long doubtNanos(long nowNanos) {
+        return 2 * Math.max(recentLateNanos, lateNanos(nowNanos));
+    }
+
+    long graceNanos() {
+        return timeline.graceNanos();
+    }
+
+    long silentNanos(long nowNanos) {
+        return expected ? Math.min(nowNanos - heardNanos, nowNanos - expectedNanos) : 0;
+    }
+}
