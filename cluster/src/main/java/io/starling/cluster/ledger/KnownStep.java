@@ -1,12 +1,16 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.env.Shards;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.wire.Step;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A step in the backlog, with those of its batches that are here. */
 final class KnownStep {
-    final Step step;
+    private static final int BYTES_PER_DEAR_ROW = 64 * Row.REPORTS_PER_DEAR_ROW;
+
+ final Step step;
 
     /** In the order in which they apply. It is whole unless {@link #shards} is empty. */
     final List<StoredBatch> batches = new ArrayList<>();
@@ -21,10 +25,12 @@ final class KnownStep {
         this.step = step;
     }
 
-    int bytes(int shard) {
-        int bytes = 0;
+    /** About how long it takes the shard, as the bytes of usual reports that take as long. */
+ long work(int shard) {
+ long bytes = 0;
         for (int i = 0; i < batches.size(); i++) {
             bytes += batches.get(i).entry(shard).size();
+ bytes += Integer.toUnsignedLong(batches.get(i).dearRows) * BYTES_PER_DEAR_ROW / Shards.COUNT;
         }
         return bytes;
     }

@@ -131,7 +131,7 @@ final class Stepper {
                 break;
             }
             job.steps.add(next);
-            bytes += next.bytes(copy.shard) + (long) BYTES_PER_EXPIRY * copy.table.expiring(next.step.getSnapshot());
+            bytes += next.work(copy.shard) + (long) BYTES_PER_EXPIRY * copy.table.expiring(next.step.getSnapshot());
             newestSnapshot = Math.max(newestSnapshot, next.step.getSnapshot());
         }
         if (!job.steps.isEmpty()) {

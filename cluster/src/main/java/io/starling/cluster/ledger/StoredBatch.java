@@ -23,6 +23,7 @@ final class StoredBatch {
     final int format;
 
     final int limit;
+ final int dearRows;
 
     /** The shards whose rows are here, if only to know that there are none. */
     long shards;
@@ -48,6 +49,7 @@ final class StoredBatch {
         gateway = part.getGateway();
         format = part.getFormat();
         limit = part.getLimit();
+ dearRows = part.getDearRows();
     }
 
     /** Takes the part's shards that are new, and returns whether there were any. */
@@ -75,7 +77,7 @@ final class StoredBatch {
                 .setOpened(opened)
                 .setGateway(gateway)
                 .setFormat(format)
-                .setLimit(limit)
+                .setLimit(limit).setDearRows(dearRows)
                 .setShards(wanted & shards);
         Masks.forEach(wanted & shards, shard -> part.addEntries(entries[shard]));
         return part.build();

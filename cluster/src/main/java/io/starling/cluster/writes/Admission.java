@@ -36,7 +36,9 @@ final class Admission {
         return true;
     }
 
-    synchronized void onPacked(int packedBytes) {
+    /** Takes what its dear rows cost beyond as many reports. From here on, that counts among its writes. */
+ synchronized void onPacked(int packedBytes, int surcharge) {
+ rows += surcharge;
         bytes += packedBytes;
     }
 

@@ -27,6 +27,7 @@ final class OpenBatch {
     final int bytes;
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
+ private final int dearRows;
     private long withRows;
     private long answered;
 
@@ -36,6 +37,7 @@ final class OpenBatch {
         this.limit = limit;
         this.requests = requests;
         this.bytes = bytes;
+ dearRows = requests.stream().mapToInt(request -> request.rows.dearRows()).sum();
     }
 
     /** Lays the rows out by shard, in an array of at least {@link #bytes}, and returns a view for each shard. */
@@ -62,7 +64,7 @@ final class OpenBatch {
                 .setGateway(writer.getNode())
                 .setNumber(number)
                 .setFormat(Row.FORMAT)
-                .setLimit(limit)
+                .setLimit(limit).setDearRows(dearRows)
                 .setShards(shards);
         Masks.forEach(shards, shard -> part.addEntries(entries[shard]));
         return part.build();

@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.port.Arrival;
 import io.starling.model.Invariant;
@@ -50,6 +51,11 @@ final class PackedRequest {
     /** The invalid ones too. */
     int writes() {
         return outcomes.count();
+    }
+
+    /** How many reports more than its writes it is worth. */
+    int surcharge() {
+        return rows.dearRows() * (Row.REPORTS_PER_DEAR_ROW - 1);
     }
 
     /** Gives all rows the usual outcome. */

@@ -53,6 +53,6 @@ final class Packer {
             }
             ends[index + 1] = rows.size();
         });
-        into.fill(rows.bytes(), shards, ends, request.count());
+        into.fill(rows, shards, ends, request.count());
     }
 }

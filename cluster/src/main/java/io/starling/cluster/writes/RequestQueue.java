@@ -96,7 +96,7 @@ final class RequestQueue implements PackedRequest.Listener {
         packers.give(packer);
         var packed = new PackedRequest(arrival, now, rows, outcomes, this, reply);
         int size = rows.bytes();
-        admission.onPacked(size);
+        admission.onPacked(size, packed.surcharge());
         if (size == 0) {
             packed.reply(0); // None of its writes is valid.
             return;
@@ -149,7 +149,7 @@ final class RequestQueue implements PackedRequest.Listener {
     @Override
     public void onAnswered(PackedRequest request, long snapshot) {
         long now = env.nanos();
-        admission.onReplied(request.writes(), request.rows.bytes(), request.admittedNanos, snapshot);
+        admission.onReplied(request.writes() + request.surcharge(), request.rows.bytes(), request.admittedNanos, snapshot);
         answered.accept(request.writes());
         ackSeconds.accept((now - request.admittedNanos) / 1e9);
         if (snapshot != 0) {

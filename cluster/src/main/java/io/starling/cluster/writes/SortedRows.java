@@ -1,6 +1,7 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Shards;
+import io.starling.cluster.ledger.rows.RowWriter;
 import java.util.Arrays;
 
 /** One request's rows in the order of their shards. It is filled again for a later request. */
@@ -10,12 +11,15 @@ final class SortedRows {
 
     private final int[] firstBytes = new int[Shards.COUNT + 1];
     private byte[] bytes = {};
+ private int dearRows;
 
     /** For each row, the index of its write. */
     private int[] writes = {};
 
     /** Takes for each write its shard or a negative number. Write {@code i} lies from {@code ends[i]} to the next. */
-    void fill(byte[] rows, byte[] shards, int[] ends, int count) {
+    void fill(RowWriter writer, byte[] shards, int[] ends, int count) {
+ byte[] rows = writer.bytes();
+ dearRows = writer.dearRows();
         Arrays.fill(firstRows, 0);
         Arrays.fill(firstBytes, 0);
         for (int i = 0; i < count; i++) {
@@ -52,7 +56,9 @@ final class SortedRows {
         return firstBytes[Shards.COUNT];
     }
 
-    int capacity() {
+    int dearRows() { return dearRows; }
+
+ int capacity() {
         return bytes.length;
     }
 

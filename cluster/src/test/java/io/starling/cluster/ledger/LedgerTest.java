@@ -285,7 +285,22 @@ class LedgerTest {
     }
 
     @Test
-    void diskUseLevelsOffAndAnExportUnderLoadIsExact() {
+    void marksThatAreNotLiveLeaveRoomForReports() {
+        var cluster = new LedgerCluster(3);
+        var marks = WriteRequest.newBuilder();
+        IntStream.range(0, 30_000).forEach(i -> marks.addWrites(claim("key").toBuilder().setId("car-" + i)));
+        List<WriteReply> replies = new ArrayList<>();
+        for (int i = 0; i < 2; i++) {
+            cluster.router.write(marks.build(), new Arrival(cluster.router.nanos(), Arrival.Kind.BULK), replies::add);
+        }
+        assertThat(replies).singleElement().satisfies(reply -> assertThat(reply.getOutcomesList()).containsOnly(Outcome.REFUSED));
+
+        cluster.finish();
+        assertThat(replies.get(1).getOutcomesList()).containsOnly(Outcome.CONFLICT);
+        assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
+    }
+
+    @Test void diskUseLevelsOffAndAnExportUnderLoadIsExact() {
         var cluster = new LedgerCluster(5);
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
         cluster.run(10_000);

@@ -81,9 +81,9 @@ final class LabelDraft {
     }
 
     boolean matches(Filter filter) {
-        return filter.getAllList().stream().allMatch(this::has)
-                && (filter.getAnyCount() == 0 || filter.getAnyList().stream().anyMatch(this::has))
-                && filter.getNoneList().stream().noneMatch(this::has);
+        return countHeld(filter.getAllList()) == filter.getAllCount()
+                && (filter.getAnyCount() == 0 || countHeld(filter.getAnyList()) > 0)
+                && countHeld(filter.getNoneList()) == 0;
     }
 
     int markCount() {
@@ -175,7 +175,11 @@ final class LabelDraft {
         return tenure != null && !tenure.holder.equals(holder);
     }
 
-    private boolean has(String label) {
-        return marks.containsKey(label) || tags.contains(label);
+    private int countHeld(List<String> labels) {
+        int count = 0;
+        for (String label : labels) {
+            count += marks.containsKey(label) || tags.contains(label) ? 1 : 0;
+        }
+        return count;
     }
 }
