@@ -49,3 +49,13 @@ step. Now each batch says when its gateway's next round begins, and a sync waits
 
 At the full load on five nodes, by one profile of each build: packing went from 0.5 to 0.26 cores, and log and checkpoints took
 0.50. These changes were measured only together, and beside changes to the threads and the transport.
+
+## A copy that is away
+
+On 200 machines, one ledger node was cut off for 5 s. Two seconds later all the others paused together, and grew from 600 to
+1,370 MB. Each kept 2 s of batches for the absent copy, at 56 MB a second. Those outlived the pool that they had come from, so all
+of them became old garbage.
+
+Dropping them sooner for good would turn every pause of 300 ms into images, and a copy could then wait for a batch that nobody has
+while the cutter still keeps its step. They are in the log anyway. So they now leave memory after 150 ms, and the node remembers
+which record holds each. Only a peer that returns pays for reading them.

@@ -12,8 +12,10 @@ import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriteBatches;
 import io.starling.cluster.wire.WriterRun;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
@@ -33,15 +35,14 @@ final class BatchGaps {
     private final Env env;
     private final ShardCopies copies;
     private final StepBacklog backlog;
+    private final LoggedBatches logged;
     private final DoubleConsumer pulled;
 
-    private Map<Name, Ask> asks = new HashMap<>();
+    private Map<BatchName, Ask> asks = new HashMap<>();
     /** Which of each shard's peers to ask. It moves on whenever one has not answered. */
     private int turn;
 
     private boolean scheduled;
-
-    private record Name(long writer, long number) {}
 
     private record Ask(long nanos, int times) {
         boolean isDue(long nowNanos) {
@@ -49,7 +50,8 @@ final class BatchGaps {
         }
     }
 
-    BatchGaps(Env env, ShardCopies copies, StepBacklog backlog) {
+    BatchGaps(Env env, ShardCopies copies, StepBacklog backlog, LoggedBatches logged) {
+        this.logged = logged;
         this.env = env;
         this.copies = copies;
         this.backlog = backlog;
@@ -68,30 +70,45 @@ final class BatchGaps {
     }
 
     void onWanted(Address from, BatchesWanted wanted) {
-        var reply = WriteBatches.newBuilder();
-        int bytes = 0;
+        List<WriteBatch> parts = new ArrayList<>();
+        Map<BatchName, Long> elsewhere = new HashMap<>();
         for (HeldBatch name : wanted.getBatchesList()) {
             StoredBatch batch = backlog.batch(name.getWriter(), name.getNumber());
-            if (batch != null && (batch.shards & name.getShards()) != 0) {
-                WriteBatch part = batch.part(name.getShards());
-                reply.addBatches(part);
-                bytes += part.getSerializedSize();
+            long here = batch == null ? 0 : batch.shards & name.getShards();
+            if (batch != null && here != 0) {
+                parts.add(batch.part(here));
             }
+            if (here != name.getShards()) {
+                elsewhere.put(new BatchName(name.getWriter(), name.getNumber()), name.getShards() & ~here);
+            }
+        }
+        send(from, parts);
+        if (!elsewhere.isEmpty()) {
+            logged.read(elsewhere, found -> send(from, found));
+        }
+    }
+
+    private void send(Address to, List<WriteBatch> parts) {
+        var reply = WriteBatches.newBuilder();
+        int bytes = 0;
+        for (WriteBatch part : parts) {
+            reply.addBatches(part);
+            bytes += part.getSerializedSize();
             if (bytes >= Mail.ENOUGH_BYTES) {
-                Mail.send(env, from, LedgerMessage.newBuilder().setBatches(reply));
+                Mail.send(env, to, LedgerMessage.newBuilder().setBatches(reply));
                 reply.clear();
                 bytes = 0;
             }
         }
         if (bytes > 0) {
-            Mail.send(env, from, LedgerMessage.newBuilder().setBatches(reply));
+            Mail.send(env, to, LedgerMessage.newBuilder().setBatches(reply));
         }
     }
 
     private void ask() {
         long now = env.nanos();
-        Map<Name, Long> missing = missing();
-        Map<Name, Ask> before = asks;
+        Map<BatchName, Long> missing = missing();
+        Map<BatchName, Ask> before = asks;
         asks = new HashMap<>();
         if (missing.keySet().stream().map(before::get).anyMatch(ask -> ask != null && ask.isDue(now))) {
             turn++;
@@ -108,8 +125,8 @@ final class BatchGaps {
             shardsByPeer(shards)
                     .forEach((peer, own) -> byPeer.computeIfAbsent(peer, key -> BatchesWanted.newBuilder())
                             .addBatches(HeldBatch.newBuilder()
-                                    .setWriter(name.writer)
-                                    .setNumber(name.number)
+                                    .setWriter(name.writer())
+                                    .setNumber(name.number())
                                     .setShards(own)));
         });
         byPeer.forEach((peer, wanted) ->
@@ -127,7 +144,7 @@ final class BatchGaps {
     }
 
     /** For each batch of the copies' next steps, the shards that lack it. */
-    private Map<Name, Long> missing() {
+    private Map<BatchName, Long> missing() {
         Map<Long, Long> shardsByStep = new TreeMap<>();
         for (ShardCopy copy : copies) {
             long last = copy.stranded ? 0 : Math.min(backlog.head().getNumber(), copy.step + STEPS_AT_ONCE);
@@ -135,7 +152,7 @@ final class BatchGaps {
                 shardsByStep.merge(number, Masks.of(copy.shard), Masks::or);
             }
         }
-        Map<Name, Long> missing = new LinkedHashMap<>();
+        Map<BatchName, Long> missing = new LinkedHashMap<>();
         shardsByStep.forEach((number, shards) -> {
             Step step = backlog.step(number);
             for (WriterRun run : (step == null ? Step.getDefaultInstance() : step).getWritersList()) {
@@ -143,7 +160,7 @@ final class BatchGaps {
                     StoredBatch batch = backlog.batch(run.getWriter(), each);
                     long lacking = batch == null ? shards : shards & ~batch.shards;
                     if (lacking != 0) {
-                        missing.put(new Name(run.getWriter(), each), lacking);
+                        missing.put(new BatchName(run.getWriter(), each), lacking);
                     }
                 }
             }

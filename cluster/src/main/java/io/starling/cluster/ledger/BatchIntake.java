@@ -61,9 +61,9 @@ final class BatchIntake {
                 continue;
             }
             log.add(LogFact.newBuilder().setBatch(part));
+            batch.loggedBy = log.nextSync();
             if (direct && batch.message == null && message.getBatchesCount() == 1) {
                 batch.message = envelope;
-                batch.loggedBy = log.nextSync();
             }
             if (!decided) {
                 gather();

@@ -10,7 +10,7 @@ import java.util.List;
 final class KnownStep {
     private static final int BYTES_PER_DEAR_ROW = 64 * Row.REPORTS_PER_DEAR_ROW;
 
- final Step step;
+    final Step step;
 
     /** In the order in which they apply. It is whole unless {@link #shards} is empty. */
     final List<StoredBatch> batches = new ArrayList<>();
@@ -26,11 +26,11 @@ final class KnownStep {
     }
 
     /** About how long it takes the shard, as the bytes of usual reports that take as long. */
- long work(int shard) {
- long bytes = 0;
+    long work(int shard) {
+        long bytes = 0;
         for (int i = 0; i < batches.size(); i++) {
             bytes += batches.get(i).entry(shard).size();
- bytes += Integer.toUnsignedLong(batches.get(i).dearRows) * BYTES_PER_DEAR_ROW / Shards.COUNT;
+            bytes += Integer.toUnsignedLong(batches.get(i).dearRows) * BYTES_PER_DEAR_ROW / Shards.COUNT;
         }
         return bytes;
     }

@@ -36,6 +36,7 @@ final class OpenLedger {
     private final long mostBacklogBytes;
     private final ShardWatcher watcher;
     private final SharedLog log;
+    private final LoggedBatches logged;
     private final BatchIntake intake;
     private final CutterLink cutter;
     private final Stepper stepper;
@@ -58,12 +59,13 @@ final class OpenLedger {
         this.mostBacklogBytes = mostBacklogBytes;
         copies = recovery.copies;
         backlog = recovery.backlog;
-        log = new SharedLog(env, copies, recovery.segments, this::onSync);
+        logged = new LoggedBatches(env, lane);
+        log = new SharedLog(env, copies, recovery.segments, logged, this::onSync);
         intake = new BatchIntake(env, backlog, log, mostBacklogBytes);
         cutter = new CutterLink(env, copies, backlog);
         reads = new Reads(env, copies);
         stepper = new Stepper(env, copies, backlog, watcher, reads);
-        gaps = new BatchGaps(env, copies, backlog);
+        gaps = new BatchGaps(env, copies, backlog, logged);
         checkpoints = new Checkpoints(env, lane, copies, backlog, log);
         imageServer = new ImageServer(env, copies);
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, this::onOpened);
@@ -136,6 +138,8 @@ final class OpenLedger {
             log.onHead(head);
             cutter.onHead(from, cluster, head.getNumber() > before + 1);
             copies.trim(backlog, mostBacklogBytes);
+            backlog.shedThrough(copies.needsAfter(), batch -> log.hasSynced(batch.loggedBy));
+            logged.forgetThrough(backlog.base());
         } else if (message.getSteps().getStepsList().contains(head)) {
             // A cutter that waits for this disk makes no newer step.
             heardStep = true;

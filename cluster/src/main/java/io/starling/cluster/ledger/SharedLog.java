@@ -31,6 +31,7 @@ final class SharedLog {
     private final ShardCopies copies;
     private final Supplier<Runnable> onSync;
     private final SegmentWriter writer;
+    private final LoggedBatches logged;
     private final DoubleConsumer syncSeconds;
     private final DoubleConsumer bytesCounter;
 
@@ -56,7 +57,8 @@ final class SharedLog {
      *
      * @param onSync is called as a sync begins, and returns what to do once all that was added so far is durable
      */
-    SharedLog(Env env, ShardCopies copies, List<Segment> segments, Supplier<Runnable> onSync) {
+    SharedLog(Env env, ShardCopies copies, List<Segment> segments, LoggedBatches logged, Supplier<Runnable> onSync) {
+        this.logged = logged;
         this.env = env;
         this.copies = copies;
         this.onSync = onSync;
@@ -148,7 +150,9 @@ final class SharedLog {
             segmentBytes = 0;
             segmentStartNanos = syncStartNanos;
         }
+        long offset = writer.offset();
         lane.submit(() -> writer.write(record, spare), () -> {
+            logged.onSynced(record, offset);
             syncing = false;
             syncSeconds.accept((env.nanos() - syncStartNanos) / 1e9);
             if (record.getLast()) {

@@ -8,11 +8,13 @@ import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * order, and any may be missing.
  */
 final class StepBacklog {
+    /** A peer behind a broken link has asked for a batch well within this. */
+    private static final long RECENT_MICROS = 150_000;
+
     private final Long2ObjectSortedMap<KnownStep> steps = new Long2ObjectAVLTreeMap<>();
     private final Map<Long, NavigableMap<Long, StoredBatch>> batchesByWriter = new TreeMap<>();
 
@@ -29,6 +34,7 @@ final class StepBacklog {
 
     private long bytes;
     private long parts;
+    private long shedThrough;
     private Consumer<StoredBatch> onDropped = batch -> {};
 
     /** Whether nothing is left to decide about the batch after this step: it has applied, or never will. */
@@ -43,6 +49,11 @@ final class StepBacklog {
 
     void onDropped(Consumer<StoredBatch> listener) {
         onDropped = listener;
+    }
+
+    /** The newest step that has been dropped. */
+    Step base() {
+        return base;
     }
 
     /** The newest step that is known. */
@@ -173,6 +184,31 @@ final class StepBacklog {
             }
         }
         batchesByWriter.values().removeIf(Map::isEmpty);
+    }
+
+    /** Forgets the batches of the steps up to this one that are no longer recent, if they can be had elsewhere. */
+    void shedThrough(long number, Predicate<StoredBatch> isElsewhere) {
+        for (KnownStep known : steps.tailMap(shedThrough + 1).values()) {
+            if (known.step.getNumber() > number || head.getSnapshot() - known.step.getSnapshot() < RECENT_MICROS) {
+                return;
+            }
+            shedThrough = known.step.getNumber();
+            known.shards = 0;
+            known.checkedAt = -1;
+            known.batches.clear();
+            for (WriterRun run : known.step.getWritersList()) {
+                var own = batchesByWriter.getOrDefault(run.getWriter(), Collections.emptyNavigableMap());
+                for (StoredBatch batch :
+                        List.copyOf(own.subMap(run.getAfter(), false, Math.max(run.getAfter(), run.getThrough()), true)
+                                .values())) {
+                    if (isElsewhere.test(batch)) {
+                        own.remove(batch.number);
+                        bytes -= batch.bytes();
+                        onDropped.accept(batch);
+                    }
+                }
+            }
+        }
     }
 
     /** For a node that has handed over its last copy, and gets no more steps to drop the rest by. */

@@ -23,18 +23,19 @@ final class StoredBatch {
     final int format;
 
     final int limit;
- final int dearRows;
+    final int dearRows;
 
     /** The shards whose rows are here, if only to know that there are none. */
     long shards;
     /** Those that are on disk too. */
     long synced;
 
-    /** The message that brought it from its gateway, whose array its rows lie in, and the sync that logs those. */
+    /** The message that brought it from its gateway, whose array its rows lie in. */
     @Nullable
     Envelope message;
 
-    long loggedBy;
+    /** The sync that logs its last part, unless it was read from the log at the start. */
+    long loggedBy = Long.MAX_VALUE;
 
     /** What its gateway has yet to be told. */
     BatchOutcome.@Nullable Builder untold;
@@ -49,7 +50,7 @@ final class StoredBatch {
         gateway = part.getGateway();
         format = part.getFormat();
         limit = part.getLimit();
- dearRows = part.getDearRows();
+        dearRows = part.getDearRows();
     }
 
     /** Takes the part's shards that are new, and returns whether there were any. */
@@ -77,7 +78,8 @@ final class StoredBatch {
                 .setOpened(opened)
                 .setGateway(gateway)
                 .setFormat(format)
-                .setLimit(limit).setDearRows(dearRows)
+                .setLimit(limit)
+                .setDearRows(dearRows)
                 .setShards(wanted & shards);
         Masks.forEach(wanted & shards, shard -> part.addEntries(entries[shard]));
         return part.build();

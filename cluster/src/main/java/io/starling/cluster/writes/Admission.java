@@ -37,8 +37,8 @@ final class Admission {
     }
 
     /** Takes what its dear rows cost beyond as many reports. From here on, that counts among its writes. */
- synchronized void onPacked(int packedBytes, int surcharge) {
- rows += surcharge;
+    synchronized void onPacked(int packedBytes, int surcharge) {
+        rows += surcharge;
         bytes += packedBytes;
     }
 

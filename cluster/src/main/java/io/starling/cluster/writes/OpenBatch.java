@@ -27,7 +27,7 @@ final class OpenBatch {
     final int bytes;
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
- private final int dearRows;
+    private final int dearRows;
     private long withRows;
     private long answered;
 
@@ -37,7 +37,8 @@ final class OpenBatch {
         this.limit = limit;
         this.requests = requests;
         this.bytes = bytes;
- dearRows = requests.stream().mapToInt(request -> request.rows.dearRows()).sum();
+        dearRows =
+                requests.stream().mapToInt(request -> request.rows.dearRows()).sum();
     }
 
     /** Lays the rows out by shard, in an array of at least {@link #bytes}, and returns a view for each shard. */
@@ -64,7 +65,8 @@ final class OpenBatch {
                 .setGateway(writer.getNode())
                 .setNumber(number)
                 .setFormat(Row.FORMAT)
-                .setLimit(limit).setDearRows(dearRows)
+                .setLimit(limit)
+                .setDearRows(dearRows)
                 .setShards(shards);
         Masks.forEach(shards, shard -> part.addEntries(entries[shard]));
         return part.build();

@@ -149,7 +149,8 @@ final class RequestQueue implements PackedRequest.Listener {
     @Override
     public void onAnswered(PackedRequest request, long snapshot) {
         long now = env.nanos();
-        admission.onReplied(request.writes() + request.surcharge(), request.rows.bytes(), request.admittedNanos, snapshot);
+        admission.onReplied(
+                request.writes() + request.surcharge(), request.rows.bytes(), request.admittedNanos, snapshot);
         answered.accept(request.writes());
         ackSeconds.accept((now - request.admittedNanos) / 1e9);
         if (snapshot != 0) {

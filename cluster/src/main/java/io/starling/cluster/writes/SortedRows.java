@@ -11,15 +11,15 @@ final class SortedRows {
 
     private final int[] firstBytes = new int[Shards.COUNT + 1];
     private byte[] bytes = {};
- private int dearRows;
+    private int dearRows;
 
     /** For each row, the index of its write. */
     private int[] writes = {};
 
     /** Takes for each write its shard or a negative number. Write {@code i} lies from {@code ends[i]} to the next. */
     void fill(RowWriter writer, byte[] shards, int[] ends, int count) {
- byte[] rows = writer.bytes();
- dearRows = writer.dearRows();
+        byte[] rows = writer.bytes();
+        dearRows = writer.dearRows();
         Arrays.fill(firstRows, 0);
         Arrays.fill(firstBytes, 0);
         for (int i = 0; i < count; i++) {
@@ -56,9 +56,11 @@ final class SortedRows {
         return firstBytes[Shards.COUNT];
     }
 
-    int dearRows() { return dearRows; }
+    int dearRows() {
+        return dearRows;
+    }
 
- int capacity() {
+    int capacity() {
         return bytes.length;
     }
 

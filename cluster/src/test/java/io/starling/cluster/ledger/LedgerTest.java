@@ -21,10 +21,13 @@ import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.storage.Records;
+import io.starling.cluster.wire.LedgerMessage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -125,6 +128,25 @@ class LedgerTest {
                 .anyMatch(problem -> problem.startsWith("The link between " + node + " and gateway "));
         cluster.world.network().heal();
         cluster.finish();
+        assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
+    }
+
+    @Test
+    void aNodeThatWasAwayForASecondCatchesUpFromItsPeersLogs() {
+        var cluster = new LedgerCluster(1);
+        String node = cluster.awaitHealth().getLeader().equals("a") ? "b" : "a";
+        cluster.tap = (from, to, message) -> to.node().equals(node) && message.hasLedger() ? null : message;
+        cluster.run(1000);
+        Set<LedgerMessage.OfCase> asked = new HashSet<>();
+        cluster.tap = (from, to, message) -> {
+            if (from.node().equals(node) && to.slot() == Address.LEDGER) {
+                asked.add(message.getLedger().getOfCase());
+            }
+            return message;
+        };
+
+        cluster.finish();
+        assertThat(asked).contains(LedgerMessage.OfCase.WANTED).doesNotContain(LedgerMessage.OfCase.IMAGE_ASK);
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
     }
 
@@ -288,19 +310,23 @@ class LedgerTest {
     void marksThatAreNotLiveLeaveRoomForReports() {
         var cluster = new LedgerCluster(3);
         var marks = WriteRequest.newBuilder();
-        IntStream.range(0, 30_000).forEach(i -> marks.addWrites(claim("key").toBuilder().setId("car-" + i)));
+        IntStream.range(0, 30_000)
+                .forEach(i -> marks.addWrites(claim("key").toBuilder().setId("car-" + i)));
         List<WriteReply> replies = new ArrayList<>();
         for (int i = 0; i < 2; i++) {
             cluster.router.write(marks.build(), new Arrival(cluster.router.nanos(), Arrival.Kind.BULK), replies::add);
         }
-        assertThat(replies).singleElement().satisfies(reply -> assertThat(reply.getOutcomesList()).containsOnly(Outcome.REFUSED));
+        assertThat(replies)
+                .singleElement()
+                .satisfies(reply -> assertThat(reply.getOutcomesList()).containsOnly(Outcome.REFUSED));
 
         cluster.finish();
         assertThat(replies.get(1).getOutcomesList()).containsOnly(Outcome.CONFLICT);
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
     }
 
-    @Test void diskUseLevelsOffAndAnExportUnderLoadIsExact() {
+    @Test
+    void diskUseLevelsOffAndAnExportUnderLoadIsExact() {
         var cluster = new LedgerCluster(5);
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
         cluster.run(10_000);

@@ -16,6 +16,11 @@ public final class SegmentWriter {
         buffer = new RecordBuffer(disk);
     }
 
+    /** Where the next record goes. It may be read between writes. */
+    public long offset() {
+        return offset;
+    }
+
     /** A segment's first record may come with a spare segment, whose file it then takes over. */
     public void write(LogRecord record, @Nullable Long spare) {
         if (spare != null) {

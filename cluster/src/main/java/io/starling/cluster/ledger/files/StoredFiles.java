@@ -1,10 +1,14 @@
 package io.starling.cluster.ledger.files;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.ImagePart;
+import io.starling.cluster.wire.LogRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +50,23 @@ public final class StoredFiles {
                     name,
                     e.getMessage());
             disk.rename(name, name + ".damaged");
+        }
+    }
+
+    /** One record of the log. It is empty if it is damaged, or its segment has gone. */
+    public static LogRecord readLogRecord(Disk disk, long segment, long offset) {
+        if (!disk.list().contains(LedgerFiles.segment(segment))) {
+            return LogRecord.getDefaultInstance();
+        }
+        try (Disk.File file = disk.open(LedgerFiles.segment(segment))) {
+            ByteBuffer bytes = new Records.Reader(file, offset).next();
+            CodedInputStream in =
+                    (bytes == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(bytes)).newCodedInput();
+            in.enableAliasing(true);
+            LogRecord record = LogRecord.parser().parseFrom(in);
+            return record.getSegment() == segment ? record : LogRecord.getDefaultInstance();
+        } catch (InvalidProtocolBufferException e) {
+            return LogRecord.getDefaultInstance();
         }
     }
 

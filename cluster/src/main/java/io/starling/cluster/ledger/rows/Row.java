@@ -29,9 +29,9 @@ public final class Row {
     public static final long NO_FIX_TIME = Long.MAX_VALUE / 1000;
 
     /** A mark, a restore or a forget is <i>dear</i>: it takes a table about as long as so many reports. */
- public static final int REPORTS_PER_DEAR_ROW = 10;
+    public static final int REPORTS_PER_DEAR_ROW = 10;
 
- /** Where a row's id starts. */
+    /** Where a row's id starts. */
     public static final int ID = 28;
 
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);

@@ -30,7 +30,7 @@ public final class RowWriter {
 
     private byte[] bytes;
     private int size;
- private int dearRows;
+    private int dearRows;
 
     public RowWriter(int expectedRows) {
         bytes = new byte[expectedRows * USUAL_ROW_BYTES + MOST_FIXED_BYTES];
@@ -46,10 +46,15 @@ public final class RowWriter {
     }
 
     /** Forgets the rows, and keeps the room that they took. */
-    public void clear() { size = 0; dearRows = 0; }
+    public void clear() {
+        size = 0;
+        dearRows = 0;
+    }
 
- /** See {@link Row#REPORTS_PER_DEAR_ROW}. */
- public int dearRows() { return dearRows; }
+    /** See {@link Row#REPORTS_PER_DEAR_ROW}. */
+    public int dearRows() {
+        return dearRows;
+    }
 
     public int add(Write write) {
         return add(WriteFields.of(write));
@@ -174,7 +179,7 @@ public final class RowWriter {
 
     private int putMessage(MessageLite message) {
         dearRows++;
- ByteString payload = message.toByteString();
+        ByteString payload = message.toByteString();
         int flags = beginPayload(payload.size());
         payload.copyTo(bytes, size);
         size += payload.size();

@@ -132,7 +132,7 @@ final class Pages implements IdIndex.Names {
                 : UnsafeByteOperations.unsafeWrap(idBytes(slot), at(slot), stride(page) * PAGE_SLOTS);
     }
 
-    /** Takes the next page of an image. Throws {@link Malformed} if a record does not fit it. */
+    /** Takes a page of an image, best the last first, which sizes its chunk. Throws {@link Malformed} if a record does not fit it. */
     void load(int page, ByteString records) {
         int stride = records.size() / PAGE_SLOTS;
         Malformed.unless(
@@ -140,12 +140,12 @@ final class Pages implements IdIndex.Names {
                         && (stride == 0 || stride >= ObjectRecord.ID)
                         && stride <= MOST_RECORD_BYTES,
                 "a page has a wrong size");
-        for (int i = 0; i < PAGE_SLOTS && stride > 0; i++) {
+        for (int i = PAGE_SLOTS - 1; i >= 0 && stride > 0; i--) {
             if (records.byteAt(i * stride + ObjectRecord.STATE) != ObjectRecord.FREE) {
                 int slot = page * PAGE_SLOTS + i;
                 int length = records.byteAt(i * stride + ObjectRecord.ID_LENGTH);
                 Malformed.unless(length >= 1 && ObjectRecord.ID + length <= stride, "an id is out of range");
-                makeRoom(slot, (ObjectRecord.ID + length + 3) & ~3);
+                makeRoom(slot, (stride + 3) & ~3);
                 records.substring(i * stride, i * stride + ObjectRecord.ID + length)
                         .copyTo(idBytes(slot), at(slot));
             }

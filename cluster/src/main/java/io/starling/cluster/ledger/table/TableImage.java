@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageHead;
+import io.starling.cluster.wire.ImagePage;
 import io.starling.cluster.wire.ImagePart;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,13 +120,16 @@ public final class TableImage implements AutoCloseable {
         Malformed.unless(head.getParts() == parts.size() - 1, "the image is not whole");
         Table table = new Table(shard, hashSeed);
         List<LabelSet> labels = new ArrayList<>();
-        int pages = 0;
+        List<ImagePage> pages = new ArrayList<>();
         for (ImagePart part : parts) {
             part.getLabels().getSetsList().forEach(set -> labels.add(LabelSet.of(set)));
             if (part.hasPage()) {
-                table.pages.load(pages++, part.getPage().getRecords());
+                pages.add(part.getPage());
             }
             part.getClaims().getClaimsList().forEach(table.keys::load);
+        }
+        for (int page = pages.size() - 1; page >= 0; page--) {
+            table.pages.load(page, pages.get(page).getRecords());
         }
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
@@ -133,9 +137,10 @@ public final class TableImage implements AutoCloseable {
         table.sweepSlot = head.getSweepSlot();
         Malformed.unless(table.applied >= 0 && table.slots >= 0 && table.sweepSlot >= 0, "the head is out of range");
         Malformed.unless(
-                pages == (table.slots + Pages.PAGE_SLOTS - 1L) / Pages.PAGE_SLOTS && table.sweepSlot <= table.slots,
+                pages.size() == (table.slots + Pages.PAGE_SLOTS - 1L) / Pages.PAGE_SLOTS
+                        && table.sweepSlot <= table.slots,
                 "the head does not match the pages");
-        for (int slot = 0; slot < pages * Pages.PAGE_SLOTS; slot++) {
+        for (int slot = 0; slot < pages.size() * Pages.PAGE_SLOTS; slot++) {
             if (slot < table.slots) {
                 loadSlot(table, slot, labels);
             } else if (table.pages.recordOrBlank(slot).state() != ObjectRecord.FREE) {

@@ -1,0 +1,103 @@
+package io.starling.cluster.ledger;
+
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.files.StoredFiles;
+import io.starling.cluster.wire.LogFact;
+import io.starling.cluster.wire.LogRecord;
+import io.starling.cluster.wire.Step;
+import io.starling.cluster.wire.WriteBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Serves a peer the batches that have left memory, from the log. To keep seconds of them for a copy that is away would
+ * make every other node's heap grow at once.
+ */
+final class LoggedBatches {
+    /** A peer that gets no answer asks again. */
+    private static final int MOST_READS = 2;
+
+    private static final int MOST_READ_BYTES = 8 << 20;
+
+    private final Env env;
+    private final Env.Lane lane;
+
+    /** In the order of the log. */
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+    private int reads;
+
+    /** Some shards of one batch, in the record at this place. */
+    private record Entry(long writer, long opened, long number, long shards, Place place) {}
+
+    private record Place(long segment, long offset, int bytes) {}
+
+    LoggedBatches(Env env, Env.Lane lane) {
+        this.env = env;
+        this.lane = lane;
+    }
+
+    void onSynced(LogRecord record, long offset) {
+        var place = new Place(record.getSegment(), offset, record.getSerializedSize());
+        for (LogFact fact : record.getFactsList()) {
+            if (fact.hasBatch()) {
+                WriteBatch batch = fact.getBatch();
+                entries.add(
+                        new Entry(batch.getWriter(), batch.getOpened(), batch.getNumber(), batch.getShards(), place));
+            }
+        }
+    }
+
+    /** Nobody will ask for what this step has decided. */
+    void forgetThrough(Step step) {
+        while (!entries.isEmpty() && isDecided(entries.getFirst(), step)) {
+            entries.removeFirst();
+        }
+    }
+
+    /** Reads as many of these as a budget allows, and hands them on, on the actor's thread. */
+    void read(Map<BatchName, Long> shardsByName, Consumer<List<WriteBatch>> then) {
+        Set<Place> places = new LinkedHashSet<>();
+        int bytes = 0;
+        for (Entry entry : entries) {
+            long wanted = shardsByName.getOrDefault(new BatchName(entry.writer, entry.number), 0L);
+            if ((wanted & entry.shards) != 0 && bytes < MOST_READ_BYTES && places.add(entry.place)) {
+                bytes += entry.place.bytes;
+            }
+        }
+        if (places.isEmpty() || reads >= MOST_READS) {
+            return;
+        }
+        reads++;
+        Disk disk = env.disk();
+        List<WriteBatch> parts = new ArrayList<>();
+        lane.submit(() -> places.forEach(place -> collect(disk, place, shardsByName, parts)), () -> {
+            reads--;
+            then.accept(parts);
+        });
+    }
+
+    private static void collect(Disk disk, Place place, Map<BatchName, Long> shardsByName, List<WriteBatch> into) {
+        for (LogFact fact :
+                StoredFiles.readLogRecord(disk, place.segment, place.offset).getFactsList()) {
+            WriteBatch logged = fact.getBatch();
+            long wanted = logged.getShards()
+                    & shardsByName.getOrDefault(new BatchName(logged.getWriter(), logged.getNumber()), 0L);
+            if (wanted != 0) {
+                var batch = new StoredBatch(logged);
+                batch.merge(logged);
+                into.add(batch.part(wanted));
+            }
+        }
+    }
+
+    private static boolean isDecided(Entry entry, Step step) {
+        return StepBacklog.isDecided(entry.writer, entry.opened, entry.number, step);
+    }
+}
