@@ -41,6 +41,7 @@ final class Writers {
 
         int attempts;
         int unrefusedAttempts;
+        boolean appliedByKnownAttempt;
 
         /** The library has sent it more than once in one call. */
         boolean hiddenAttempts;
@@ -371,7 +372,10 @@ final class Writers {
 
         /** Some writes that were only ever refused are given up, and must then never show. */
         private void onRefused(Errand errand) {
-            errand.arrivals.remove(Long.valueOf(arrivedNanos));
+            // Attempts are told apart by their times, and the one that applied it may have the same.
+            if (!errand.appliedByKnownAttempt) {
+                errand.arrivals.remove(Long.valueOf(arrivedNanos));
+            }
             if (--errand.unrefusedAttempts == 0 && !errand.queued && random.nextBoolean()) {
                 close(errand);
             }
@@ -418,6 +422,7 @@ final class Writers {
                     throw broken(errand, "applied again, or at " + snapshot + ", which had been seen before");
                 }
                 errand.arrivals.removeIf(arrival -> arrival != arrivedNanos);
+                errand.appliedByKnownAttempt = true;
             }
             errand.outcome = meaning;
             errand.snapshot = snapshot;
