@@ -70,6 +70,9 @@ final class Inflow {
         }
         FeedData data = message.getData();
         Bytes changes = session.changesOf(data);
+        if (changes != null) {
+            sources.onCrowd(data.getHosts());
+        }
         sources.onAsked(changes == null ? session.shards : session.pendingShards() | data.getBehind(), env.nanos());
         if (changes != null) {
             Changes.deliver(changes.array(), changes.from(), changes.to(), regions);

@@ -1,5 +1,6 @@
 package io.starling.cluster.feed;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sources {
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(60);
+
+    /** All hosts of a late node turn at once. The more they are, the more that burdens the next one. */
+    private static final long PATIENCE_NANOS_PER_HOST = MICROSECONDS.toNanos(400);
 
     /** It doubles with each further node that is shunned, but never so often that results would go stale. */
     private static final int MOST_DOUBLINGS = 2;
@@ -46,11 +50,18 @@ final class Sources {
     /** How many nodes are shunned now. */
     private int unsteady;
 
+    private long crowdNanos;
+
     /** The shards that are not read from one node, and how often in a row it has failed. */
     private record Shunned(long shards, long sinceNanos, int times) {
         long endNanos() {
             return sinceNanos + (times > 1 ? 2 : 1) * SHUN_NANOS;
         }
+    }
+
+    /** Takes how many hosts a source feeds. */
+    void onCrowd(int hosts) {
+        crowdNanos = Math.min(PATIENCE_NANOS << MOST_DOUBLINGS, PATIENCE_NANOS + PATIENCE_NANOS_PER_HOST * (hosts - 1));
     }
 
     void onShards(List<Shard> next) {
@@ -129,7 +140,7 @@ final class Sources {
      */
     private boolean isOverdue(int shard, boolean level, long nowNanos) {
         int doublings = level ? MOST_DOUBLINGS : Math.min(MOST_DOUBLINGS, Math.max(0, unsteady - 1));
-        long patienceNanos = PATIENCE_NANOS << doublings;
+        long patienceNanos = Math.max(crowdNanos, PATIENCE_NANOS << doublings);
         return nowNanos - awaitedNanos[shard] > patienceNanos
                 && (unsteady <= 1 || nowNanos - movedNanos[shard] > patienceNanos);
     }

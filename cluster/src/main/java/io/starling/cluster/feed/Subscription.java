@@ -164,13 +164,13 @@ final class Subscription {
     }
 
     /** Sends these changes and all else that has been gathered, if there is anything to say. */
-    void send(LongList snapshots, byte[] changes, int from, int to) {
+    void send(int hosts, LongList snapshots, byte[] changes, int from, int to) {
         if (!hasNews || shards == 0) {
             return;
         }
         gone |= overflowed ? shards : 0;
         FeedData.Builder data =
-                FeedData.newBuilder().setGone(gone).setBehind(behind & shards).setAmendment(amendment);
+                FeedData.newBuilder().setHosts(hosts).setGone(gone).setBehind(behind & shards).setAmendment(amendment);
         for (int i = 0; i < snapshots.size(); i++) {
             data.addSnapshots(snapshots.getLong(i));
         }

@@ -19,8 +19,10 @@ import java.util.stream.LongStream;
 final class Pace {
     private static final long LEAST_MILLIS = 8;
 
-    /** The cost goes with hosts over length, and the wait with the length. A square root shares the growth between them. */
-    private static final double MILLIS_PER_ROOT_OF_HOSTS = 1.1;
+    /** The cost goes with hosts over length, and the wait with the length. This gives 16 ms for 200 and 47 for 1,000. */
+    private static final double MILLIS_FOR_ONE_HOST = 0.47;
+
+    private static final double GROWTH_WITH_HOSTS = 2.0 / 3;
 
     /** Where hosts share a core, each must have its turn in every round, with time to spare. */
     private static final long MILLIS_PER_HOST_OF_CORE = 3;
@@ -66,7 +68,7 @@ final class Pace {
             }
         }
         int cores = coresByMachine.values().stream().mapToInt(Integer::intValue).sum();
-        long forHosts = Math.round(MILLIS_PER_ROOT_OF_HOSTS * Math.sqrt((double) hosts));
+        long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
         long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, hosts - cores) / Math.max(1, cores);
         roundMillis = Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
         long[] sorted = lags.build().toArray();

@@ -147,7 +147,7 @@ final class Planner {
     }
 
     Situation situation(CutNews news, long nowNanos) {
-        boolean calm = nowNanos - membersChangedNanos > GATHER_NANOS
+        boolean calm = (nowNanos - membersChangedNanos > GATHER_NANOS && !regions.round.holes())
                 || configuration.gateways().stream()
                         .flatMap(gateway -> roll.of(gateway).stream())
                         .allMatch(gateway -> gateway.beat().getWrites().getPerSecond() == 0);

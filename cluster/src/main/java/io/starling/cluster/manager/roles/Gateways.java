@@ -79,7 +79,7 @@ public final class Gateways {
         if (Spread.count(pinned, NodeRecord::getMachine) >= 3) {
             return pinned;
         }
-        count = headcount.review(count, 1, listed(), fit, this::load, situation.nowNanos());
+        count = headcount.review(count, 1, listed(), fit, this::load, situation);
         return Spread.pick(
                 fit.isEmpty() ? able : fit,
                 seats(),

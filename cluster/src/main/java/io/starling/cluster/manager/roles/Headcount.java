@@ -47,11 +47,13 @@ final class Headcount {
             List<NodeRecord> holders,
             Collection<NodeRecord> able,
             ToDoubleFunction<NodeRecord> loadOfNode,
-            long nowNanos) {
+            Situation situation) {
+        long nowNanos = situation.nowNanos();
         double[] loads = holders.stream().mapToDouble(loadOfNode).sorted().toArray();
         load += ((loads.length == 0 ? 0 : loads[(loads.length - 1) / 2]) - load) / SMOOTHING_ROUNDS;
         int next = Math.max(least, count);
-        excessNanos = load > 1 ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
+        // Work that a fault makes is no reason to begin copying.
+        excessNanos = load > 1 && situation.calm() ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
         reviewedNanos = nowNanos;
         if (excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
             NodeRecord smallest = holders.stream().max(Spread.LARGEST).orElse(NodeRecord.getDefaultInstance());

@@ -48,10 +48,11 @@ final class LedgerNodes {
                 : 1;
         int count = Math.min(
                 Shards.COUNT,
-                headcount.review(configuration.ledgerNodes(), step, holders, able, this::load, situation.nowNanos()));
+                headcount.review(configuration.ledgerNodes(), step, holders, able, this::load, situation));
         if (count != configuration.ledgerNodes()) {
             change.setLedgerNodes(count);
         }
+        Set<String> newGateways = Set.copyOf(Spread.names(change.getJoinedList().stream().filter(Configuration::isGateway).toList()));
         List<NodeRecord> nodes = Spread.pick(
                 able,
                 count,
@@ -60,7 +61,7 @@ final class LedgerNodes {
                 Comparator.<NodeRecord, Boolean>comparing(
                                 node -> node.getHosts() == 0 && !node.getApi().isEmpty())
                         .thenComparing(Spread.LARGEST)
-                        .thenComparing(Configuration::isGateway)
+                        .thenComparing(node -> Configuration.isGateway(node) || newGateways.contains(Configuration.name(node)))
                         .thenComparing(Spread.among(chosen))
                         .thenComparing(Spread.among(configuration.keepers()))
                         .thenComparing(situation.votersLast()));
