@@ -123,7 +123,8 @@ public final class FeedPublisher implements ShardWatcher {
             router.moveTo(changes);
         }
         for (int i = 0; i < listed.size(); i++) {
-            listed.get(i).send(listed.size(), newSnapshots.list(), changes.bytes, starts.getInt(i), starts.getInt(i + 1));
+            listed.get(i)
+                    .send(listed.size(), newSnapshots.list(), changes.bytes, starts.getInt(i), starts.getInt(i + 1));
         }
         changes.clear();
         starts.clear();

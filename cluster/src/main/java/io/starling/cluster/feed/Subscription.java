@@ -169,8 +169,11 @@ final class Subscription {
             return;
         }
         gone |= overflowed ? shards : 0;
-        FeedData.Builder data =
-                FeedData.newBuilder().setHosts(hosts).setGone(gone).setBehind(behind & shards).setAmendment(amendment);
+        FeedData.Builder data = FeedData.newBuilder()
+                .setHosts(hosts)
+                .setGone(gone)
+                .setBehind(behind & shards)
+                .setAmendment(amendment);
         for (int i = 0; i < snapshots.size(); i++) {
             data.addSnapshots(snapshots.getLong(i));
         }

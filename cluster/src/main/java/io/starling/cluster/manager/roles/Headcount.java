@@ -53,7 +53,8 @@ final class Headcount {
         load += ((loads.length == 0 ? 0 : loads[(loads.length - 1) / 2]) - load) / SMOOTHING_ROUNDS;
         int next = Math.max(least, count);
         // Work that a fault makes is no reason to begin copying.
-        excessNanos = load > 1 && situation.calm() ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
+        excessNanos =
+                load > 1 && situation.calm() ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
         reviewedNanos = nowNanos;
         if (excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
             NodeRecord smallest = holders.stream().max(Spread.LARGEST).orElse(NodeRecord.getDefaultInstance());

@@ -52,7 +52,8 @@ final class LedgerNodes {
         if (count != configuration.ledgerNodes()) {
             change.setLedgerNodes(count);
         }
-        Set<String> newGateways = Set.copyOf(Spread.names(change.getJoinedList().stream().filter(Configuration::isGateway).toList()));
+        Set<String> newGateways = Set.copyOf(Spread.names(
+                change.getJoinedList().stream().filter(Configuration::isGateway).toList()));
         List<NodeRecord> nodes = Spread.pick(
                 able,
                 count,
@@ -61,7 +62,8 @@ final class LedgerNodes {
                 Comparator.<NodeRecord, Boolean>comparing(
                                 node -> node.getHosts() == 0 && !node.getApi().isEmpty())
                         .thenComparing(Spread.LARGEST)
-                        .thenComparing(node -> Configuration.isGateway(node) || newGateways.contains(Configuration.name(node)))
+                        .thenComparing(
+                                node -> Configuration.isGateway(node) || newGateways.contains(Configuration.name(node)))
                         .thenComparing(Spread.among(chosen))
                         .thenComparing(Spread.among(configuration.keepers()))
                         .thenComparing(situation.votersLast()));
