@@ -82,7 +82,7 @@ public final class Agent implements Actor {
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.hasReport()) {
-            urgent |= reports.onReport(from.slot(), message.getReport(), env.nanos());
+            urgent |= reports.onReport(message.getReport(), env.nanos());
             if (message.getReport().hasQueries()) {
                 env.send(new Address(settings.name(), Address.WRITES), message);
             }

@@ -47,8 +47,8 @@ final class Pace {
         return hostLagMicros;
     }
 
-    static long lateMicros(Contact node, int thread, long timeOffsetMicros) {
-        return Math.max(0, node.lagMicros(thread, timeOffsetMicros) - USUAL_LAG_MICROS);
+    static long lateMicros(Contact node, long timeOffsetMicros) {
+        return Math.max(0, node.lagMicros(timeOffsetMicros) - USUAL_LAG_MICROS);
     }
 
     void review(Configuration configuration, Roll roll, long timeOffsetMicros) {
@@ -60,10 +60,10 @@ final class Pace {
             if (node != null && member.getHealth() != NodeRecord.Health.SILENT) {
                 hosts += Math.min(1, member.getHosts());
                 coresByMachine.merge(member.getMachine(), member.getMachineCores(), Math::max);
-                HostReport host = node.host(0);
+                HostReport host = node.host();
                 if (host != null) {
                     long ownAffair = host.getMostlyQueries() ? LAG_FOR_QUERIES_MICROS : 0;
-                    lags.add(Math.max(0, lateMicros(node, 0, timeOffsetMicros) - ownAffair));
+                    lags.add(Math.max(0, lateMicros(node, timeOffsetMicros) - ownAffair));
                 }
             }
         }

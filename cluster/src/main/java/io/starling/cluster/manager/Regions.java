@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Relays;
 import io.starling.cluster.manager.roles.Spread;
@@ -60,7 +61,7 @@ final class Regions {
     }
 
     RegionReport reportOf(Region region) {
-        return roll.of(region.getOwner().getNode()).map(owner -> owner.host(region.getHost())).stream()
+        return roll.of(region.getOwner().getNode()).map(Contact::host).stream()
                 .flatMap(host -> host.getRegionsList().stream())
                 .filter(report -> report.getId() == region.getId())
                 .findAny()
@@ -95,7 +96,7 @@ final class Regions {
                     roomBytes,
                     slow ? NodeRecord.Drain.BRIEF : node.getDrain(),
                     node.getHealth() == NodeRecord.Health.SILENT,
-                    roll.of(node).map(contact -> contact.host(0)).orElse(null)));
+                    roll.of(node).map(Contact::host).orElse(null)));
         }
         return hosts;
     }

@@ -13,16 +13,15 @@ import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Feeders;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
-import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.cluster.wire.Vitals;
 import io.starling.model.geo.Degrees;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Describes the cluster as its leader sees it. */
@@ -133,13 +132,13 @@ final class StatusReport {
         if (vitals.hasGateway()) {
             status.setGateway(vitals.getGateway());
         }
-        for (int thread = 0; thread < contact.node().getHosts(); thread++) {
-            HostReport host = Objects.requireNonNullElse(contact.host(thread), HostReport.getDefaultInstance());
-            status.addHosts(HostStatus.newBuilder()
-                    .setBusy(host.getBusy())
-                    .setCpu(host.getCpu())
-                    .setBehindMs((int) (Pace.lateMicros(contact, thread, news.getTimeOffsetMicros()) / 1000)));
-        }
+        // A host's threads work as one, so its report stands for each.
+        HostStatus thread = HostStatus.newBuilder()
+                .setBusy(contact.beat().getHost().getBusy())
+                .setCpu(contact.beat().getHost().getCpu())
+                .setBehindMs((int) (Pace.lateMicros(contact, news.getTimeOffsetMicros()) / 1000))
+                .build();
+        status.addAllHosts(Collections.nCopies(contact.node().getHosts(), thread));
     }
 
     private boolean isCaughtUp(NodeRecord member) {

@@ -8,8 +8,8 @@ import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord;
-import io.starling.cluster.wire.NumberedHostReport;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,7 @@ public final class Contact {
                 node().getHosts(),
                 beat.getVitals().getHeapBytes(),
                 beat.getLedger().getCopiesList(),
-                beat.getHostsList().stream().map(NumberedHostReport::getReport).toList());
+                beat.hasHost() ? List.of(beat.getHost()) : List.of());
     }
 
     public Optional<CopyReport> copy(int shard) {
@@ -99,23 +99,14 @@ public final class Contact {
         return copy != null && !copy.getStuck() && copy.hasBehind() && copy.getBehind() <= NEAR_STEPS;
     }
 
-    public @Nullable HostReport host(int thread) {
-        NumberedHostReport host = numbered(thread);
-        return host == null ? null : host.getReport();
+    public @Nullable HostReport host() {
+        return beat.hasHost() ? beat.getHost() : null;
     }
 
     /** How long after its snapshot the host made its report, or 0. Takes the snapshot time less monotonic time. */
-    public long lagMicros(int thread, long timeOffsetMicros) {
-        NumberedHostReport host = numbered(thread);
-        if (host == null || host.getReport().getSnapshot() == 0) {
-            return 0;
-        }
-        long madeMicros = NANOSECONDS.toMicros(heardNanos - roundTripNanos - host.getAgeNanos()) + timeOffsetMicros;
-        return Math.max(0, madeMicros - host.getReport().getSnapshot());
-    }
-
-    /** A node has one host, whose report stands for each of its threads. */
-    private @Nullable NumberedHostReport numbered(int thread) {
-        return thread < node().getHosts() && beat.getHostsCount() > 0 ? beat.getHosts(0) : null;
+    public long lagMicros(long timeOffsetMicros) {
+        long snapshot = beat.getHost().getSnapshot();
+        long madeMicros = NANOSECONDS.toMicros(heardNanos - roundTripNanos - beat.getHostAgeNanos()) + timeOffsetMicros;
+        return snapshot == 0 ? 0 : Math.max(0, madeMicros - snapshot);
     }
 }
