@@ -4,6 +4,9 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.lang.ref.SoftReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -19,42 +22,57 @@ final class HeapSizer {
     private static final long LEAST_SLACK_BYTES = 64 << 20;
     private static final long MOST_YOUNG_BYTES = 512 << 20;
 
+    private static final long MOST_RESERVE_BYTES = 3L << 30;
+
+    /** Just under one of G1's regions, so that each array gets a whole one, and is never copied. */
+    private static final int BALLAST_BYTES = (4 << 20) - 64;
+
     /** The heap has room for so many seconds of the latest growth, and shrinks no sooner after a marking. */
     private static final int SECONDS_AHEAD = 8;
 
     private final long youngBytes;
-    private final long firstHeapBytes;
+    private final long leastHeapBytes;
 
     private long lastOldBytes;
     /** The least since the last marking. The collections that follow one bring the old objects down to the data. */
     private long leastOldBytes;
 
+    private long markedOldBytes;
+    private long markedHeapBytes;
     private int secondsSinceMarking;
 
-    HeapSizer(long youngBytes, long firstHeapBytes) {
+    HeapSizer(long youngBytes, long leastHeapBytes) {
         this.youngBytes = youngBytes;
-        this.firstHeapBytes = firstHeapBytes;
+        this.leastHeapBytes = leastHeapBytes;
     }
 
-    /** Does nothing unless the JVM runs G1, with flags that make a requested collection a concurrent one. */
-    static void start() {
+    /**
+     * Does nothing unless the JVM runs G1, with flags that make a requested collection a concurrent one.
+     *
+     * @param ownMachine whether memory that the node leaves alone would be of use to nobody
+     */
+    static void start(boolean ownMachine) {
         var flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (pool.getName().equals("G1 Old Gen")
                     && Boolean.parseBoolean(
                             flags.getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
+                Runtime heap = Runtime.getRuntime();
+                long reserveBytes = ownMachine ? Math.min(MOST_RESERVE_BYTES, heap.maxMemory() / 4) : 0;
                 var sizer = new HeapSizer(
                         Math.min(
                                 MOST_YOUNG_BYTES,
                                 Long.parseLong(flags.getVMOption("MaxNewSize").getValue())),
-                        Runtime.getRuntime().totalMemory());
+                        Math.max(reserveBytes, heap.totalMemory()));
+                var thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("heap", true));
+                if (ownMachine) {
+                    thread.execute(() -> touch(reserveBytes));
+                }
                 Runnable look = () -> {
                     long oldBytes = pool.getUsage().getUsed();
-                    sizer.review(oldBytes, Runtime.getRuntime().totalMemory())
-                            .ifPresent(heapBytes -> mark(flags, (int) (100 - 100 * oldBytes / heapBytes)));
+                    sizer.review(oldBytes, heap.totalMemory()).ifPresent(bytes -> resize(flags, oldBytes, bytes));
                 };
-                var unused = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("heap", true))
-                        .scheduleWithFixedDelay(look, 1, 1, TimeUnit.SECONDS);
+                var unused = thread.scheduleWithFixedDelay(look, 1, 1, TimeUnit.SECONDS);
             }
         }
     }
@@ -71,22 +89,42 @@ final class HeapSizer {
         // A heap at its limit stays tight, and is not marked again for next to nothing.
         boolean tight =
                 heapBytes < oldBytes + youngBytes + growthBytes && oldBytes - leastOldBytes > LEAST_SLACK_BYTES / 2;
-        boolean roomy =
-                heapBytes > Math.max(firstHeapBytes, wantedBytes) + slackBytes && secondsSinceMarking > SECONDS_AHEAD;
+        // The share is in whole percent, so a heap that is nearly empty may stay as it is. It is then left alone.
+        boolean roomy = heapBytes > Math.max(leastHeapBytes, wantedBytes) + slackBytes
+                && secondsSinceMarking > SECONDS_AHEAD
+                && (heapBytes != markedHeapBytes || oldBytes < markedOldBytes / 2);
         if (!tight && !roomy) {
             return OptionalLong.empty();
         }
         leastOldBytes = oldBytes;
+        markedOldBytes = oldBytes;
+        markedHeapBytes = heapBytes;
         secondsSinceMarking = 0;
-        return OptionalLong.of(wantedBytes);
+        return OptionalLong.of(Math.max(leastHeapBytes, wantedBytes));
     }
 
-    private static void mark(HotSpotDiagnosticMXBean flags, int freePercent) {
-        // With few old objects, the young ones of the moment would count for too much.
-        String percent = Integer.toString(Math.min(75, freePercent));
-        flags.setVMOption("MinHeapFreeRatio", "0"); // It must never exceed the other.
-        flags.setVMOption("MaxHeapFreeRatio", percent);
-        flags.setVMOption("MinHeapFreeRatio", percent);
+    /**
+     * The first use of a page can take a virtual machine far longer than filling it. It would fall in a pause, just when
+     * a fault makes backlogs grow. The JVM's own flag for this would touch each later growth in a pause too.
+     */
+    private static void touch(long bytes) {
+        List<SoftReference<byte[]>> ballast = new ArrayList<>();
+        while ((long) ballast.size() * BALLAST_BYTES < bytes) {
+            ballast.add(new SoftReference<>(new byte[BALLAST_BYTES]));
+        }
+        ballast.forEach(SoftReference::clear);
         System.gc();
+    }
+
+    /** The shares are in force for this marking only, so that no other changes the size. */
+    private static void resize(HotSpotDiagnosticMXBean flags, long oldBytes, long heapBytes) {
+        long freePercent = 100 - 100 * oldBytes / heapBytes;
+        flags.setVMOption("MinHeapFreeRatio", "0"); // It must never exceed the other.
+        flags.setVMOption("MaxHeapFreeRatio", Long.toString(freePercent));
+        // With few old objects, the young ones of the moment would count for too much.
+        flags.setVMOption("MinHeapFreeRatio", Long.toString(Math.min(75, freePercent)));
+        System.gc();
+        flags.setVMOption("MinHeapFreeRatio", "0");
+        flags.setVMOption("MaxHeapFreeRatio", "100");
     }
 }

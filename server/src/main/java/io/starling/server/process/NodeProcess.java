@@ -36,7 +36,7 @@ public final class NodeProcess {
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
 
-        HeapSizer.start();
+        HeapSizer.start(!config.listeners().nodes().getAddress().isLoopbackAddress());
 
         settings = config.settings();
         Optional<Path> tlsFolder = config.security().tlsFolder();

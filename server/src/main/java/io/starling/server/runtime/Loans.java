@@ -2,16 +2,18 @@ package io.starling.server.runtime;
 
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.transport.FramePool;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.lang.ref.WeakReference;
-import java.util.ArrayDeque;
-import java.util.Iterator;
 
 /** The pool's arrays that one actor has lately got messages in. It keeps none alive, since an actor need not give them back. */
 final class Loans {
-    private static final int MOST = 512;
+    /** More than a ledger node keeps for a copy that is away. */
+    private static final int MOST = 8192;
 
     private final FramePool pool;
-    private final ArrayDeque<Loan> loans = new ArrayDeque<>();
+
+    /** By the message's identity hash. Of two with the same, one array is left to the collector. */
+    private final Int2ObjectLinkedOpenHashMap<Loan> loans = new Int2ObjectLinkedOpenHashMap<>();
 
     private record Loan(WeakReference<Envelope> message, WeakReference<byte[]> array) {}
 
@@ -22,23 +24,24 @@ final class Loans {
     void add(Envelope message, byte[] array) {
         if (FramePool.keeps(array.length)) {
             while (!loans.isEmpty()
-                    && (loans.size() >= MOST || loans.getFirst().message.refersTo(null))) {
+                    && (loans.size() >= MOST
+                            || loans.get(loans.firstIntKey()).message.refersTo(null))) {
                 loans.removeFirst();
             }
-            loans.addLast(new Loan(new WeakReference<>(message), new WeakReference<>(array)));
+            loans.put(
+                    System.identityHashCode(message),
+                    new Loan(new WeakReference<>(message), new WeakReference<>(array)));
         }
     }
 
     void end(Envelope message) {
-        for (Iterator<Loan> older = loans.descendingIterator(); older.hasNext(); ) {
-            Loan loan = older.next();
-            if (loan.message.refersTo(message)) {
-                older.remove();
-                byte[] array = loan.array.get();
-                if (array != null) {
-                    pool.give(array);
-                }
-                return;
+        int key = System.identityHashCode(message);
+        Loan loan = loans.get(key);
+        if (loan != null && loan.message.refersTo(message)) {
+            loans.remove(key);
+            byte[] array = loan.array.get();
+            if (array != null) {
+                pool.give(array);
             }
         }
     }

@@ -38,6 +38,15 @@ class HeapSizerTest {
         assertThat(run(40, MB)).isEqualTo(1);
     }
 
+    @Test
+    void aHeapThatDoesNotShrinkIsLeftAlone() {
+        int markings = 0;
+        for (int second = 0; second < 100; second++) {
+            markings += sizer.review(10 * MB, 4000 * MB).isPresent() ? 1 : 0;
+        }
+        assertThat(markings).isEqualTo(1);
+    }
+
     /** Returns the markings. */
     private int run(int seconds, long growth) {
         int markings = 0;
