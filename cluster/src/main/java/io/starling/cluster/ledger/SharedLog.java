@@ -21,6 +21,9 @@ final class SharedLog {
     private static final long IDLE_SYNC_NANOS = MILLISECONDS.toNanos(400);
 
     private static final long MOST_WAITING_BYTES = 32 << 20;
+    /** A record is ended once it has this size, which bounds the memory for writing and reading it. */
+    private static final int ENOUGH_RECORD_BYTES = 2 << 20;
+
     private static final int MOST_SPARES = 2;
     private static final long LEAST_SEGMENT_BYTES = 16 << 10;
     private static final long MOST_SEGMENT_BYTES = 64 << 20;
@@ -40,7 +43,7 @@ final class SharedLog {
     /** Needless segments. To overwrite a file's blocks spares each sync the file system's own journal. */
     private final ArrayDeque<Long> spares = new ArrayDeque<>();
 
-    private LogRecord.Builder waiting = LogRecord.newBuilder();
+    private final List<LogFact> waiting = new ArrayList<>();
     private long waitingBytes;
     private Segment segment;
     private boolean segmentOpen;
@@ -74,7 +77,7 @@ final class SharedLog {
 
     void add(LogFact.Builder added) {
         LogFact fact = added.build();
-        waiting.addFacts(fact);
+        waiting.add(fact);
         waitingBytes += fact.getSerializedSize();
         segment.add(fact);
     }
@@ -135,31 +138,49 @@ final class SharedLog {
         bytesCounter.accept((double) bytes);
         syncs++;
         Segment written = segment;
-        LogRecord record = waiting.setFormat(LedgerFiles.FORMAT)
-                .setSegment(written.number)
-                .setLast(isSegmentFull())
-                .build();
+        boolean last = isSegmentFull();
+        List<LogRecord> records = takeWaiting(last);
         Long spare = segmentOpen ? null : spares.poll();
-        segmentOpen = !record.getLast();
-        waiting = LogRecord.newBuilder();
+        segmentOpen = !last;
+
         waitingBytes = 0;
         wanted = false;
         syncing = true;
-        if (record.getLast()) {
+        if (last) {
             segment = new Segment(written.number + 1);
             segmentBytes = 0;
             segmentStartNanos = syncStartNanos;
         }
-        long offset = writer.offset();
-        lane.submit(() -> writer.write(record, spare), () -> {
-            logged.onSynced(record, offset);
+        long[] offsets = new long[records.size()];
+        lane.submit(() -> writer.write(records, spare, offsets), () -> {
+            for (int i = 0; i < offsets.length; i++) {
+                logged.onSynced(records.get(i), offsets[i]);
+            }
             syncing = false;
             syncSeconds.accept((env.nanos() - syncStartNanos) / 1e9);
-            if (record.getLast()) {
+            if (last) {
                 finished.add(written);
             }
             onSynced.run();
         });
+    }
+
+    private List<LogRecord> takeWaiting(boolean last) {
+        List<LogRecord> records = new ArrayList<>(1);
+        var record = LogRecord.newBuilder().setFormat(LedgerFiles.FORMAT).setSegment(segment.number);
+        int bytes = 0;
+        for (LogFact fact : waiting) {
+            if (bytes >= ENOUGH_RECORD_BYTES) {
+                records.add(record.build());
+                record.clearFacts();
+                bytes = 0;
+            }
+            record.addFacts(fact);
+            bytes += fact.getSerializedSize();
+        }
+        records.add(record.setLast(last).build());
+        waiting.clear();
+        return records;
     }
 
     private boolean isSegmentFull() {

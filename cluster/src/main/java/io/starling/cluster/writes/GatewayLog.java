@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayLog {
     private static final int MOST_UNCOMMITTED = 64;
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(120);
+    private static final long MOST_RESENT_BYTES = 8 << 20;
     private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
     private final Env env;
@@ -44,6 +45,7 @@ final class GatewayLog {
 
     private int limit = GrowthLimit.ANY;
     private byte[] scratch = {};
+    private long committedNanos;
     private long ended;
     private long sent;
     /** Results have been called fresh without waiting for what reached this machine before this time. */
@@ -74,6 +76,9 @@ final class GatewayLog {
         if (log == null || log.getId() != record.getId()) {
             sent = 0;
             floorNanos = times.madeBy(record.getFloor());
+        }
+        if (log == null || log.getId() != record.getId() || log.getLength() < record.getLength()) {
+            committedNanos = env.nanos();
         }
         Invariant.check(
                 record.getLength() <= sent,
@@ -138,13 +143,21 @@ final class GatewayLog {
                         Mail.toLedger(env, node, LedgerMessage.newBuilder().setBatches(message)));
     }
 
-    /** A connection may have broken, or the copies may have moved. It waits twice as long each time, but for a move. */
+    /**
+     * A connection may have broken, or the copies may have moved. But a ledger that is merely slow must not get more work
+     * for it. So but for a move, this waits until commits have stopped, twice as long each time, and sends only the oldest.
+     */
     void resend(boolean moved) {
         long now = env.nanos();
+        long bytes = 0;
         for (OpenBatch batch : open) {
-            if (isUncommitted(batch) && (moved || now - batch.sentNanos > RESEND_NANOS << (batch.sends - 1))) {
-                batch.sends -= moved ? 1 : 0;
-                post(batch);
+            if (isUncommitted(batch) && (moved || bytes < MOST_RESENT_BYTES)) {
+                bytes += batch.bytes;
+                if (moved
+                        || Math.min(now - batch.sentNanos, now - committedNanos) > RESEND_NANOS << (batch.sends - 1)) {
+                    batch.sends -= moved ? 1 : 0;
+                    post(batch);
+                }
             }
         }
     }

@@ -20,7 +20,7 @@ import java.util.function.DoubleConsumer;
 final class RequestQueue implements PackedRequest.Listener {
     private static final int UNAVAILABLE_RETRY_MS = 250;
 
-    private static final int SPARE_BYTES = 4 << 20;
+    private static final int SPARE_BYTES = 16 << 20;
 
     /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
     private static final int LEAST_WRITES_FOR_SPARES = 32;

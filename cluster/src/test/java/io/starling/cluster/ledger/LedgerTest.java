@@ -9,6 +9,7 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
@@ -22,6 +23,7 @@ import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.WriteBatch;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -323,6 +325,47 @@ class LedgerTest {
         cluster.finish();
         assertThat(replies.get(1).getOutcomesList()).containsOnly(Outcome.CONFLICT);
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
+    }
+
+    @Test
+    void aBurstOnSlowDisksIsSentOnceAndSurvivesAPowerCut() {
+        var cluster = new LedgerCluster(3);
+        LEDGERS.forEach(node -> cluster.world.node(node).laneDelay(World.millis(40), World.millis(50)));
+        Set<String> sent = new HashSet<>();
+        cluster.tap = (from, to, message) -> {
+            for (WriteBatch batch : message.getLedger().getBatches().getBatchesList()) {
+                assertThat(from.slot() != Address.WRITES
+                                || sent.add(to.node() + batch.getWriter() + " " + batch.getNumber()))
+                        .isTrue();
+            }
+            return message;
+        };
+        var request = WriteRequest.newBuilder();
+        var report = Write.newBuilder()
+                .setSeq(1)
+                .setLon(1)
+                .setLat(2)
+                .setTags(Tags.newBuilder().addValues("x".repeat(128)));
+        List<WriteReply> replies = new ArrayList<>();
+        for (int i = 1; i <= 60_000; i++) {
+            request.addWrites(report.setId("burst-" + i));
+            if (i % 6000 == 0) {
+                cluster.router.write(request.build(), replies::add);
+                request.clear();
+            }
+        }
+        cluster.run(600);
+        assertThat(replies)
+                .hasSize(10)
+                .allMatch(reply -> Set.copyOf(reply.getOutcomesList()).equals(Set.of(Outcome.APPLIED)));
+
+        cluster.tap = (from, to, message) -> message;
+        LEDGERS.forEach(name -> cluster.world.node(name).powerLoss());
+        LEDGERS.forEach(cluster::boot);
+        cluster.awaitHealth();
+        assertThat(cluster.write(report.build(), report.setId("burst-1").build())
+                        .getOutcomesList())
+                .containsOnly(Outcome.DUPLICATE);
     }
 
     @Test

@@ -11,13 +11,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
-/** Encodes messages as records, straight into the memory that the disk takes them from. One thread at a time may use it. */
+/** Encodes messages as records, straight into the memory that the disk takes them from. One thread at a time may use it.
+ * That memory is never given back, since only a collection would free it, so users drain it every few megabytes. */
 final class RecordBuffer {
-    private static final int MOST_KEPT_BYTES = 4 << 20;
 
     /** That of {@code padding}, which every message that is stored this way has. Two bytes of length follow. */
     private static final int PADDING_TAG = LogRecord.PADDING_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
+    private static final int MOST_SPARE_BYTES = 2 << 20;
     private static final int LEAST_PADDING = 3;
     private static final byte[] ZEROS = new byte[1 << 14];
 
@@ -38,7 +39,8 @@ final class RecordBuffer {
         int end = start + Records.HEADER_BYTES + message.getSerializedSize();
         int room = end + disk.blockBytes() + LEAST_PADDING;
         if (room > bytes.capacity()) {
-            bytes = disk.newBuffer(room + room / 2).put(bytes.flip());
+            bytes = disk.newBuffer(Math.max(room, Math.min(2 * room, room + MOST_SPARE_BYTES)))
+                    .put(bytes.flip());
         }
         try {
             CodedOutputStream out = CodedOutputStream.newInstance(
@@ -62,7 +64,7 @@ final class RecordBuffer {
         }
         file.write(offset, bytes.flip());
         starts.clear();
-        bytes = bytes.capacity() > Math.max(MOST_KEPT_BYTES, 8L * size) ? ByteBuffer.allocate(0) : bytes.clear();
+        bytes.clear();
         return offset + size;
     }
 

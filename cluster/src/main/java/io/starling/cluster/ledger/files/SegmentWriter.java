@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.files;
 
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.wire.LogRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and syncs the records of the shared log. It runs on the log's lane. */
@@ -16,24 +17,27 @@ public final class SegmentWriter {
         buffer = new RecordBuffer(disk);
     }
 
-    /** Where the next record goes. It may be read between writes. */
-    public long offset() {
-        return offset;
-    }
-
-    /** A segment's first record may come with a spare segment, whose file it then takes over. */
-    public void write(LogRecord record, @Nullable Long spare) {
+    /**
+     * Writes records of one segment, syncs once, and notes where each starts. The first of a segment may come with a spare
+     * segment, whose file it then takes over.
+     */
+    public void write(List<LogRecord> records, @Nullable Long spare, long[] offsets) {
+        long segment = records.get(0).getSegment();
         if (spare != null) {
-            disk.rename(LedgerFiles.segment(spare), LedgerFiles.segment(record.getSegment()));
+            disk.rename(LedgerFiles.segment(spare), LedgerFiles.segment(segment));
         }
-        Disk.File open = file != null ? file : disk.openUncached(LedgerFiles.segment(record.getSegment()));
-        buffer.add(record);
-        long end = buffer.drainTo(open, offset);
+        Disk.File open = file != null ? file : disk.openUncached(LedgerFiles.segment(segment));
+        for (int i = 0; i < records.size(); i++) {
+            offsets[i] = offset;
+            buffer.add(records.get(i));
+            offset = buffer.drainTo(open, offset);
+        }
         open.sync();
-        if (record.getLast()) {
+        file = open;
+        if (records.get(records.size() - 1).getLast()) {
             open.close();
+            file = null;
+            offset = 0;
         }
-        file = record.getLast() ? null : open;
-        offset = record.getLast() ? 0 : end;
     }
 }
