@@ -45,6 +45,9 @@ public final class HostLink {
 
     public final HostDelay delay;
 
+    /** An array of just this link, which nobody may change. */
+    public final HostLink[] alone = {this};
+
     /** How many installs the host has not answered yet. */
     public int starting;
 

@@ -3,6 +3,7 @@ package io.starling.cluster.queries.plans;
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import io.starling.api.v1.Change;
+import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.model.Invariant;
 import java.util.function.Predicate;
 
@@ -125,8 +126,8 @@ final class Delivery {
         } else {
             plan.enter(Plan.State.LIVE);
             plan.urgent = true;
-            for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-                plan.onTied(snapshots.reported(part), snapshot);
+            for (HostLink host : snapshots.hosts(plan)) {
+                plan.onTied(host.reported, snapshot);
             }
         }
         plan.onLive(snapshot);

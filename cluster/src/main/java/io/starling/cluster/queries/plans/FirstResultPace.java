@@ -48,7 +48,7 @@ public final class FirstResultPace {
     /** Takes each entry of a part that is not yet whole. */
     void onEntry(PartTable table, int part, PartialEntries.Reader entry) {
         int bytes = entry.size();
-        if (table.begunAt(part) == 0 && table.expectedBytes(part) > 0) {
+        if (!table.hasBegun(part) && table.expectedBytes(part) > 0) {
             usualBytes += (bytes - usualBytes) / 8;
         }
         Plan plan = table.plan(part);

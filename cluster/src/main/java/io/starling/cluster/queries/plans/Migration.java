@@ -74,8 +74,7 @@ final class Migration {
 
     /** Whether there is time to give the plan a narrower reach. If so, it is counted as taken. */
     boolean mayNarrow(Plan plan) {
-        boolean may =
-                budget > 0 && table.route(placer.snapshots.lastPart(plan)).link.isAtEase(env.nanos());
+        boolean may = budget > 0 && placer.snapshots.lastHost(plan).isAtEase(env.nanos());
         budget -= may ? plan.parts : 0;
         return may;
     }

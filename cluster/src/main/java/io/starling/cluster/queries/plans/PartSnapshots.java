@@ -2,11 +2,18 @@ package io.starling.cluster.queries.plans;
 
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
-import io.starling.cluster.queries.hosts.Reported;
+import io.starling.cluster.queries.hosts.HostLink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
-/** Tells how far a plan's parts have come together. */
+/**
+ * Tells how far a plan's parts have come together. A plan may ask at every cut while it waits, so one with several parts
+ * keeps a list of their hosts, and their rows need not be read.
+ */
 final class PartSnapshots {
     private final PartTable table;
+    private final List<HostLink> found = new ArrayList<>();
 
     PartSnapshots(PartTable table) {
         this.table = table;
@@ -21,23 +28,12 @@ final class PartSnapshots {
         return true;
     }
 
-    /** The snapshot by which all its parts had begun, or the greatest value if one has not. */
-    long begunAt(Plan plan) {
-        long last = 0;
-        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-            if (table.begunAt(part) == 0) {
-                return Long.MAX_VALUE;
-            }
-            last = Math.max(last, table.begunAt(part));
-        }
-        return last;
-    }
-
-    /** The oldest snapshot from this one on that the hosts of all installed parts have reported, or 0. */
+    /** The oldest snapshot from this one on that all its hosts have reported, or 0. */
     long commonFrom(Plan plan, long snapshot) {
+        HostLink[] hosts = hosts(plan);
         long common = snapshot;
-        for (int agreed = 0, part = plan.firstPart; agreed < plan.parts && common != 0; part = around(plan, part)) {
-            long reported = table.isInstalled(part) ? reported(part).from(common) : common;
+        for (int agreed = 0, i = 0; agreed < hosts.length && common != 0; i = i + 1 == hosts.length ? 0 : i + 1) {
+            long reported = hosts[i].reported.from(common);
             agreed = reported == common ? agreed + 1 : 1;
             common = reported;
         }
@@ -46,34 +42,52 @@ final class PartSnapshots {
 
     /** The newest snapshot below this one at which a live plan's reader is exact, given all changes before it. */
     long exactBefore(Plan plan, long snapshot) {
-        long common = reported(plan.firstPart).before(snapshot);
-        for (int agreed = 1, part = plan.firstPart; agreed < plan.parts && common > plan.exactAt; ) {
-            part = around(plan, part);
-            long reported = reported(part).before(common + 1);
+        HostLink[] hosts = hosts(plan);
+        long common = snapshot - 1;
+        for (int agreed = 0, i = 0; agreed < hosts.length && common > plan.exactAt; i = (i + 1) % hosts.length) {
+            long reported = hosts[i].reported.before(common + 1);
             agreed = reported == common ? agreed + 1 : 1;
             common = reported;
         }
         return Math.max(common, plan.exactAt);
     }
 
-    /** Of its installed parts, the one whose host has come least far. It has parts. */
-    int lastPart(Plan plan) {
-        int last = plan.firstPart;
-        for (int part = table.next(last); part != NONE; part = table.next(part)) {
-            if (table.isInstalled(part)
-                    && (!table.isInstalled(last)
-                            || reported(part).newest() < reported(last).newest())) {
-                last = part;
-            }
+    /** The one that has come least far. It has an installed part. */
+    HostLink lastHost(Plan plan) {
+        HostLink[] hosts = hosts(plan);
+        HostLink last = hosts[0];
+        for (HostLink host : hosts) {
+            last = host.reported.newest() < last.reported.newest() ? host : last;
         }
         return last;
     }
 
-    Reported reported(int part) {
-        return table.route(part).link.reported;
+    /** One of its parts on that host, or any if none is installed. */
+    int lastPart(Plan plan) {
+        int part = plan.firstPart;
+        while (hosts(plan).length > 0 && !table.route(part).link.equals(lastHost(plan))) {
+            part = table.next(part);
+        }
+        return part;
     }
 
-    private int around(Plan plan, int part) {
-        return table.next(part) == NONE ? plan.firstPart : table.next(part);
+    /** The hosts of its installed parts, each once. */
+    HostLink[] hosts(Plan plan) {
+        if (plan.parts == 1 && table.isInstalled(plan.firstPart)) {
+            return table.route(plan.firstPart).link.alone;
+        }
+        if (plan.hostsChanged) {
+            plan.hostsChanged = false;
+            found.clear();
+            for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+                if (table.isInstalled(part) && !found.contains(table.route(part).link)) {
+                    found.add(table.route(part).link);
+                }
+            }
+            if (!found.equals(Arrays.asList(plan.hosts))) {
+                plan.hosts = found.toArray(Plan.NO_HOSTS);
+            }
+        }
+        return plan.hosts;
     }
 }

@@ -37,7 +37,7 @@ final class PartTable {
     private static final int MOST_METERS = 3;
     private static final int TRAFFIC = 4;
 
-    // The others. The last two take two columns each.
+    // The others. The last takes two columns, and two are spare.
     private static final int USE = 5;
     private static final int NEXT = 6;
     private static final int FLAGS = 7;
@@ -46,7 +46,6 @@ final class PartTable {
     private static final int EXPECTED_BYTES = 10;
     private static final int AREA_BYTES = 11;
     private static final int LAST_METERS = 12;
-    private static final int BEGUN_AT = 14;
     private static final int COLUMNS = 16;
 
     /** A large array starts on a line, so this puts each row on one, after the array's header. */
@@ -56,6 +55,7 @@ final class PartTable {
     private static final int INSTALLED = 8;
     private static final int WHOLE = 16;
     private static final int DISPLACED = 32;
+    private static final int BEGUN = 64;
     private static final int CLOSED = -1;
     private static final State[] STATES = State.values();
 
@@ -94,19 +94,20 @@ final class PartTable {
         plans[part] = plan;
         routes[part] = route;
         route.parts++;
+        plan.unbegunParts++;
         rows[at(part, SHORTCUT)] = CLOSED;
         return part;
     }
 
     /** Makes it unsent, with an id that no host knows yet. Whatever its host has in the slot stays there. */
     void renew(int part) {
+        plan(part).unbegunParts += hasBegun(part) ? 1 : 0;
         enter(part, State.UNSENT);
         rows[at(part, SHORTCUT)] = CLOSED;
         rows[at(part, USE)] = PartIds.use(PartIds.next(id(part)));
         rows[at(part, FLAGS)] &= INSTALLED;
         rows[at(part, COUNT)] = 0;
         rows[at(part, EXPECTED_BYTES)] = 0;
-        putLong(at(part, BEGUN_AT), 0);
         setAreaBytes(part, 0);
     }
 
@@ -120,6 +121,7 @@ final class PartTable {
     /** It is unsent, not installed, and in no list. */
     void remove(int part) {
         route(part).parts--;
+        plan(part).unbegunParts--;
         plans[part] = null;
         routes[part] = null;
         audiences[part] = null;
@@ -177,16 +179,20 @@ final class PartTable {
     }
 
     void setInstalled(int part, boolean installed) {
+        plan(part).hostsChanged |= installed != isInstalled(part);
         set(part, INSTALLED, installed);
     }
 
-    /** The snapshot of its first entry, or 0. */
-    long begunAt(int part) {
-        return getLong(at(part, BEGUN_AT));
+    /** Whether it has had an entry. */
+    boolean hasBegun(int part) {
+        return has(part, BEGUN);
     }
 
     void begin(int part, long snapshot) {
-        putLong(at(part, BEGUN_AT), snapshot);
+        Plan plan = plan(part);
+        plan.unbegunParts--;
+        plan.begunAt = Math.max(plan.begunAt, snapshot);
+        set(part, BEGUN, true);
         enter(part, State.BEGUN);
     }
 

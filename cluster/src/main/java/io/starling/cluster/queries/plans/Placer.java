@@ -3,6 +3,7 @@ package io.starling.cluster.queries.plans;
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.RegionMap;
 import io.starling.cluster.queries.hosts.Route;
@@ -66,8 +67,8 @@ final class Placer {
         if (plan.isLive()) {
             plan.enter(Plan.State.STARTING);
             table.closeShortcut(plan.firstPart);
-            for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-                plan.onUntied(snapshots.reported(part));
+            for (HostLink host : snapshots.hosts(plan)) {
+                plan.onUntied(host.reported);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Reported;
 import io.starling.model.Invariant;
 import io.starling.model.geo.Box;
@@ -10,14 +11,16 @@ import org.jspecify.annotations.Nullable;
  * One query, and how it is answered: by parts in regions that hold each place of its footprint exactly once. Whatever
  * goes wrong or changes, the plan is interrupted and placed again, and goes on from what its reader holds.
  *
- * <p>It lasts as long as its query has a name. Results, moves and placings store only numbers in it, since a reference
- * that is stored in an old object makes work for the collector.
+ * <p>It lasts as long as its query has a name. Results and moves store only numbers in it, and so do most placings,
+ * since a reference that is stored in an old object makes work for the collector.
  *
  * <p>A subclass stands for the reader. While the plan is <em>live</em>, the changes that its audience gets make the
  * reader exact at every snapshot that all the hosts it is tied to report. No callback may call the plans.
  */
 @SuppressWarnings("EnumOrdinal") // The state is stored as one.
 public abstract class Plan {
+    static final HostLink[] NO_HOSTS = {};
+
     private static final State[] STATES = State.values();
 
     /** Any state may turn into IDLE or WAITING. */
@@ -56,6 +59,16 @@ public abstract class Plan {
     int firstPart = PartTable.NONE;
 
     int parts;
+
+    /** How many of them have had no entry, and the snapshot by which all others had. */
+    int unbegunParts;
+
+    long begunAt;
+
+    /** As {@link PartSnapshots#hosts} last found them, and whether a part has come or gone since. */
+    HostLink[] hosts = NO_HOSTS;
+
+    boolean hostsChanged;
 
     /** Its row in {@link Backlogs}. */
     int backlog = Backlogs.NONE;
@@ -140,7 +153,7 @@ public abstract class Plan {
     /** A change while it is not live: a reset, a further piece, or what has happened since it was interrupted. */
     protected abstract void onCatchingUp(long snapshot, byte[] change, int offset, int length, boolean more);
 
-    /** Comes for the host of each part, just before {@link #onLive}. */
+    /** Comes for each of its hosts, just before {@link #onLive}. */
     protected void onTied(Reported host, long snapshot) {}
 
     protected abstract void onLive(long snapshot);

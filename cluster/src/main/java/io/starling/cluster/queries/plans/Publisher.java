@@ -55,7 +55,7 @@ final class Publisher {
     boolean onChange(int part, long snapshot, PartialEntries.Reader entry) {
         Plan plan = table.plan(part);
         boolean passes = plan.isPlaced() && plan.passesThrough();
-        boolean begun = table.begunAt(part) != 0;
+        boolean begun = table.hasBegun(part);
         if (!plan.search.isNearest()) {
             if (!passes && entry.isReset() && (begun || plan.exactAt != 0)) {
                 // The region cannot go on from what the reader holds, and nobody knows which members were its own.
@@ -82,7 +82,9 @@ final class Publisher {
             return true;
         }
         backlogs.add(plan, snapshot, entry);
-        touch(plan);
+        if (plan.unbegunParts == 0 || !plan.search.isNearest()) {
+            touch(plan);
+        }
         if (plan.merge != null && plan.isPlaced() && backlogs.isTooLong(plan, snapshot)) {
             // Its members sum up any number of entries, so it need not keep them for a host that is far behind.
             placer.pause(plan, backlogs.oldest(plan));
@@ -189,7 +191,7 @@ final class Publisher {
         long read = 0;
         for (int i = from; i < to; i++) {
             NearestMerge merge = plans.get(i).merge;
-            read += merge == null ? 0 : merge.size();
+            read += plans.get(i).hosts.length + (merge == null ? 0 : merge.size()) + backlogs.oldest(plans.get(i));
         }
         for (int i = from; i < to; i++) {
             NearestMerge merge = plans.get(i).merge;
@@ -216,7 +218,7 @@ final class Publisher {
 
     /** Hosts can come to have a new snapshot in common only when the last of them goes on. */
     private void await(Plan plan) {
-        int last = table.route(snapshots.lastPart(plan)).link.number;
+        int last = snapshots.lastHost(plan).number;
         if (plan.awaited != last) {
             plan.awaited = last;
             awaiting.computeIfAbsent(last, host -> new ArrayList<>()).add(plan);
@@ -231,8 +233,10 @@ final class Publisher {
         long from = backlogs.oldest(plan);
         if (plan.state() == Plan.State.STARTING && (plan.search.isNearest() || plan.exactAt != 0)) {
             // One part's word is worth nothing without the others'.
-            long begunAt = snapshots.begunAt(plan);
-            from = begunAt == NEVER || snapshots.isWhole(plan) ? begunAt : Math.max(from, begunAt);
+            if (plan.unbegunParts > 0) {
+                return NEVER;
+            }
+            from = from <= plan.begunAt || snapshots.isWhole(plan) ? plan.begunAt : from;
         }
         return Math.max(from, Math.max(plan.floor, plan.exactAt));
     }
