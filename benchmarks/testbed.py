@@ -61,7 +61,7 @@ class Node:
         self.index = index
         self.address = address_of(index)
         self.name = f"{self.address}:{PORT + GATEWAYS + index}"
-        self.api = f"{self.address}:{PORT + index}" if index < GATEWAYS else None
+        self.api = f"{self.address}:{PORT + index % GATEWAYS}" if "--api" in launch.command else None
         self.folder = folder / f"node-{index}"
         self.environment = launch.environment
         self.command = self.adapt(launch.command)

@@ -97,17 +97,16 @@ final class Answers implements Consumer<Event>, Stream.Claims {
 
     private void checkStanding(Event event, Stream.Standing standing, long snapshot, List<Member> news) {
         Query query = standing.watch.getQuery();
-        List<Member> members = List.copyOf(standing.members.values());
-        if (query.hasNearest() || standing.watch.getMoves()) {
-            fleet.checkResult(
+        Answer result = standing.resultAt(snapshot);
+        if (query.hasNearest() || query.hasIds() || standing.watch.getMoves()) {
+            fleet.checkAnswer(
                     event,
                     query,
-                    snapshot,
-                    members,
+                    result,
                     member -> member.getReported() != 0 && news.contains(member) ? Detail.EVERYTHING : Detail.LABELS);
         } else {
             // Changes merge, so a member may come with the report that brought it in, some snapshots ago.
-            fleet.checkResult(event, query, snapshot, members, member -> Detail.PRESENCE);
+            fleet.checkAnswer(event, query, result, member -> Detail.PRESENCE);
             long asked = times.acknowledged.before(standing.askedMicros).snapshot();
             news.forEach(member -> fleet.checkWasTrue(event, member, asked, snapshot));
         }
@@ -122,7 +121,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         Answer answer = event.reply(Answer.parser());
         List<Member> members = answer.getMembersList();
         times.checkFirstAnswer(event, event.sent(), answer.getSnapshot());
-        fleet.checkResult(event, query, answer.getSnapshot(), members, member -> Detail.EVERYTHING);
+        fleet.checkAnswer(event, query, answer, member -> Detail.EVERYTHING);
         if (query.hasNearest()
                 && !members.equals(members.stream().sorted(Question.RANK).toList())) {
             findings.add(
@@ -159,8 +158,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         }
         if (snapshot != 0 && event.kind() != Event.Kind.GLANCE) {
             findings.count(event.kind() == Event.Kind.HEARD ? "listeners' results" : "client results");
-            fleet.checkResult(
-                    event, event.request(Query.parser()), snapshot, answer.getMembersList(), member -> Detail.PLACE);
+            fleet.checkAnswer(event, event.request(Query.parser()), answer, member -> Detail.PLACE);
         }
     }
 }

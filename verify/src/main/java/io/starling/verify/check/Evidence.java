@@ -5,6 +5,7 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
+import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.verify.history.Event;
@@ -74,8 +75,8 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
         WriteReply reply = event.reply(WriteReply.parser());
         for (int i = 0; i < request.getWritesCount(); i++) {
             var attempt = event.succeeded()
-                    ? new Operation.Attempt(event, reply.getOutcomes(i), reply.getSnapshots(i), stored(reply, i))
-                    : new Operation.Attempt(event, Outcome.UNKNOWN, 0, Version.NONE);
+                    ? new Operation.Attempt(event, reply.getOutcomes(i), reply.getSnapshots(i), detail(reply, i))
+                    : new Operation.Attempt(event, Outcome.UNKNOWN, 0, WriteDetail.getDefaultInstance());
             fleet.life(request.getWrites(i).getId()).add(request.getWrites(i), i, attempt);
             findings.count("writes " + attempt.outcome().name().toLowerCase(Locale.ROOT));
             times.shown.note(event.got(), attempt.snapshot(), event);
@@ -86,11 +87,10 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
         }
     }
 
-    private static Version stored(WriteReply reply, int index) {
+    private static WriteDetail detail(WriteReply reply, int index) {
         return reply.getDetailsList().stream()
                 .filter(detail -> detail.getIndex() == index)
-                .map(detail -> new Version(detail.getEpoch(), detail.getSeq()))
                 .findFirst()
-                .orElse(Version.NONE);
+                .orElse(WriteDetail.getDefaultInstance());
     }
 }

@@ -2,6 +2,7 @@ package io.starling.verify.check;
 
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Answer;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
@@ -43,7 +44,37 @@ final class Fleet {
         lives.values().forEach(life -> life.replay(times));
     }
 
-    void checkResult(Event event, Query query, long snapshot, List<Member> members, Function<Member, Detail> detail) {
+    void checkAnswer(Event event, Query query, Answer answer, Function<Member, Detail> detail) {
+        if (query.getCount()) {
+            checkCount(event, query, answer);
+        } else {
+            checkMembers(event, query, answer.getSnapshot(), answer.getMembersList(), detail);
+        }
+    }
+
+    /** An object that is in doubt, or within a millimetre of the edge, may count or not. */
+    private void checkCount(Event event, Query query, Answer answer) {
+        findings.count("counts");
+        long snapshot = answer.getSnapshot();
+        var question = new Question(query, List.of());
+        int least = 0;
+        int most = 0;
+        for (Life life : lives.values()) {
+            List<State> states = life.at(snapshot).possibleAt(snapshot);
+            least += states.stream().allMatch(state -> question.mustHold(life.id, state, snapshot)) ? 1 : 0;
+            most += states.stream().anyMatch(state -> question.mayHold(life.id, state, snapshot)) ? 1 : 0;
+        }
+        if (!answer.hasCount() || answer.getMembersCount() > 0 || answer.getCount() < least || answer.getCount() > most) {
+            String expected = least + " to " + most;
+            findings.add(
+                    Violation.WRONG_COUNT, event, () -> text(answer) + " for " + text(query) + "; expected " + expected);
+        }
+    }
+
+    private void checkMembers(Event event, Query query, long snapshot, List<Member> members, Function<Member, Detail> detail) {
+        if (query.hasIds()) {
+            findings.count("results by id");
+        }
         Supplier<String> where =
                 () -> " at snapshot " + snapshot + " of " + text(query) + " with " + members.size() + " members";
         Map<String, Member> byId = new HashMap<>();
@@ -71,7 +102,7 @@ final class Fleet {
                         event,
                         () -> life.id
                                 + where.get()
-                                + (query.hasWithin() ? "" : "; true distance " + question.meters(span.state))
+                                + (question.hasCentre() ? "; true distance " + question.meters(span.state) : "")
                                 + contrast(life, span, member));
             }
         }
@@ -104,7 +135,7 @@ final class Fleet {
         Member member = reply.hasObject() ? asMember(reply.getObject()) : null;
         Predicate<State> fits = member == null
                 ? state -> !state.mustExistAt(snapshot)
-                : state -> state.mayExistAt(snapshot) && isAt(member, state) && isCurrent(member, state);
+                : state -> state.mayExistAt(snapshot) && isAt(member, state) && isCurrent(member, state) && state.holders().equals(reply.getObject().getMarkHoldersMap());
         if (!isExplained(event, life, span, snapshot, fits)) {
             findings.add(
                     classify(life, span.state, member, span.state.mayExistAt(snapshot)),
@@ -158,7 +189,7 @@ final class Fleet {
 
     private static boolean hasLabels(Member member, State state) {
         return Set.copyOf(member.getTagsList()).equals(state.tags())
-                && Set.copyOf(member.getMarksList()).equals(state.marks());
+                && Set.copyOf(member.getMarksList()).equals(state.marks().keySet());
     }
 
     private static Violation classify(Life life, State state, @Nullable Member member, boolean belongs) {

@@ -1,7 +1,9 @@
 package io.starling.verify.check;
 
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail.Reason;
 import io.starling.verify.check.Operation.Attempt;
 import io.starling.verify.history.Event;
 import java.util.ArrayList;
@@ -28,6 +30,13 @@ final class Life {
         Span(State state) {
             this.state = state;
         }
+
+        List<State> possibleAt(long snapshot) {
+            List<State> possible = new ArrayList<>(doubts);
+            possible.add(state);
+            possible.replaceAll(one -> one.at(snapshot));
+            return possible;
+        }
     }
 
     final String id;
@@ -43,8 +52,9 @@ final class Life {
     }
 
     void add(Write write, int index, Attempt attempt) {
+        String name = write.getMark().getKey().isEmpty() ? "keyless " + marks.size() : write.getMark().getKey();
         Operation operation = write.getOp() == Write.Op.MARK
-                ? marks.computeIfAbsent(write.getMark().getKey(), key -> new Operation(write, attempt.event(), index))
+                ? marks.computeIfAbsent(name, key -> new Operation(write, attempt.event(), index))
                 : reports.computeIfAbsent(Version.of(write), key -> new Operation(write, attempt.event(), index));
         if (operation.isMark() && !operation.write.equals(write)) {
             findings.count("keys used again");
@@ -83,7 +93,10 @@ final class Life {
         for (int i = 0; i < operations.size(); ) {
             Operation operation = operations.get(i);
             int end = i + 1;
-            if (operation.isMark()) {
+            if (operation.isKeyless()) {
+                boolean overtaken = end < operations.size() && operations.get(end).first.sent() < operation.first.got();
+                replayKeyless(operation, overtaken, times);
+            } else if (operation.isMark()) {
                 while (end < operations.size() && operations.get(end).round().equals(operation.round())) {
                     end++;
                 }
@@ -156,21 +169,76 @@ final class Life {
             Span last = spans.lastEntry().getValue();
             if (last.state.at(Long.MAX_VALUE - 1).matches(mark.write.getMark().getCondition())) {
                 doubt(mark, times);
-                if (mark.write.hasTtlSeconds()) {
-                    last.doubts.add(last.state);
-                }
             }
         }
     }
 
+    /**
+     * The Java client may have sent it several times, and those attempts may apply before and after the one that it tells of.
+     *
+     * @param overtaken whether its reply came only after the next write was sent
+     */
+    private void replayKeyless(Operation mark, boolean overtaken, Times times) {
+        findings.count(mark.write.getMark().getRenew() ? "renewals" : "holders' releases");
+        if (mark.wasRefused() && mark.count(Outcome.INVALID) == 0) {
+            return;
+        }
+        boolean open = overtaken || mark.count(Outcome.UNKNOWN) > 0;
+        boolean repeated = mark.first.source().equals(Event.CLIENT);
+        boolean doubted = (open || repeated) && doubtKeyless(mark, times);
+        if (!open) {
+            replayMark(mark, List.of(mark), doubted && mark.write.getMark().getRenew(), times);
+        }
+        if (!open && doubted && mark.appliedAt() != 0) {
+            doubtKeyless(mark, times);
+        }
+    }
+
+    private boolean doubtKeyless(Operation mark, Times times) {
+        long earliest = times.shown.before(mark.first.sent()).snapshot();
+        boolean possible = spans.lastEntry().getValue().state.obstacle(mark.write.getMark(), earliest) == Reason.NO_REASON;
+        if (possible) {
+            doubt(mark, times);
+        }
+        return possible;
+    }
+
+    /** @param othersOpen whether a write without an outcome may have come first: another racer, or the same renewal */
     private void replayMark(Operation mark, List<Operation> race, boolean othersOpen, Times times) {
         State before = spans.lastEntry().getValue().state;
+        Mark asked = mark.write.getMark();
+        Reason obstacle = before.obstacle(asked, mark.settledAt());
         boolean won = mark.appliedAt() != 0;
-        if (won != before.admits(mark.write.getMark(), mark.settledAt()) && (won || !othersOpen)) {
+        boolean excused = othersOpen && won == asked.getRenew();
+        if (won != (obstacle == Reason.NO_REASON) && !excused) {
             findings.add(Violation.WRONG_CLAIM, mark.first, () -> mark + " of " + race + " on " + before);
         }
         if (won) {
             apply(mark, times);
+        }
+        if (!asked.getHolder().isEmpty() && (won || !excused)) {
+            checkDetails(mark, obstacle);
+        }
+    }
+
+    /** A holder is told when its marks end, or what stood in its way. */
+    private void checkDetails(Operation mark, Reason obstacle) {
+        State after = spans.lastEntry().getValue().state;
+        for (Attempt attempt : mark.attempts) {
+            findings.count("replies to holders");
+            boolean wrong = switch (attempt.outcome()) {
+                case APPLIED -> attempt.detail().getExpires() != after.expiryOf(mark.write.getMark());
+                case CONFLICT -> attempt.detail().getReason() != obstacle;
+                case REFUSED, UNKNOWN -> false;
+                default -> true;
+            };
+            if (wrong) {
+                findings.add(
+                        Violation.WRONG_OUTCOME,
+                        attempt.event(),
+                        () -> mark + " was told " + attempt.detail().getReason() + " and the expiry "
+                                + attempt.detail().getExpires() + ", with " + obstacle + " and then " + after);
+            }
         }
     }
 
@@ -199,6 +267,9 @@ final class Life {
         Span last = spans.lastEntry().getValue();
         last.doubts.add(last.state.after(
                 operation.write, times.shown.before(operation.first.sent()).snapshot(), false));
+        if (operation.isMark() && operation.write.hasTtlSeconds()) {
+            last.doubts.add(last.state); // Its marks may have come and gone.
+        }
     }
 
     /** @param floor the highest version that was acknowledged before the attempt was sent */

@@ -2,14 +2,19 @@ package io.starling.verify.check;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail;
 import io.starling.verify.history.Event;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One write, with every attempt to send it. */
 final class Operation {
-    /** @param stored for a superseded write, the version that beat it */
-    record Attempt(Event event, Outcome outcome, long snapshot, Version stored) {
+    record Attempt(Event event, Outcome outcome, long snapshot, WriteDetail detail) {
+        /** For a superseded write, the version that beat it. */
+        Version stored() {
+            return new Version(detail.getEpoch(), detail.getSeq());
+        }
+
         boolean holds() {
             return outcome == Outcome.APPLIED || outcome == Outcome.DUPLICATE;
         }
@@ -44,6 +49,11 @@ final class Operation {
         return write.getOp() == Write.Op.MARK;
     }
 
+    /** A holder's renewal or release. It applies anew at each attempt, so each is an operation of its own. */
+    boolean isKeyless() {
+        return isMark() && write.getMark().getKey().isEmpty();
+    }
+
     /** Marks that race have the same one. */
     String round() {
         String key = write.getMark().getKey();
@@ -75,6 +85,6 @@ final class Operation {
     @Override
     public String toString() {
         return write.getOp() + " " + write.getId() + " "
-                + (isMark() ? write.getMark().getKey() : version) + " " + attempts;
+                + (isMark() ? write.getMark().getKey() + " " + write.getMark().getHolder() : version) + " " + attempts;
     }
 }

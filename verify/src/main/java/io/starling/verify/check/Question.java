@@ -48,7 +48,11 @@ final class Question {
     }
 
     boolean isRightDistance(Member member, State state) {
-        return query.hasWithin() || Math.abs(member.getMeters() - meters(state)) <= PRECISION_METERS;
+        return !hasCentre() || Math.abs(member.getMeters() - meters(state)) <= PRECISION_METERS;
+    }
+
+    boolean hasCentre() {
+        return query.hasNearest() || query.hasCircle();
     }
 
     double meters(State state) {
@@ -56,10 +60,13 @@ final class Question {
     }
 
     private boolean wants(String id, State state) {
-        return state.matches(query.getFilter()) && !query.getExcludeList().contains(id);
+        return state.matches(query.getFilter()) && !query.getExcludeList().contains(id) && (!query.hasIds() || query.getIds().getValuesList().contains(id));
     }
 
     private boolean reaches(State state, double slackMeters) {
+        if (query.hasIds()) {
+            return true;
+        }
         if (query.hasWithin()) {
             return Areas.contains(query.getWithin(), state.point());
         }

@@ -1,9 +1,12 @@
 package io.starling.verify.check;
 
+import com.google.common.collect.Maps;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail.Reason;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -12,7 +15,6 @@ import java.util.Set;
  *
  * @param report the newest update or removal
  * @param reported the snapshot that applied it; if not {@code dated}, a snapshot before that one
- * @param expiries each mark, with the first snapshot that lacks it
  */
 record State(
         Version version,
@@ -21,7 +23,13 @@ record State(
         long reported,
         boolean dated,
         Set<String> tags,
-        Map<String, Long> expiries) {
+        Map<String, Tenure> marks) {
+    /**
+     * @param holder empty if the mark has none
+     * @param expires the first snapshot that lacks the mark
+     */
+    record Tenure(String holder, long expires) {}
+
     private static final double TOP_SPEED = 70;
 
     static final State UNBORN = new State(
@@ -35,14 +43,7 @@ record State(
 
     State after(Write write, long snapshot, boolean exactly) {
         return switch (write.getOp()) {
-            case MARK -> {
-                var changed = new HashMap<>(expiries);
-                write.getMark().getDropList().forEach(changed::remove);
-                write.getMark()
-                        .getAddList()
-                        .forEach(added -> changed.put(added, exactly ? expiry(write, snapshot) : Long.MAX_VALUE));
-                yield new State(version, report, point, reported, dated, tags, Map.copyOf(changed));
-            }
+            case MARK -> marked(write.getMark(), exactly ? expiry(write, snapshot) : Long.MAX_VALUE);
             case REMOVE -> new State(Version.of(write), write, point, snapshot, exactly, Set.of(), Map.of());
             default ->
                 new State(
@@ -52,22 +53,57 @@ record State(
                         snapshot,
                         exactly,
                         write.hasTags() ? Set.copyOf(write.getTags().getValuesList()) : tags,
-                        expiries);
+                        marks);
         };
+    }
+
+    private State marked(Mark mark, long expires) {
+        String holder = mark.getHolder();
+        var changed = new HashMap<>(marks);
+        mark.getDropList().stream()
+                .filter(name -> holder.isEmpty() || heldBy(holder).contains(name))
+                .forEach(changed::remove);
+        for (String name : granted(mark)) {
+            Tenure old = marks.get(name);
+            changed.put(
+                    name,
+                    new Tenure(holder, mark.getRenew() && old != null ? Math.max(old.expires, expires) : expires));
+        }
+        return new State(version, report, point, reported, dated, tags, Map.copyOf(changed));
     }
 
     /** Without the marks that have expired. */
     State at(long snapshot) {
-        if (expiries.values().stream().allMatch(expiry -> expiry > snapshot)) {
+        if (marks.values().stream().allMatch(tenure -> tenure.expires > snapshot)) {
             return this;
         }
-        var left = new HashMap<>(expiries);
-        left.values().removeIf(expiry -> expiry <= snapshot);
+        var left = new HashMap<>(marks);
+        left.values().removeIf(tenure -> tenure.expires <= snapshot);
         return new State(version, report, point, reported, dated, tags, left);
     }
 
-    Set<String> marks() {
-        return expiries.keySet();
+    /** Each mark that has a holder, with that holder. */
+    Map<String, String> holders() {
+        return Maps.filterValues(Maps.transformValues(marks, Tenure::holder), holder -> !holder.isEmpty());
+    }
+
+    /** The first snapshot that lacks one of the marks that this one has added or renewed, or 0 if none will. */
+    long expiryOf(Mark mark) {
+        return granted(mark).stream()
+                .map(marks::get)
+                .filter(tenure -> tenure != null && tenure.expires != Long.MAX_VALUE)
+                .mapToLong(Tenure::expires)
+                .min()
+                .orElse(0);
+    }
+
+    private List<String> granted(Mark mark) {
+        return mark.getRenew() && mark.getAddCount() == 0 ? heldBy(mark.getHolder()) : mark.getAddList();
+    }
+
+    private List<String> heldBy(String holder) {
+        return List.copyOf(
+                Maps.filterValues(marks, tenure -> tenure.holder.equals(holder)).keySet());
     }
 
     /** From when its age counts. */
@@ -75,12 +111,23 @@ record State(
         return report.hasFixTime() ? Math.min(reported, report.getFixTime() * 1000) : reported;
     }
 
-    /** Whether the mark must apply at this snapshot. */
-    boolean admits(Mark mark, long snapshot) {
-        return at(snapshot).matches(mark.getCondition())
-                && (!mark.hasCondition()
-                        || at(snapshot).marks().containsAll(mark.getAddList())
-                        || mustExistAt(snapshot));
+    /** Why the mark must get a conflict at this snapshot. With no reason, it must apply. */
+    Reason obstacle(Mark mark, long snapshot) {
+        State now = at(snapshot);
+        List<String> wanted = now.granted(mark);
+        List<String> lacking =
+                wanted.stream().filter(name -> !now.marks.containsKey(name)).toList();
+        if (mark.hasCondition() && !mark.getRenew() && !lacking.isEmpty() && !mustExistAt(snapshot)) {
+            return Reason.ABSENT;
+        }
+        if (!now.matches(mark.getCondition())) {
+            return Reason.FILTER;
+        }
+        List<String> own = now.heldBy(mark.getHolder());
+        boolean allowed = mark.getRenew()
+                ? !wanted.isEmpty() && own.containsAll(wanted)
+                : wanted.stream().allMatch(name -> own.contains(name) || lacking.contains(name));
+        return allowed ? Reason.NO_REASON : Reason.HOLDER;
     }
 
     boolean mustExistAt(long snapshot) {
@@ -110,7 +157,7 @@ record State(
     private int count(Iterable<String> labels) {
         int count = 0;
         for (String label : labels) {
-            count += tags.contains(label) || expiries.containsKey(label) ? 1 : 0;
+            count += tags.contains(label) || marks.containsKey(label) ? 1 : 0;
         }
         return count;
     }
@@ -119,6 +166,6 @@ record State(
     public String toString() {
         return report.getOp() + " " + version + (dated ? " at " : " unknown, after ") + reported + " place "
                 + point.lonE7() + "," + point.latE7() + (report.hasTtlSeconds() ? " ttl " + report.getTtlSeconds() : "")
-                + " tags " + tags + " marks " + expiries;
+                + " tags " + tags + " marks " + marks;
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.verify.check;
 
+import io.starling.api.v1.Answer;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +42,23 @@ final class Stream {
     static final class Standing {
         final Watch watch;
         final long askedMicros;
-        final Map<Integer, Member> members = new HashMap<>();
+        private final Map<Integer, Member> members = new HashMap<>();
 
         /** The newest snapshot that was claimed for it, or 0 before its first result. */
         long through;
 
+        private OptionalInt count = OptionalInt.empty();
         private boolean dropped;
 
         private Standing(Watch watch, long askedMicros) {
             this.watch = watch;
             this.askedMicros = askedMicros;
+        }
+
+        Answer resultAt(long snapshot) {
+            var answer = Answer.newBuilder().setSnapshot(snapshot).addAllMembers(members.values());
+            count.ifPresent(answer::setCount);
+            return answer.build();
         }
     }
 
@@ -112,6 +121,7 @@ final class Stream {
         Map<Integer, Member> members = standing.members;
         if (change.getReset()) {
             members.clear();
+            standing.count = change.hasCount() ? OptionalInt.of(change.getCount()) : OptionalInt.empty();
         }
         boolean fits = true;
         List<Member> news = new ArrayList<>(change.getEnteredList());

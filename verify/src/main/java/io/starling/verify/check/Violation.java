@@ -16,12 +16,13 @@ public enum Violation {
     /** A member's place, labels, distance or time is not what its snapshot holds. */
     WRONG_MEMBER,
     WRONG_ORDER,
+    WRONG_COUNT,
     /** An answer shows a write that was refused, or never sent. */
     REFUSED_BUT_APPLIED,
     /** Answers disagree about whether, or when, an unknown write applied. */
     UNKNOWN_BOTH_WAYS,
     WRONG_OUTCOME,
-    /** Racing claims had two winners, or none where one was due. */
+    /** Racing claims had two winners or none where one was due, or a holder renewed what was not its own. */
     WRONG_CLAIM,
     /** A retry got another outcome or snapshot than the first attempt. */
     RETRY_DIFFERS,

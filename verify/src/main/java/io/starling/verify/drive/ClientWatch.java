@@ -47,7 +47,7 @@ final class ClientWatch {
         if (withMembers && result.version() > 0) {
             kind = Kind.SAMPLE;
             query = asked(result.version()).query;
-            answer.addAllMembers(result.members());
+            answer.addAllMembers(result.members()).setCount(result.count());
         }
         loop.record(Event.of(kind, Event.CLIENT, before, loop.nowMicros(), query, answer.build())
                 .withNote(standing.name()));
@@ -58,6 +58,7 @@ final class ClientWatch {
         long version = query.version();
         long snapshot = changes.snapshot();
         boolean first = changes.first();
+        int count = changes.size();
         List<Member> left = changes.left();
         List<Member> entered = changes.entered();
         List<Member> moved = changes.moved();
@@ -66,15 +67,15 @@ final class ClientWatch {
             heard.addAll(entered);
             moved.forEach(member -> heard.replaceAll(old -> old.getId().equals(member.getId()) ? member : old));
             if (first || loop.nowMicros() - recordedMicros > HEARD_EVERY_MICROS) {
-                recordHeard(asked(version), snapshot);
+                recordHeard(asked(version), snapshot, count);
             }
         });
     }
 
-    private void recordHeard(Asked asked, long snapshot) {
+    private void recordHeard(Asked asked, long snapshot, int count) {
         recordedMicros = loop.nowMicros();
         Answer answer =
-                Answer.newBuilder().setSnapshot(snapshot).addAllMembers(heard).build();
+                Answer.newBuilder().setSnapshot(snapshot).addAllMembers(heard).setCount(count).build();
         loop.record(Event.of(Kind.HEARD, Event.CLIENT, asked.sentMicros, recordedMicros, asked.query, answer)
                 .withNote(standing.name() + "'s listener"));
     }

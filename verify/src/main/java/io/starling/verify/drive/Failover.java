@@ -58,12 +58,12 @@ final class Failover implements Route {
             for (int i = 0; i < writes.size(); i++) {
                 WriteResult result = results.get(i);
                 reply.addOutcomes(result.outcome()).addSnapshots(result.snapshot());
-                if (result.outcome() == Outcome.SUPERSEDED) {
-                    reply.addDetails(WriteDetail.newBuilder()
-                            .setIndex(i)
-                            .setEpoch(result.epoch())
-                            .setSeq(result.seq()));
-                }
+                reply.addDetails(WriteDetail.newBuilder()
+                        .setIndex(i)
+                        .setEpoch(result.epoch())
+                        .setSeq(result.seq())
+                        .setExpires(result.expires())
+                        .setReason(result.reason()));
             }
             loop.execute(() -> {
                 openSince.remove(request);
@@ -78,6 +78,11 @@ final class Failover implements Route {
         openSince.forEach((request, sent) -> loop.record(
                 Event.of(Kind.WRITE, Event.CLIENT, sent, loop.nowMicros(), request, WriteReply.getDefaultInstance())
                         .withNote("no reply")));
+    }
+
+    @Override
+    public boolean repeats() {
+        return true;
     }
 
     void query() {
@@ -112,9 +117,9 @@ final class Failover implements Route {
         client.status().thenAcceptAsync(this::onStatus, loop);
     }
 
-    /** By the newest status. What waits at a load balancer or at a node that stands by has not reached a gateway. */
-    boolean isGateway(String address) {
-        return status.getNodesList().stream().anyMatch(node -> node.getApi().equals(address) && !node.getStandby());
+    /** By the newest status. What waits at a load balancer has not reached the cluster. */
+    boolean isNode(String address) {
+        return status.getNodesList().stream().anyMatch(node -> node.getApi().equals(address));
     }
 
     private void onStatus(ClusterStatus newest) {

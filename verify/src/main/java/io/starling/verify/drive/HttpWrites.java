@@ -37,7 +37,7 @@ final class HttpWrites implements Route {
     private final class Open {
         final WriteRequest request;
         final long sent = loop.nowMicros();
-        final boolean direct = cluster.isGateway(gateway.address);
+        final boolean direct = cluster.isNode(gateway.address);
         volatile long reached = Long.MAX_VALUE;
 
         Open(List<Write> writes) {

@@ -89,13 +89,15 @@ final class Inputs {
         Place centre = place();
         double boxMeters = boxMeters();
         int k = 1 + random.nextInt(chance(0.1) ? 20 : 6);
-        Query.Builder query = switch (random.nextInt(8)) {
+        Query.Builder query = switch (random.nextInt(10)) {
             case 0, 1, 2 -> Queries.nearest(centre.lon, centre.lat, k);
             case 3 -> Queries.nearest(centre.lon, centre.lat, k, boxMeters * random.nextDouble(0.02, 0.2));
             case 4, 5 -> Queries.circle(centre.lon, centre.lat, boxMeters * random.nextDouble(0.02, 0.2));
+            case 6 -> Queries.ids(someIds());
             default -> Query.newBuilder().setWithin(area());
         };
-        if (!query.hasWithin() && chance(0.25)) {
+        query.setCount((query.hasCircle() || query.hasWithin()) && chance(0.3));
+        if ((query.hasNearest() || query.hasCircle()) && chance(0.25)) {
             query.setAheadSeconds(1 + random.nextInt(120));
         }
         var filter = Queries.having(tag);
@@ -106,6 +108,13 @@ final class Inputs {
             default -> {}
         }
         return query.setFilter(filter).build();
+    }
+
+    /** An id may come twice, and one in 121 is nobody's. */
+    private String[] someIds() {
+        return random.ints(1 + random.nextInt(chance(0.2) ? 60 : 4), 0, OBJECTS + 1)
+                .mapToObj(this::id)
+                .toArray(String[]::new);
     }
 
     private Area.Builder area() {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
 import io.starling.api.v1.Area;
+import io.starling.api.v1.IdList;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WatchOp;
@@ -64,11 +65,13 @@ final class JsonForms {
     }
 
     static void addOutcome(JsonNode line, WriteReply.Builder reply) {
-        if (line.has("seq")) {
+        if (line.has("seq") || line.has("expires") || line.has("reason")) {
             reply.addDetails(WriteDetail.newBuilder()
                     .setIndex(reply.getOutcomesCount())
                     .setEpoch(line.path("epoch").asLong())
-                    .setSeq(line.path("seq").asLong()));
+                    .setSeq(line.path("seq").asLong())
+                    .setExpires(line.path("expires").asLong())
+                    .setReason(WriteDetail.Reason.valueOf(line.path("reason").asText("no_reason").toUpperCase(Locale.ROOT))));
         }
         reply.addOutcomes(Outcome.valueOf(line.path("outcome").asText().toUpperCase(Locale.ROOT)))
                 .addSnapshots(line.path("snapshot").asLong());
@@ -88,12 +91,14 @@ final class JsonForms {
         return member;
     }
 
-    /** But for areas, the two interfaces name their fields alike. */
+    /** But for areas and ids, the two interfaces name their fields alike. */
     private static ObjectNode fields(Message message) {
         ObjectNode object = JSON.createObjectNode();
         message.getAllFields().forEach((field, value) -> {
             if (value instanceof Area area) {
                 object.putPOJO(field.getJsonName(), Map.of("type", "MultiPolygon", "coordinates", coordinates(area)));
+            } else if (value instanceof IdList ids) {
+                object.putPOJO(field.getJsonName(), ids.getValuesList());
             } else {
                 object.putPOJO(field.getJsonName(), value instanceof Message nested ? fields(nested) : value);
             }

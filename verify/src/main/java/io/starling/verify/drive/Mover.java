@@ -1,5 +1,6 @@
 package io.starling.verify.drive;
 
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.client.Queries;
@@ -11,9 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One object's life, as rounds that follow one another. The check relies on two rules. Only an update is ever left
- * unknown, and what follows it is an update with tags, so no later state depends on whether it applied. And marks that
- * race have keys that agree up to the slash.
+ * One object's life, as rounds that follow one another. The check relies on two rules. No later state depends on whether
+ * a write that is left unknown applied: an update with tags follows such an update, and a release of all marks follows a
+ * holder's write without a key. And marks that race have keys that agree up to the slash.
  */
 final class Mover {
     private static final int RACERS = 3;
@@ -36,6 +37,10 @@ final class Mover {
     private int round;
     private int open;
     private boolean needsTags = true;
+    private boolean needsRelease;
+    private boolean justClaimed;
+    private String holder = "nobody";
+    private String formerHolder = holder;
     private boolean stopped;
 
     Mover(Loop loop, Inputs inputs, String id, Supplier<Route> routes) {
@@ -69,7 +74,13 @@ final class Mover {
         }
         round++;
         int draw = needsTags ? 0 : inputs.random.nextInt(100);
-        if (draw < 65) {
+        boolean follows = justClaimed && inputs.chance(0.6);
+        justClaimed = false;
+        if (needsRelease) {
+            release();
+        } else if (follows) {
+            actAsHolder();
+        } else if (draw < 65) {
             report(List.of(update(needsTags || inputs.chance(0.3))));
         } else if (draw < 70) {
             report(List.of(update(true), update(true)));
@@ -77,22 +88,71 @@ final class Mover {
             needsTags = inputs.chance(0.8);
             insist(Writes.remove(id, ++seq).setEpoch(epoch).build());
         } else if (draw < 81) {
-            double ttlSeconds = inputs.chance(0.5) ? 0 : inputs.random.nextInt(1, 64) / 32.0;
-            for (int racer = 0; racer < RACERS; racer++) {
-                var claim =
-                        Writes.claim(id, Inputs.CLAIMED, Queries.having(Inputs.FREE), round + "/" + racer).toBuilder();
-                claim.getMarkBuilder().addAdd(winner(racer));
-                insist((ttlSeconds > 0 ? claim.setTtlSeconds(ttlSeconds) : claim).build());
-            }
-        } else if (draw < 89) {
-            var release = Writes.release(id, Inputs.CLAIMED, round + "/").toBuilder();
-            for (int racer = 0; racer < RACERS; racer++) {
-                release.getMarkBuilder().addDrop(winner(racer));
-            }
-            insist(release.build());
+            race();
+        } else if (draw < 86) {
+            release();
+        } else if (draw < 91) {
+            actAsHolder();
         } else {
             repeat();
         }
+    }
+
+    private void race() {
+        double ttlSeconds = inputs.chance(0.3) ? 0 : ttlSeconds();
+        boolean withHolders = inputs.chance(0.7);
+        for (int racer = 0; racer < RACERS; racer++) {
+            String key = round + "/" + racer;
+            var claim = Writes.claim(id, Inputs.CLAIMED, Queries.having(Inputs.FREE), key).toBuilder();
+            claim.getMarkBuilder().addAdd(winner(racer));
+            if (withHolders && inputs.chance(0.9)) {
+                // Only the holder keeps the other racers out.
+                claim.getMarkBuilder().setHolder(key).getConditionBuilder().clearNone();
+            }
+            send(List.of((ttlSeconds > 0 ? claim.setTtlSeconds(ttlSeconds) : claim).build()), true, outcome -> {
+                if (outcome == Outcome.APPLIED) {
+                    formerHolder = holder;
+                    holder = key;
+                    justClaimed = true;
+                }
+            });
+        }
+    }
+
+    private void release() {
+        var release = dropAll().setKey(round + "/");
+        send(List.of(Writes.mark(id, release)), true, outcome -> needsRelease &= outcome != Outcome.APPLIED);
+    }
+
+    /** Renews or releases as the last winner, whose claim may have ended, or as the one before. */
+    private void actAsHolder() {
+        String actor = inputs.chance(0.75) ? holder : formerHolder;
+        Write.Builder write;
+        if (inputs.chance(0.7)) {
+            write = Writes.mark(id, Mark.newBuilder().setRenew(true)).toBuilder().setTtlSeconds(ttlSeconds());
+        } else {
+            write = Writes.mark(id, dropAll()).toBuilder();
+        }
+        write.getMarkBuilder().setHolder(actor);
+        Route route = routes.get();
+        open++;
+        route.write(List.of(write.build()), outcome -> {
+            needsRelease = outcome == Outcome.UNKNOWN || route.repeats();
+            justClaimed = outcome == Outcome.APPLIED;
+            finish();
+        });
+    }
+
+    private double ttlSeconds() {
+        return inputs.random.nextInt(1, 64) / 32.0;
+    }
+
+    private static Mark.Builder dropAll() {
+        var mark = Mark.newBuilder().addDrop(Inputs.CLAIMED);
+        for (int racer = 0; racer < RACERS; racer++) {
+            mark.addDrop(winner(racer));
+        }
+        return mark;
     }
 
     private Write update(boolean withTags) {

@@ -27,4 +27,9 @@ interface Route {
 
     /** Records the writes that are still open as unknown. */
     void giveUp();
+
+    /** Whether it may send a write more than once. */
+    default boolean repeats() {
+        return false;
+    }
 }

@@ -99,6 +99,9 @@ final class SocketWatch implements GatewayWatch.Link, WebSocket.Listener {
     }
 
     private Change.Builder change(JsonNode line) {
+        if (line.has("count")) {
+            return Change.newBuilder().setReset(true).setCount(line.get("count").asInt());
+        }
         var change = Change.newBuilder().setReset(line.has("objects"));
         line.path(change.getReset() ? "objects" : "entered").forEach(object -> change.addEntered(member(object)));
         line.path("moved").forEach(object -> change.addMoved(member(object)));

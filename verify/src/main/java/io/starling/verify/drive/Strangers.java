@@ -29,7 +29,7 @@ final class Strangers {
     }
 
     private Change.Builder removeFrom(Change change, Set<Integer> keys) {
-        var kept = Change.newBuilder().setReset(change.getReset());
+        var kept = change.toBuilder().clearLeft().clearEntered().clearMoved();
         if (change.getReset()) {
             keys.clear();
         }

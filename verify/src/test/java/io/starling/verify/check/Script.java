@@ -11,6 +11,7 @@ import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
+import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
@@ -49,6 +50,28 @@ final class Script {
                         .addOutcomes(Outcome.SUPERSEDED)
                         .addSnapshots(0)
                         .addDetails(stored));
+    }
+
+    Script held(Write.Builder write, long snapshot, long expires) {
+        return write(write, Outcome.APPLIED, snapshot, WriteDetail.newBuilder().setExpires(expires));
+    }
+
+    Script conflict(Write.Builder write, long snapshot, WriteDetail.Reason reason) {
+        return write(write, Outcome.CONFLICT, snapshot, WriteDetail.newBuilder().setReason(reason));
+    }
+
+    Script count(Query.Builder query, long snapshot, int count) {
+        return add(
+                Kind.QUERY,
+                query.setCount(true).build(),
+                Answer.newBuilder().setSnapshot(snapshot).setCount(count).build());
+    }
+
+    Script lookup(long snapshot, StoredObject.Builder object) {
+        return add(
+                Kind.GET,
+                GetRequest.newBuilder().setId(object.getId()).build(),
+                GetReply.newBuilder().setSnapshot(snapshot).setObject(object).build());
     }
 
     /** Delays the last reply, without changing when its request arrived. */
@@ -140,6 +163,10 @@ final class Script {
     Verdict verdict() {
         events.add(Event.noted(Kind.END, "", nowMicros, nowMicros, ""));
         return Verdict.of(events::forEach, faults);
+    }
+
+    private Script write(Write.Builder write, Outcome outcome, long snapshot, WriteDetail.Builder detail) {
+        return write(write, WriteReply.newBuilder().addOutcomes(outcome).addSnapshots(snapshot).addDetails(detail));
     }
 
     private Script write(Write.Builder write, WriteReply.Builder reply) {
