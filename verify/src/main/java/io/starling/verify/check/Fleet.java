@@ -64,14 +64,20 @@ final class Fleet {
             least += states.stream().allMatch(state -> question.mustHold(life.id, state, snapshot)) ? 1 : 0;
             most += states.stream().anyMatch(state -> question.mayHold(life.id, state, snapshot)) ? 1 : 0;
         }
-        if (!answer.hasCount() || answer.getMembersCount() > 0 || answer.getCount() < least || answer.getCount() > most) {
+        if (!answer.hasCount()
+                || answer.getMembersCount() > 0
+                || answer.getCount() < least
+                || answer.getCount() > most) {
             String expected = least + " to " + most;
             findings.add(
-                    Violation.WRONG_COUNT, event, () -> text(answer) + " for " + text(query) + "; expected " + expected);
+                    Violation.WRONG_COUNT,
+                    event,
+                    () -> text(answer) + " for " + text(query) + "; expected " + expected);
         }
     }
 
-    private void checkMembers(Event event, Query query, long snapshot, List<Member> members, Function<Member, Detail> detail) {
+    private void checkMembers(
+            Event event, Query query, long snapshot, List<Member> members, Function<Member, Detail> detail) {
         if (query.hasIds()) {
             findings.count("results by id");
         }
@@ -135,7 +141,10 @@ final class Fleet {
         Member member = reply.hasObject() ? asMember(reply.getObject()) : null;
         Predicate<State> fits = member == null
                 ? state -> !state.mustExistAt(snapshot)
-                : state -> state.mayExistAt(snapshot) && isAt(member, state) && isCurrent(member, state) && state.holders().equals(reply.getObject().getMarkHoldersMap());
+                : state -> state.mayExistAt(snapshot)
+                        && isAt(member, state)
+                        && isCurrent(member, state)
+                        && state.holders().equals(reply.getObject().getMarkHoldersMap());
         if (!isExplained(event, life, span, snapshot, fits)) {
             findings.add(
                     classify(life, span.state, member, span.state.mayExistAt(snapshot)),

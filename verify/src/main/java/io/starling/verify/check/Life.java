@@ -52,7 +52,9 @@ final class Life {
     }
 
     void add(Write write, int index, Attempt attempt) {
-        String name = write.getMark().getKey().isEmpty() ? "keyless " + marks.size() : write.getMark().getKey();
+        String name = write.getMark().getKey().isEmpty()
+                ? "keyless " + marks.size()
+                : write.getMark().getKey();
         Operation operation = write.getOp() == Write.Op.MARK
                 ? marks.computeIfAbsent(name, key -> new Operation(write, attempt.event(), index))
                 : reports.computeIfAbsent(Version.of(write), key -> new Operation(write, attempt.event(), index));
@@ -94,7 +96,8 @@ final class Life {
             Operation operation = operations.get(i);
             int end = i + 1;
             if (operation.isKeyless()) {
-                boolean overtaken = end < operations.size() && operations.get(end).first.sent() < operation.first.got();
+                boolean overtaken =
+                        end < operations.size() && operations.get(end).first.sent() < operation.first.got();
                 replayKeyless(operation, overtaken, times);
             } else if (operation.isMark()) {
                 while (end < operations.size() && operations.get(end).round().equals(operation.round())) {
@@ -196,7 +199,8 @@ final class Life {
 
     private boolean doubtKeyless(Operation mark, Times times) {
         long earliest = times.shown.before(mark.first.sent()).snapshot();
-        boolean possible = spans.lastEntry().getValue().state.obstacle(mark.write.getMark(), earliest) == Reason.NO_REASON;
+        boolean possible =
+                spans.lastEntry().getValue().state.obstacle(mark.write.getMark(), earliest) == Reason.NO_REASON;
         if (possible) {
             doubt(mark, times);
         }

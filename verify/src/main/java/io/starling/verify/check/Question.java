@@ -60,7 +60,9 @@ final class Question {
     }
 
     private boolean wants(String id, State state) {
-        return state.matches(query.getFilter()) && !query.getExcludeList().contains(id) && (!query.hasIds() || query.getIds().getValuesList().contains(id));
+        return state.matches(query.getFilter())
+                && !query.getExcludeList().contains(id)
+                && (!query.hasIds() || query.getIds().getValuesList().contains(id));
     }
 
     private boolean reaches(State state, double slackMeters) {

@@ -74,8 +74,11 @@ final class ClientWatch {
 
     private void recordHeard(Asked asked, long snapshot, int count) {
         recordedMicros = loop.nowMicros();
-        Answer answer =
-                Answer.newBuilder().setSnapshot(snapshot).addAllMembers(heard).setCount(count).build();
+        Answer answer = Answer.newBuilder()
+                .setSnapshot(snapshot)
+                .addAllMembers(heard)
+                .setCount(count)
+                .build();
         loop.record(Event.of(Kind.HEARD, Event.CLIENT, asked.sentMicros, recordedMicros, asked.query, answer)
                 .withNote(standing.name() + "'s listener"));
     }

@@ -71,7 +71,8 @@ final class JsonForms {
                     .setEpoch(line.path("epoch").asLong())
                     .setSeq(line.path("seq").asLong())
                     .setExpires(line.path("expires").asLong())
-                    .setReason(WriteDetail.Reason.valueOf(line.path("reason").asText("no_reason").toUpperCase(Locale.ROOT))));
+                    .setReason(WriteDetail.Reason.valueOf(
+                            line.path("reason").asText("no_reason").toUpperCase(Locale.ROOT))));
         }
         reply.addOutcomes(Outcome.valueOf(line.path("outcome").asText().toUpperCase(Locale.ROOT)))
                 .addSnapshots(line.path("snapshot").asLong());

@@ -129,7 +129,8 @@ final class Mover {
         String actor = inputs.chance(0.75) ? holder : formerHolder;
         Write.Builder write;
         if (inputs.chance(0.7)) {
-            write = Writes.mark(id, Mark.newBuilder().setRenew(true)).toBuilder().setTtlSeconds(ttlSeconds());
+            write = Writes.mark(id, Mark.newBuilder().setRenew(true)).toBuilder()
+                    .setTtlSeconds(ttlSeconds());
         } else {
             write = Writes.mark(id, dropAll()).toBuilder();
         }

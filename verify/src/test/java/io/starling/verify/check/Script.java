@@ -166,7 +166,12 @@ final class Script {
     }
 
     private Script write(Write.Builder write, Outcome outcome, long snapshot, WriteDetail.Builder detail) {
-        return write(write, WriteReply.newBuilder().addOutcomes(outcome).addSnapshots(snapshot).addDetails(detail));
+        return write(
+                write,
+                WriteReply.newBuilder()
+                        .addOutcomes(outcome)
+                        .addSnapshots(snapshot)
+                        .addDetails(detail));
     }
 
     private Script write(Write.Builder write, WriteReply.Builder reply) {

@@ -204,37 +204,86 @@ class VerdictTest {
                                                         .addMarks("claimed")
                                                         .build())),
                 new Case("a count is too high", WRONG_COUNT, (s, bad) -> s.count(all(), 20, bad ? 3 : 2)),
-                new Case("a count is too low even if a write is lost", WRONG_COUNT,
+                new Case(
+                        "a count is too low even if a write is lost",
+                        WRONG_COUNT,
                         (s, bad) -> s.write(update("a", 2, 30), UNKNOWN, 0).count(all(), 30, bad ? 0 : 1)),
-                new Case("progress hides a new count", WRONG_COUNT,
+                new Case(
+                        "progress hides a new count",
+                        WRONG_COUNT,
                         (s, bad) -> s.watch(all().setCount(true), false)
                                 .change(20, Change.newBuilder().setReset(true).setCount(2))
                                 .write(update("a", 2, bad ? 30 : 3), APPLIED, 30)
                                 .progress(30, 0)),
-                new Case("a named object is left out", MISSING, (s, bad) -> s.query(Queries.ids("a", bad ? "b" : "c"), 20, A)),
-                new Case("an object that was not named comes", EXTRA, (s, bad) -> s.query(Queries.ids("a", bad ? "c" : "b"), 20, A, B)),
-                new Case("progress hides a named object's move", LOST_WRITE,
-                        (s, bad) -> moved(s.watch(Queries.ids(bad ? "a" : "b"), false).result(20, bad ? A : B)).progress(30, 0)),
-                new Case("two holders win", WRONG_CLAIM,
-                        (s, bad) -> bad ? held(s).held(hold("1/1"), 39, 49) : held(s).conflict(hold("1/1"), 39, HOLDER)),
-                new Case("a renewal does not keep others out", WRONG_CLAIM,
+                new Case(
+                        "a named object is left out",
+                        MISSING,
+                        (s, bad) -> s.query(Queries.ids("a", bad ? "b" : "c"), 20, A)),
+                new Case(
+                        "an object that was not named comes",
+                        EXTRA,
+                        (s, bad) -> s.query(Queries.ids("a", bad ? "c" : "b"), 20, A, B)),
+                new Case(
+                        "progress hides a named object's move",
+                        LOST_WRITE,
+                        (s, bad) -> moved(s.watch(Queries.ids(bad ? "a" : "b"), false)
+                                        .result(20, bad ? A : B))
+                                .progress(30, 0)),
+                new Case(
+                        "two holders win",
+                        WRONG_CLAIM,
+                        (s, bad) ->
+                                bad ? held(s).held(hold("1/1"), 39, 49) : held(s).conflict(hold("1/1"), 39, HOLDER)),
+                new Case(
+                        "a renewal does not keep others out",
+                        WRONG_CLAIM,
                         (s, bad) -> held(s).held(renew("1/0"), 35, 45).held(hold("2/0"), bad ? 44 : 45, bad ? 54 : 55)),
-                new Case("a lapsed claim is renewed", WRONG_CLAIM, (s, bad) -> held(s).held(renew("1/0"), bad ? 40 : 39, bad ? 50 : 49)),
-                new Case("another's claim is renewed", WRONG_CLAIM, (s, bad) -> held(s).held(renew(bad ? "1/1" : "1/0"), 35, 45)),
-                new Case("a renewal shortens a claim", WRONG_OUTCOME,
+                new Case(
+                        "a lapsed claim is renewed",
+                        WRONG_CLAIM,
+                        (s, bad) -> held(s).held(renew("1/0"), bad ? 40 : 39, bad ? 50 : 49)),
+                new Case(
+                        "another's claim is renewed",
+                        WRONG_CLAIM,
+                        (s, bad) -> held(s).held(renew(bad ? "1/1" : "1/0"), 35, 45)),
+                new Case(
+                        "a renewal shortens a claim",
+                        WRONG_OUTCOME,
                         (s, bad) -> held(s).held(renew("1/0").setTtlSeconds(1e-6), 35, bad ? 36 : 40)),
-                new Case("an unknown renewal revives a claim", WRONG_MEMBER,
+                new Case(
+                        "an unknown renewal revives a claim",
+                        WRONG_MEMBER,
                         (s, bad) -> held(s).absent("c", bad ? 40 : 39)
                                 .write(renew("1/0"), UNKNOWN, 0)
-                                .query(nearest(1), 45, A.toBuilder().addMarks("claimed").build())),
-                new Case("another's release drops a claim", WRONG_MEMBER,
-                        (s, bad) -> held(s).write(Writes.releaseHeld("a", "claimed", bad ? "1/1" : "1/0").toBuilder(), APPLIED, 35)
+                                .query(
+                                        nearest(1),
+                                        45,
+                                        A.toBuilder().addMarks("claimed").build())),
+                new Case(
+                        "another's release drops a claim",
+                        WRONG_MEMBER,
+                        (s, bad) -> held(s).write(
+                                        Writes.releaseHeld("a", "claimed", bad ? "1/1" : "1/0").toBuilder(),
+                                        APPLIED,
+                                        35)
                                 .query(nearest(1), 35, A)),
-                new Case("a conflict has the wrong reason", WRONG_OUTCOME,
+                new Case(
+                        "a conflict has the wrong reason",
+                        WRONG_OUTCOME,
                         (s, bad) -> held(s).conflict(hold("1/1"), 35, bad ? FILTER : HOLDER)),
-                new Case("a lookup names another holder", WRONG_MEMBER,
-                        (s, bad) -> held(s).lookup(35, StoredObject.newBuilder().setId("a").setSeq(1).setLonE7(A.getLonE7())
-                                .setReported(10).addTags("free").addMarks("claimed").putMarkHolders("claimed", bad ? "1/1" : "1/0"))),
+                new Case(
+                        "a lookup names another holder",
+                        WRONG_MEMBER,
+                        (s, bad) -> held(s).lookup(
+                                        35,
+                                        StoredObject.newBuilder()
+                                                .setId("a")
+                                                .setSeq(1)
+                                                .setLonE7(A.getLonE7())
+                                                .setReported(10)
+                                                .addTags("free")
+                                                .addMarks("claimed")
+                                                .putMarkHolders("claimed", bad ? "1/1" : "1/0"))),
                 new Case(
                         "progress hides a change",
                         LOST_WRITE,
