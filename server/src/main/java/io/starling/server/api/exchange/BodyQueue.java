@@ -1,5 +1,6 @@
 package io.starling.server.api.exchange;
 
+import io.starling.server.api.json.ByteBuilder;
 import io.starling.cluster.port.Arrival;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.intake.Backlog;
@@ -19,9 +20,12 @@ final class BodyQueue implements Backlog {
     /** About what a chunk costs beyond its bytes. */
     private static final int OVERHEAD_BYTES = 100;
 
+    /** A bad line takes as long as this many good bytes, however short it is. */
+    private static final int LINE_WEIGHT = 512;
+
     /** An empty one ends the body. Only writes have an arrival. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Chunk(byte[] bytes, @Nullable Arrival arrival) {}
+    record Chunk(byte[] bytes, @Nullable Arrival arrival, int weight) {}
 
     private final Connection connection;
     private final @Nullable Writer writer;
@@ -34,6 +38,7 @@ final class BodyQueue implements Backlog {
 
     private int takenLive;
     private int bytes;
+    private long weight;
     private int roomBytes;
     private boolean full;
 
@@ -65,15 +70,25 @@ final class BodyQueue implements Backlog {
             unhanded.add(arrival);
             connection.track(this);
         }
-        chunks.add(new Chunk(piece, arrival));
+        chunks.add(new Chunk(piece, arrival, weightOf(piece)));
+        weight += chunks.getLast().weight;
+    }
+
+    private static int weightOf(byte[] piece) {
+        int weight = piece.length;
+        for (int at = 0; at < piece.length && weight <= Exchange.LIGHT_BYTES; weight += LINE_WEIGHT) {
+            at = ByteBuilder.lineEnd(piece, at, piece.length) + 1;
+        }
+        return weight;
     }
 
     synchronized boolean isEmpty() {
         return chunks.isEmpty();
     }
 
-    synchronized int bytes() {
-        return bytes;
+    /** The most work that what waits may be, in bytes of good input. It is exact only up to what is light. */
+    synchronized long weight() {
+        return weight;
     }
 
     synchronized boolean isFull() {
@@ -86,6 +101,7 @@ final class BodyQueue implements Backlog {
         if (chunk != null) {
             bytes -= chunk.bytes.length + OVERHEAD_BYTES;
             memory.give((long) chunk.bytes.length + OVERHEAD_BYTES);
+            weight -= chunk.weight;
             takenLive += isLive(chunk.arrival) ? 1 : 0;
             if (full && bytes < roomBytes) {
                 full = false;

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
 public final class Exchange implements Budget.Holder {
-    /** The most input that is worked through on the event loop at a time, which takes under a millisecond. */
+    /** The most input that is worked through on the event loop at a time, which takes about a millisecond. */
     public static final int LIGHT_BYTES = 64 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
@@ -92,7 +92,7 @@ public final class Exchange implements Budget.Holder {
     }
 
     private boolean isHeavy() {
-        return offLoop || chunks.bytes() + (body == null ? 0 : body.begunBytes()) > LIGHT_BYTES;
+        return offLoop || chunks.weight() + (body == null ? 0 : body.begunBytes()) > LIGHT_BYTES;
     }
 
     /** While it is, the memory that the exchange holds is waiting for its caller. */
@@ -200,6 +200,9 @@ public final class Exchange implements Budget.Holder {
     }
 
     private void refuse(Refusal refusal) throws IOException {
+        if (!response.isStarted()) {
+            body = null; // The client may go on sending for long, and what was gathered is no longer counted.
+        }
         if (response.isStarted()) {
             channel.close(); // The missing last chunk tells the client that the response is not whole.
         } else {

@@ -1,5 +1,8 @@
 package io.starling.server.api.exchange;
 
+import java.util.List;
+import java.util.ArrayList;
+import com.google.common.primitives.Bytes;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
@@ -8,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Gathers a body that is one JSON object. */
 public final class WholeBody implements Body {
-    /** A growing array may be twice its contents, and is copied once more at the end. */
+    /** The chunks, the whole, and what is parsed from it. */
     static final int COPIES = 3;
 
     /** So much is allowed to every request, so that small ones go on while large ones have used up the budget. */
@@ -16,44 +19,47 @@ public final class WholeBody implements Body {
 
     private final Exchange exchange;
     private final Consumer<byte[]> reader;
-    private ByteArrayOutputStream gathered = new ByteArrayOutputStream();
+    private final List<byte[]> chunks = new ArrayList<>(1);
+    private int length;
 
     public WholeBody(Exchange exchange, Consumer<byte[]> reader) {
         this.exchange = exchange;
         this.reader = reader;
-        long length = HttpUtil.getContentLength(exchange.request, 0L);
-        checkLength(length);
+        long announced = HttpUtil.getContentLength(exchange.request, 0L);
+        checkLength(announced);
         exchange.setBodyAwaited(true);
         // One that cannot fit is refused before any of it is gathered.
-        if (length > FREE_BYTES) {
-            if (!exchange.memory.take(COPIES * length)) {
+        if (announced > FREE_BYTES) {
+            if (!exchange.memory.take(COPIES * announced)) {
                 throw Refusal.unavailable(exchange.memory.refusal());
             }
-            exchange.memory.give(COPIES * length);
+            exchange.memory.give(COPIES * announced);
         }
     }
 
     @Override
     public void chunk(byte[] bytes) {
-        int length = gathered.size() + bytes.length;
+        length += bytes.length;
         checkLength(length);
         if (!exchange.memory.add((long) COPIES * bytes.length) && length > FREE_BYTES) {
             throw Refusal.unavailable(exchange.memory.refusal());
         }
-        gathered.writeBytes(bytes);
+        chunks.add(bytes);
     }
 
     @Override
     public long begunBytes() {
-        return gathered.size();
+        return length;
     }
 
     @Override
     public void end() {
         exchange.setBodyAwaited(false);
-        byte[] whole = gathered.toByteArray();
-        gathered = new ByteArrayOutputStream();
-        exchange.parse(whole.length, () -> reader.accept(whole));
+        exchange.parse(length, () -> {
+            byte[] whole = Bytes.concat(chunks.toArray(byte[][]::new));
+            chunks.clear();
+            reader.accept(whole);
+        });
     }
 
     private static void checkLength(long bytes) {

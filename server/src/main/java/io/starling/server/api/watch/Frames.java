@@ -42,6 +42,11 @@ final class Frames {
         return bytes.size();
     }
 
+    /** What it takes on the heap. */
+    int capacity() {
+        return bytes.array().length;
+    }
+
     boolean hasNews() {
         return size() > (endsInProgress ? 1 : 0);
     }
@@ -52,9 +57,9 @@ final class Frames {
                 bytes.array(), starts.getInt(index), index + 1 == size() ? bytes.size() : starts.getInt(index + 1));
     }
 
-    /** Keeps no more memory than recent rounds have needed. */
+    /** Keeps its array only if rounds usually need much of it. */
     void clear() {
-        usualBytes = Math.max(bytes.size(), usualBytes - usualBytes / 8);
+        usualBytes = usualBytes + (bytes.size() - usualBytes) / 16;
         field.open(bytes.clear(LEAST_KEPT_BYTES + 4L * usualBytes).array(), 0, 0);
         starts.clear();
         endsInProgress = false;

@@ -41,6 +41,7 @@ final class Rounds {
     private Frames filling = new Frames();
     private Frames taken = new Frames();
     private volatile long backlogBytes;
+    private long countedBytes;
     private boolean taskDue;
     private boolean choreDue;
     private @Nullable String lastWord;
@@ -78,7 +79,7 @@ final class Rounds {
         int before = filling.bytes();
         filling.add(frame);
         int bytes = filling.bytes() - before;
-        if (bytes != 0 && !exchange.memory.add(bytes) && backlogBytes > Exchange.LIGHT_BYTES) {
+        if (!recount() && backlogBytes > Exchange.LIGHT_BYTES) {
             end(exchange.memory.refusal());
         }
         backlogBytes += bytes;
@@ -91,6 +92,13 @@ final class Rounds {
             connection.abortAfter(PARTING_SECONDS);
             schedule();
         }
+    }
+
+    /** Returns whether the arrays fit. */
+    private boolean recount() {
+        long more = (long) filling.capacity() + taken.capacity() - countedBytes;
+        countedBytes += more;
+        return more == 0 || exchange.memory.add(more);
     }
 
     private void schedule() {
@@ -136,13 +144,21 @@ final class Rounds {
         exchange.guarded(() -> writer.write(taken, takenLastWord));
         if (takenLastWord == null) {
             onWritten();
+        } else {
+            dropFrames();
         }
     }
 
+    private synchronized void dropFrames() {
+        filling = new Frames();
+        taken = new Frames();
+        recount();
+    }
+
     private synchronized void onWritten() {
-        exchange.memory.give(taken.bytes());
         backlogBytes -= taken.bytes();
         taken.clear();
+        recount();
         writing = false;
         schedule();
     }

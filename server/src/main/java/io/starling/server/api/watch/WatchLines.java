@@ -56,7 +56,7 @@ final class WatchLines {
     private final ResultSlice slice = new ResultSlice();
     private final ChangeReader change = new ChangeReader();
     private final ReadyMembers ready = new ReadyMembers();
-    private final Newsroom newsroom = new Newsroom();
+    private Newsroom newsroom = new Newsroom();
     private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
     private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(1);
 
@@ -73,6 +73,15 @@ final class WatchLines {
     /** Of all the results. No round of lines repeats more than that. */
     long heldBytes() {
         return countedBytes;
+    }
+
+    /** Frees the results now, since the connection may stay for a while. */
+    void abandon() {
+        results = new HeldResult[1];
+        newsroom = new Newsroom();
+        memory.give(countedBytes);
+        countedBytes = 0;
+        heldBytes = 0;
     }
 
     /** Notes a step before the gateway hears of it, from any thread. Returns false when the node has no room. */

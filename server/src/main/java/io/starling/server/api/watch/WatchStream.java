@@ -183,6 +183,7 @@ public final class WatchStream implements QueryPort.Subscriber {
         } else {
             close();
             rounds.end(reason);
+            lines.abandon();
             output.results().error(reason);
             exchange.response.closeAfterwards();
             output.finish(exchange.response::end);
