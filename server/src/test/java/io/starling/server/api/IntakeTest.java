@@ -197,6 +197,22 @@ class IntakeTest {
     }
 
     @Test
+    void writesThatWaitBehindManyBadLinesAreRefusedAndHoldNothingBack() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            cluster.onWrite = (seq, arrival) -> {
+                arrivals.add(arrival);
+                cluster.nowNanos.addAndGet(SECOND);
+                while (seq == 2 && cluster.intake.handedNanos() < SECOND) {
+                    Thread.onSpinWait();
+                }
+            };
+            String reply = served.raw(Served.rawPost("/v1/write", line(1) + "x\n".repeat(300) + line(2)));
+            assertThat(reply.lines()).filteredOn(line -> line.contains("invalid")).hasSize(300);
+            assertThat(arrivals).extracting(Arrival::kind).containsExactly(Kind.LIVE, Kind.OBSTRUCTED);
+        }
+    }
+
+    @Test
     void aMisspeltWishIsAnError() throws Exception {
         try (var served = new Served(cluster.ports())) {
             assertThat(served.post("/v1/write?live=no", line(1)).body()).contains("takes only ?live=false");

@@ -118,6 +118,22 @@ final class BodyQueue implements Backlog {
         }
     }
 
+    /** As {@link Exchange#passOver}. */
+    synchronized boolean passOver(long beforeNanos) {
+        if (unhanded.isEmpty() || unhanded.element().earliestNanos() >= beforeNanos) {
+            return false;
+        }
+        var obstructed = new Arrival(beforeNanos, Arrival.Kind.OBSTRUCTED);
+        for (int left = chunks.size(); left > 0; left--) {
+            Chunk chunk = chunks.remove();
+            chunks.add(new Chunk(chunk.bytes, obstructed, chunk.weight));
+        }
+        unhanded.clear();
+        takenLive = 0;
+        heldBack = null;
+        return true;
+    }
+
     /** Nothing more will be taken. */
     synchronized void abandon() {
         chunks.clear();

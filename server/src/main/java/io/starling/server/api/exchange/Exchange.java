@@ -45,7 +45,7 @@ public final class Exchange implements Budget.Holder {
     public final Budget.Account memory;
     public final Workers workers;
 
-    private final Executor lane;
+    private final Lane lane;
     private final @Nullable Writer writer;
     private final BodyQueue chunks;
     private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
@@ -89,6 +89,23 @@ public final class Exchange implements Budget.Holder {
     /** From the next task on, all run on workers. */
     public void leaveLoop() {
         offLoop = true;
+    }
+
+    /** While it is, its tasks on the event loop give way to other callers'. That is for work that comes by the thousand. */
+    public void setPatient(boolean patient) {
+        lane.patient = patient;
+    }
+
+    /**
+     * Stops counting the time of the body that has arrived, if that has waited since before this time. Its writes must
+     * then be refused: all that has not gone to the gateway, the present chunk's too.
+     */
+    public boolean passOver(long beforeNanos) {
+        boolean passed = chunks.passOver(beforeNanos);
+        if (passed && writer != null) {
+            channel.post(writer::close);
+        }
+        return passed;
     }
 
     private boolean isHeavy() {

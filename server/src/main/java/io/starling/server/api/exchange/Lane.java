@@ -17,6 +17,9 @@ final class Lane implements Executor {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>(4);
     private boolean running;
 
+    /** Whether its tasks give way to the loop's other work. */
+    volatile boolean patient;
+
     /** @param heavy whether the next task may take long or wait; it is asked only between tasks */
     Lane(Connection connection, Executor workers, BooleanSupplier heavy) {
         this.connection = connection;
@@ -35,6 +38,8 @@ final class Lane implements Executor {
         }
         if (heavy.getAsBoolean()) {
             workers.execute(this::runOnWorker);
+        } else if (patient) {
+            connection.postChore(this::runOnLoop);
         } else {
             connection.post(this::runOnLoop);
         }

@@ -168,6 +168,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 started.response.closeAfterwards();
                 context.pipeline().addBefore(context.name(), null, new WebSocket(request, started.memory));
             }
+            started.setPatient(Routes.opensStream(request));
             if (!Routes.isQuick(request)) {
                 started.leaveLoop();
             }

@@ -74,6 +74,10 @@ final class Routes {
         return QUICK.contains(path) || path.startsWith(OBJECTS) || path.startsWith(STREAMS);
     }
 
+    static boolean opensStream(HttpRequest request) {
+        return new QueryStringDecoder(request.uri()).rawPath().equals(WatchStream.PATH);
+    }
+
     void serve(Exchange exchange) throws IOException {
         checkFraming(exchange);
         HttpRequest request = exchange.request;

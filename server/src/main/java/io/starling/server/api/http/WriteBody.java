@@ -1,5 +1,6 @@
 package io.starling.server.api.http;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -43,6 +44,11 @@ final class WriteBody implements Body, Lines.Taker {
     /** Half a million lines a second at 40 ms to an acknowledgement. */
     private static final int MOST_KEPT_LINES = 20_000;
 
+    /** Bad lines are slow to read. A body that is mostly those would otherwise make everybody's results stale. */
+    private static final long MOST_WAIT_BEHIND_BAD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final int BAD_LINES_BETWEEN_LOOKS = 256;
+
     /** A batch is submitted before its task ends, so one array for each thread is enough. */
     private static final FastThreadLocal<ByteBuilder> REQUEST = new FastThreadLocal<>() {
         @Override
@@ -77,6 +83,7 @@ final class WriteBody implements Body, Lines.Taker {
     private Arrival arriving;
     private int keptLines;
     private long takenLines;
+    private long badLines;
     private boolean withinBudget = true;
 
     /** A proxy such as nginx has the whole body, gives its length, and sends no more once the reply has begun. */
@@ -156,6 +163,11 @@ final class WriteBody implements Body, Lines.Taker {
 
     @Override
     public void take(Line line) {
+        if (++badLines % BAD_LINES_BETWEEN_LOOKS == 0 && 2 * badLines > takenLines) {
+            submit();
+            long lateNanos = writes.nanos() - MOST_WAIT_BEHIND_BAD_NANOS;
+            arriving = exchange.passOver(lateNanos) ? new Arrival(lateNanos, Arrival.Kind.OBSTRUCTED) : arriving;
+        }
         lines().add(
                         line instanceof Line.Bad bad
                                 ? bad

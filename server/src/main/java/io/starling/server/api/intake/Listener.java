@@ -55,6 +55,9 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         if (config().isAutoRead()) {
             queue.onPolled();
         }
+        if (!queue.isKeptEmpty()) {
+            loop.hurry();
+        }
         while (!handingOver.isEmpty() && handingOver.element().isAnsweredFor()) {
             handingOver.remove();
         }

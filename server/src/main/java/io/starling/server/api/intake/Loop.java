@@ -146,7 +146,7 @@ final class Loop extends SingleThreadIoEventLoop {
         reads++;
     }
 
-    /** A socket is full in one direction, so a rest would slow its flow. None begins in this round. */
+    /** More waits than one turn has moved, so a rest would slow the flow. None begins in this round. */
     void hurry() {
         hurried = true;
     }
@@ -200,6 +200,8 @@ final class Loop extends SingleThreadIoEventLoop {
             handedNanos = oldestWait(startNanos);
             mostHandedNanos = Math.max(mostHandedNanos, handedNanos);
             answeredTurn = turn;
+        } else {
+            hurry();
         }
         return events;
     }

@@ -83,6 +83,7 @@ public final class WatchStream implements QueryPort.Subscriber {
         }
         byte[] first = ByteBuilder.ascii("{\"stream\":\"" + id + "\"}\n");
         exchange.response.sendNow(first, first.length);
+        exchange.setPatient(false);
         exchange.whenEvicted(this::ended);
         rounds.start();
     }
