@@ -53,6 +53,17 @@ public final class Interfaces {
         for (int n : new int[] {1, 10_000}) {
             write(n + " updates", n, Interfaces::update);
             write(n + " marks", n, i -> "{\"op\":\"mark\",\"id\":\"car-" + i + "\",\"add\":[\"m\"],\"key\":\"" + ++seq + "\"}");
+            write(n + " claims with a holder", n, i -> mark(i, "\"add\":[\"c\"],\"key\":\"" + ++seq + "\""));
+            write(n + " renewals", n, i -> mark(i, "\"renew\":true"));
+        }
+        for (int n : new int[] {1, 1_000}) {
+            String ids = "\"ids\":[" + join(n, i -> "\"car-" + i + "\"") + "]";
+            query(n + " ids", ids);
+            watch("first result of a watch of " + n + " ids", 1, i -> ids);
+        }
+        for (int meters : new int[] {200, 50_000}) {
+            query("count within " + meters + " m", circle(meters) + ",\"count\":true");
+            watch("first count within " + meters + " m", 1, i -> circle(meters) + ",\"count\":true");
         }
         for (int k : new int[] {5, 1_000}) {
             query("nearest " + k, nearest(k));
@@ -104,7 +115,7 @@ public final class Interfaces {
         row(name, () -> () -> {
             HttpURLConnection stream = open("/v1/watch", body);
             var reader = new BufferedReader(new InputStreamReader(stream.getInputStream(), UTF_8));
-            require(reader.lines().filter(line -> line.contains("\"objects\"")).limit(count).count() == count);
+            require(reader.lines().filter(line -> line.contains("\"snapshot\"")).limit(count).count() == count);
             stream.disconnect();
             return null;
         }, () -> () -> {
@@ -173,6 +184,10 @@ public final class Interfaces {
     private static String update(int i) {
         return "{\"op\":\"update\",\"id\":\"car-" + i + "\",\"seq\":" + ++seq + "," + place()
                 + ",\"speed\":12,\"heading\":" + i % 360 + ",\"tags\":[\"free\"]}";
+    }
+
+    private static String mark(int i, String fields) {
+        return "{\"op\":\"mark\",\"id\":\"car-" + i + "\",\"holder\":\"ride\",\"ttlSeconds\":600," + fields + "}";
     }
 
     private static String nearest(int k) {

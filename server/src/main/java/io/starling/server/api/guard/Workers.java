@@ -1,5 +1,7 @@
 package io.starling.server.api.guard;
 
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.primitives.Ints;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -24,9 +26,16 @@ public final class Workers implements Executor, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final Semaphore heavyTurns;
+    private final RateLimiter growthKibibytes;
 
-    /** @param heavyAtOnce how many large inputs may be parsed at a time */
-    public Workers(int heavyAtOnce) {
+    /**
+     * Starts no thread yet.
+     *
+     * @param heavyAtOnce how many large inputs may be parsed at a time
+     * @param growthBytesPerSecond the pace of {@link #grow}
+     */
+    public Workers(int heavyAtOnce, long growthBytesPerSecond) {
+        growthKibibytes = RateLimiter.create(growthBytesPerSecond / 1024.0);
         heavyTurns = new Semaphore(heavyAtOnce, true);
     }
 
@@ -47,6 +56,14 @@ public final class Workers implements Executor, AutoCloseable {
         } finally {
             heavyTurns.release();
         }
+    }
+
+    /**
+     * Has a worker wait that has made many objects which will stay. The collector must copy them all while the node stands
+     * still, so they come at a pace, but for a second's worth after a quiet spell.
+     */
+    public void grow(long bytes) {
+        growthKibibytes.acquire(Ints.saturatedCast(1 + bytes / 1024));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.starling.server.api.watch;
 
+import java.util.function.LongConsumer;
 import static io.starling.server.api.json.ByteBuilder.ascii;
 
 import io.starling.api.ChangeReader;
@@ -52,6 +53,7 @@ final class WatchLines {
     final Pings pings = new Pings();
 
     private final Budget.Account memory;
+    private final LongConsumer onGrowth;
     private final Fields result = new Fields();
     private final ResultSlice slice = new ResultSlice();
     private final ChangeReader change = new ChangeReader();
@@ -66,7 +68,9 @@ final class WatchLines {
     private long heldBytes;
     private long countedBytes;
 
-    WatchLines(Budget.Account memory) {
+    /** @param onGrowth told, and may wait, when the results have grown by many bytes in one round */
+    WatchLines(Budget.Account memory, LongConsumer onGrowth) {
+        this.onGrowth = onGrowth;
         this.memory = memory;
     }
 
@@ -224,7 +228,9 @@ final class WatchLines {
         held.apply(change, ready, news);
         heldBytes += held.bytes();
         if (heldBytes - countedBytes > UNCOUNTED_BYTES) {
+            long grown = heldBytes - countedBytes;
             count();
+            onGrowth.accept(grown);
         }
     }
 

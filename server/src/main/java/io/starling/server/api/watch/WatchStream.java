@@ -58,7 +58,11 @@ public final class WatchStream implements QueryPort.Subscriber {
         this.leaving = leaving;
         this.id = id;
         this.exchange = exchange;
-        lines = new WatchLines(exchange.memory);
+        lines = new WatchLines(exchange.memory, bytes -> {
+            if (!exchange.channel.eventLoop().inEventLoop()) {
+                exchange.workers.grow(bytes);
+            }
+        });
         rounds = new Rounds(exchange, lines::heldBytes, this::write);
         this.queries = queries;
         this.streams = streams;
