@@ -105,7 +105,7 @@ public final class ApiServer implements AutoCloseable {
                 });
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
-                .channelFactory(loops.listeners(port::setUp))
+                .channelFactory(loops.listeners(() -> port.onCalled(loops.acceptor()), port::setUp))
                 .bossEventLoopGroup(loops.acceptor())
                 .workerEventLoopGroup(loops)
                 .withOption(ChannelOption.SO_REUSEADDR, true)

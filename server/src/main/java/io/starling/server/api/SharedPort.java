@@ -60,7 +60,7 @@ final class SharedPort {
     private final Semaphore scrapers = new Semaphore(MOST_SURPLUS_SCRAPERS);
     private int tokensVersion;
     private boolean stoodBy;
-    private boolean ticking;
+    private volatile boolean ticking;
     private boolean accepted;
 
     SharedPort(
@@ -81,11 +81,14 @@ final class SharedPort {
     }
 
     /** Called on the accepting loop. */
-    void setUp(Connection connection) {
+    void onCalled(EventLoop loop) {
         accepted = true;
         if (!ticking) {
-            tick(connection.parent().eventLoop());
+            tick(loop);
         }
+    }
+
+    void setUp(Connection connection) {
         connection.config().setKeepAlive(true);
         connection.pipeline().addLast(new FirstBytes(connection));
     }
@@ -147,6 +150,11 @@ final class SharedPort {
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
             connections.add(context.channel());
+            if (!ticking) {
+                // It was so long on its way here that the ticks have stopped.
+                EventLoop acceptor = connection.parent().eventLoop();
+                acceptor.execute(() -> onCalled(acceptor));
+            }
             surplus = connections.size() > mostConnections;
             if (tls != null && !passedHere) {
                 context.pipeline().addFirst(tls.newHandler(context.alloc()));

@@ -207,7 +207,9 @@ class IntakeTest {
                 }
             };
             String reply = served.raw(Served.rawPost("/v1/write", line(1) + "x\n".repeat(300) + line(2)));
-            assertThat(reply.lines()).filteredOn(line -> line.contains("invalid")).hasSize(300);
+            assertThat(reply.lines())
+                    .filteredOn(line -> line.contains("invalid"))
+                    .hasSize(300);
             assertThat(arrivals).extracting(Arrival::kind).containsExactly(Kind.LIVE, Kind.OBSTRUCTED);
         }
     }

@@ -1,11 +1,11 @@
 package io.starling.server.api.exchange;
 
-import io.starling.server.api.json.ByteBuilder;
 import io.starling.cluster.port.Arrival;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.intake.Backlog;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
+import io.starling.server.api.json.ByteBuilder;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

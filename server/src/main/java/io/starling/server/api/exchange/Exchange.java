@@ -12,7 +12,6 @@ import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,12 +1,11 @@
 package io.starling.server.api.exchange;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.google.common.primitives.Bytes;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
-import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Gathers a body that is one JSON object. */

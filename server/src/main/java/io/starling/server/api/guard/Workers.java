@@ -1,7 +1,7 @@
 package io.starling.server.api.guard;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.RateLimiter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;

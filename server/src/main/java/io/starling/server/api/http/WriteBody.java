@@ -1,6 +1,5 @@
 package io.starling.server.api.http;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -32,6 +31,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Streams {@code /v1/write}: lines go to the ledger in batches as they arrive, and are answered in their order. */

@@ -8,16 +8,53 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts connections, and answers for them while they wait in the kernel or for their loop. */
 final class Listener extends NioServerSocketChannel implements Backlog {
+    private static final int MOST_AT_ONCE = 1024;
+
+    /**
+     * A socket on its way to its loop, which makes the channel. Whatever waits in the kernel counts from when that queue was
+     * last empty, so this loop must empty it faster than a crowd can fill it.
+     */
+    private final class Handover implements Runnable {
+        final SocketChannel socket;
+        final long openedNanos;
+        final Loop reader;
+        private volatile @Nullable Connection connection;
+
+        Handover(SocketChannel socket, long openedNanos, Loop reader) {
+            this.socket = socket;
+            this.openedNanos = openedNanos;
+            this.reader = reader;
+        }
+
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // A failure closes it.
+        public void run() {
+            var made = new Connection(Listener.this, socket, openedNanos);
+            connection = made;
+            setUp.accept(made);
+            reader.register(made);
+            made.closeFuture().addListener(unused -> reader.onClosed());
+        }
+
+        boolean isAnsweredFor() {
+            Connection made = connection;
+            return made == null ? !socket.isOpen() : made.isAnsweredFor();
+        }
+    }
+
     private final Loop loop;
+    private final Runnable onCalled;
     private final KernelQueue queue;
-    private final ArrayDeque<Connection> handingOver = new ArrayDeque<>();
+    private final ArrayDeque<Handover> handingOver = new ArrayDeque<>();
     private final Supplier<Loop> readers;
     private final Consumer<Connection> setUp;
 
-    Listener(Loop loop, Supplier<Loop> readers, Consumer<Connection> setUp) {
+    Listener(Loop loop, Supplier<Loop> readers, Runnable onCalled, Consumer<Connection> setUp) {
+        this.onCalled = onCalled;
         this.readers = readers;
         this.setUp = setUp;
         this.loop = loop;
@@ -34,19 +71,20 @@ final class Listener extends NioServerSocketChannel implements Backlog {
     protected int doReadMessages(List<Object> forBootstrap) throws IOException {
         queue.doubt();
         loop.track(this);
-        long nowNanos = loop.clock.getAsLong();
-        SocketChannel socket = javaChannel().accept();
-        if (socket == null) {
-            queue.onEmptied(nowNanos, true);
-            return 0;
+        onCalled.run();
+        for (int count = 0; count < MOST_AT_ONCE; count++) {
+            long nowNanos = loop.clock.getAsLong();
+            SocketChannel socket = javaChannel().accept();
+            if (socket == null) {
+                queue.onEmptied(nowNanos, true);
+                break;
+            }
+            var handover = new Handover(socket, queue.emptyNanos(), readers.get());
+            handingOver.add(handover);
+            handover.reader.onConnected();
+            handover.reader.execute(handover);
         }
-        var connection = new Connection(this, socket, queue.emptyNanos());
-        handingOver.add(connection);
-        setUp.accept(connection);
-        Loop reader = readers.get();
-        reader.count(connection);
-        var unused = reader.register(connection); // A failure closes it.
-        return 1;
+        return 0;
     }
 
     @Override

@@ -126,10 +126,13 @@ final class Loop extends SingleThreadIoEventLoop {
         backlogs.add(backlog);
     }
 
-    /** Counts it until it closes. The accepting loop calls this before it hands the connection over. */
-    void count(Connection connection) {
+    /** The accepting loop calls this before it hands a connection over. */
+    void onConnected() {
         connections.incrementAndGet();
-        var unused = connection.closeFuture().addListener(closed -> connections.decrementAndGet());
+    }
+
+    void onClosed() {
+        connections.decrementAndGet();
     }
 
     /** Any thread may ask. */

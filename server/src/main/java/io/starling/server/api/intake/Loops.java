@@ -53,9 +53,11 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     /**
      * Makes listeners for a bootstrap that has {@link #acceptor} and this group. Their connections get their pipelines
      * from {@code setUp}, and reach the bootstrap only through {@link Connection#giveToBootstrap}.
+     *
+     * @param onCalled runs on the accepting loop before it takes some connections
      */
-    public ChannelFactory<ServerChannel> listeners(Consumer<Connection> setUp) {
-        return () -> new Listener(loops.get(0), this::loopForNext, setUp);
+    public ChannelFactory<ServerChannel> listeners(Runnable onCalled, Consumer<Connection> setUp) {
+        return () -> new Listener(loops.get(0), this::loopForNext, onCalled, setUp);
     }
 
     private Loop loopForNext() {

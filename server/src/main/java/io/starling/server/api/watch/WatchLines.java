@@ -1,6 +1,5 @@
 package io.starling.server.api.watch;
 
-import java.util.function.LongConsumer;
 import static io.starling.server.api.json.ByteBuilder.ascii;
 
 import io.starling.api.ChangeReader;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one stream's frames into lines. Frames that have queued up are merged, so a reader gets the newest state. */
