@@ -2,6 +2,7 @@ package io.starling.index.matching;
 
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
+import io.starling.index.store.Prefetch;
 import io.starling.index.store.Slack;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -76,6 +77,11 @@ public final class Hits {
         if (awake.length <= most) {
             awake = new int[most + most / 2 + 1];
         }
+        long sum = 0;
+        for (int hit = 0; hit < size; hit++) {
+            sum += tickets.newest(Packed.low(hits[hit]));
+        }
+        Prefetch.keep(sum);
         int count = 0;
         for (int hit = 0; hit < size; hit++) {
             int ticket = Packed.low(hits[hit]);

@@ -17,6 +17,9 @@ public final class RegionQueries {
     /** Buffers that large results have grown are kept this long, since more are likely to come. */
     private static final long TRIM_MICROS = 10_000_000;
 
+    /** The set never shrinks below this, so an ordinary round does not make it anew. */
+    private static final int USUALLY_WAITING = 300;
+
     public final QueryTable table;
 
     private final RegionObjects fleet;
@@ -28,7 +31,7 @@ public final class RegionQueries {
     private final CatchUp catchUp;
 
     // The queries that wait for a search, and those that have more to gather, each in the order of their turns.
-    private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(0);
+    private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(USUALLY_WAITING);
     private final IntLinkedOpenHashSet gathering = new IntLinkedOpenHashSet(0);
 
     /** Those that have had their piece in this settle. */

@@ -80,7 +80,7 @@ public final class WasteAccounts {
         int scale = Math.getExponent(gap / LEAST_SECONDS_APART);
         int slice = (int) (aheadSeconds / LEAST_SECONDS_APART) >> scale << 4 | scale;
         Selection selection = tree.of(grid);
-        int price = 2 * UPKEEP_PER_OBJECT * grid.objects + fleet.size() / SLOTS_SCANNED_PER_UNIT;
+        int price = 2 * UPKEEP_PER_OBJECT * grid.objects + filling(selection, fleet.size() / SLOTS_SCANNED_PER_UNIT);
         if (pays(selection, ~(slice * Grid.SPEED_CLASSES + grid.speedClass), amount, price)) {
             grids.add(selection, grid.speedClass, aheadSeconds, snapshot);
         }
@@ -110,16 +110,30 @@ public final class WasteAccounts {
     }
 
     private boolean blame(Selection selection, int condition, int amount) {
-        int tag = Condition.tag(condition);
-        int filling = Condition.isHaving(condition) && fleet.tagLists.isListed(tag)
-                ? fleet.tagLists.count(tag)
-                : fleet.size() / SLOTS_SCANNED_PER_UNIT;
+        int filling = filling(selection, filling(condition));
         int price = UPKEEP_PER_OBJECT * tree.mostObjects(selection, condition) + filling;
         if (tree.child(selection, condition) != null || !pays(selection, condition, amount, price)) {
             return false;
         }
         tree.add(selection, condition, snapshot);
         return true;
+    }
+
+    /** Lowers that price if one of the selection's conditions has a shorter list. */
+    private int filling(Selection selection, int price) {
+        int least = price;
+        for (int condition : selection.conditions) {
+            least = Math.min(least, filling(condition));
+        }
+        return least;
+    }
+
+    /** The price of finding the objects that meet a condition: from their tag's list, or else from the whole table. */
+    private int filling(int condition) {
+        int tag = Condition.tag(condition);
+        return Condition.isHaving(condition) && fleet.tagLists.isListed(tag)
+                ? fleet.tagLists.count(tag)
+                : fleet.size() / SLOTS_SCANNED_PER_UNIT;
     }
 
     private boolean pays(Selection selection, int cause, int amount, int price) {
