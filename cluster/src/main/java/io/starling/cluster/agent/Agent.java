@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class Agent implements Actor {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
-    /** It shares no factor with the periods in which a kernel rations CPU, or it would always wake at the same phase. */
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(233);
+    /** On average. A fixed period would fall in step with those in which a kernel rations CPU, and never be late. */
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(240);
 
     private static final long SEEK_NANOS = MILLISECONDS.toNanos(80);
     /** Often enough that the transport keeps the connections. */
@@ -154,7 +154,7 @@ public final class Agent implements Actor {
             knockNanos = now + KNOCK_NANOS;
             knock();
         }
-        long delayNanos = leadership.isLost() ? SEEK_NANOS : TICK_NANOS;
+        long delayNanos = leadership.isLost() ? SEEK_NANOS : TICK_NANOS / 2 + env.random().nextLong(TICK_NANOS);
         env.schedule(delayNanos, () -> tick(now + delayNanos));
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.Claim;
 import io.starling.cluster.wire.ConsensusMessage;
 import io.starling.cluster.wire.Envelope;
@@ -50,7 +51,7 @@ public final class RaftConsensus implements Consensus {
     private final GrowthNote growth;
     private final long startedNanos;
     private final Founders founders;
-    private final Alarm alarm;
+    private final Timer alarm;
     private final Warnings warnings = new Warnings();
     private @Nullable Recovery recovery;
     private @Nullable RaftMember member;
@@ -74,7 +75,7 @@ public final class RaftConsensus implements Consensus {
         this.file = new RaftFile(env.disk());
         this.growth = new GrowthNote(env.notes(), warnings, seeds.stream().allMatch(self::equals));
         this.founders = new Founders(self, this.seeds, warnings);
-        this.alarm = new Alarm(env, this::tick);
+        this.alarm = new Timer(env, this::tick);
         this.startedNanos = env.nanos();
         if (group() != 0 && seat().getId() != 0) {
             recover();
@@ -338,7 +339,7 @@ public final class RaftConsensus implements Consensus {
 
     private void keepTicking() {
         choresNanos = env.nanos();
-        alarm.ringBy(choresNanos);
+        alarm.setBy(choresNanos);
     }
 
     private void tick() {
@@ -351,7 +352,7 @@ public final class RaftConsensus implements Consensus {
             doChores();
         }
         if (member != null || recovery != null || founding()) {
-            alarm.ringBy(now + TICK_NANOS); // A leader's heartbeats come sooner, and its chores wait for one.
+            alarm.setBy(now + TICK_NANOS); // A leader's heartbeats come sooner, and its chores wait for one.
         }
     }
 

@@ -5,6 +5,7 @@ import static io.starling.model.Invariant.check;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.consensus.Steering.Health;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.Claim;
 import io.starling.cluster.wire.RaftEntry;
 import io.starling.cluster.wire.RaftPacket;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class RaftMember {
     private static final int ENTRIES_PER_SNAPSHOT = 512;
 
-    private static final long FIRST_REST_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final long LONGEST_REST_NANOS = TimeUnit.HOURS.toNanos(1);
-
     private final Env env;
     private final RaftFile file;
     private final Consensus.Machine machine;
-    private final Alarm alarm;
+    private final Timer alarm;
     private final Runnable announce;
     private final Seat self;
     private final RaftLink link;
@@ -46,16 +43,11 @@ final class RaftMember {
 
     private long applied;
 
-    /** After it has yielded, it offers to take over only from this time on. Its work as the leader may be the cause. */
-    private long restedNanos;
-
-    private long restNanos = FIRST_REST_NANOS;
-
     /**
      * @param alarm whose task calls {@link #tick}
      * @param announce is run when nodes that have no seat yet, or no longer, should hear of a change
      */
-    RaftMember(Env env, RaftFile file, Consensus.Machine machine, Floor floor, Alarm alarm, Runnable announce) {
+    RaftMember(Env env, RaftFile file, Consensus.Machine machine, Floor floor, Timer alarm, Runnable announce) {
         this.env = env;
         this.file = file;
         this.machine = machine;
@@ -64,7 +56,6 @@ final class RaftMember {
         self = Rosters.seat(env.self().node(), file.identity().getSeat());
         link = new RaftLink(env, file, self);
         election = new Election(link, floor, this::lead);
-        restedNanos = env.nanos();
     }
 
     void start(boolean founder) {
@@ -115,7 +106,7 @@ final class RaftMember {
     }
 
     private void setAlarm() {
-        alarm.ringBy(replication != null ? replication.dueNanos() : election.dueNanos());
+        alarm.setBy(replication != null ? replication.dueNanos() : election.dueNanos());
     }
 
     /** Leaves older terms behind, unless a leader is heard. */
@@ -146,8 +137,7 @@ final class RaftMember {
         long stored = previous + packet.getEntriesCount();
         boolean continues = holds(previous, packet.getLogTerm());
         var answer = RaftLink.packet(continues ? Kind.APPENDED : Kind.REJECTED)
-                .setEcho(packet.getEcho())
-                .setPrompt(alarm.ringsOnTime() && env.nanos() - restedNanos >= 0);
+                .setEcho(packet.getEcho());
         if (continues) {
             for (RaftEntry entry : packet.getEntriesList()) {
                 if (!holds(entry.getIndex(), entry.getTerm())) {
@@ -258,14 +248,8 @@ final class RaftMember {
         if (replication == null || steering == null) {
             return;
         }
-        // A leader that is short of CPU may never be silent for long enough to be replaced, yet delay every commit.
-        boolean late = alarm.keepsRingingLate();
-        Optional<Seat> heir = steering.heir(late);
+        Optional<Seat> heir = steering.heir();
         if (heir.isPresent()) {
-            if (late) {
-                restedNanos = env.nanos() + restNanos;
-                restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
-            }
             replication.handOver(heir.get());
             stepDown();
             return;

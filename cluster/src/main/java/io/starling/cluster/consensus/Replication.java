@@ -74,7 +74,6 @@ final class Replication {
             return;
         }
         follower.heardNanos = env.nanos();
-        follower.prompt = answer.getPrompt();
         if (answer.getEcho() != follower.attempt) {
             return;
         } else if (answer.getKind() == Kind.REJECTED) {
@@ -142,12 +141,6 @@ final class Replication {
         return follower.stored >= Math.max(follower.owed, committed - CURRENT_WITHIN_ENTRIES)
                 ? Health.CURRENT
                 : Health.CATCHING_UP;
-    }
-
-    /** Whether that is another seat, which says that its timers run on time. */
-    boolean isPrompt(Seat seat) {
-        Follower follower = find(seat);
-        return follower != null && follower.prompt;
     }
 
     /** Whether the majority has been silent for long. The others do not wait for this to elect a successor. */
@@ -261,7 +254,6 @@ final class Replication {
         boolean waiting;
         long heardNanos;
         long probe;
-        boolean prompt;
 
         Follower(Seat seat, long sent, long nowNanos) {
             this.seat = seat;

@@ -77,10 +77,10 @@ final class Steering {
         }
     }
 
-    /** The voter that should lead in place of a leader that is unwanted, or late with its timers. */
-    Optional<Seat> heir(boolean late) {
+    /** The voter that should lead in place of a leader that is unwanted. */
+    Optional<Seat> heir() {
         for (Seat voter : file.roster().getVotersList()) {
-            if (isWanted(voter) && mayInherit(voter) && (!isWanted(self) || (late && replication.isPrompt(voter)))) {
+            if (!isWanted(self) && isWanted(voter) && mayInherit(voter)) {
                 return Optional.of(voter);
             }
         }

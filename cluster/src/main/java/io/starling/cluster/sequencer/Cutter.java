@@ -20,13 +20,15 @@ import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.Steps;
 import io.starling.cluster.wire.Turn;
 import io.starling.cluster.wire.WriterRecord;
+import io.starling.model.Invariant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One spell of leadership: proposes one entry at a time, and publishes each as a cut once it is committed.
+ * One spell of leadership: proposes one cut at a time, as an entry of the Raft log, and publishes each once it is
+ * committed.
  *
- * <p>The commit of an entry is the only proof of leadership that it trusts. An entry also answers the read barriers of
+ * <p>A commit is the only proof of leadership that it trusts. A cut also answers the read barriers of
  * all beats that arrived before it was proposed: whatever was committed before they were sent precedes it.
  */
 final class Cutter {
@@ -52,6 +54,9 @@ final class Cutter {
     private final Timer timer;
 
     private @Nullable Proposal proposal;
+    /** Of the cut before the one that is being applied. Read barriers rest on it. */
+    private long previousSnapshot;
+
     private long proposedNanos;
     private long publishedNanos;
     private boolean committedAny;
@@ -69,6 +74,7 @@ final class Cutter {
         timetable = new Timetable(env.nanos());
         timer = new Timer(env, this::advance);
         publishedNanos = env.nanos();
+        previousSnapshot = state.snapshot();
     }
 
     void stop() {
@@ -104,7 +110,7 @@ final class Cutter {
         }
     }
 
-    /** Follows each entry that was not void. */
+    /** Follows each cut that was not void. */
     void onApplied(StateEntry entry) {
         if (entry.hasReconfiguration()) {
             disks.onReconfigured();
@@ -118,6 +124,7 @@ final class Cutter {
             meters.onCommitted(state.snapshot(), env.nanos() - proposedNanos);
             publish(own);
         }
+        previousSnapshot = state.snapshot();
         manager.onApplied(entry);
     }
 
@@ -164,6 +171,13 @@ final class Cutter {
         long snapshot = clock.next(state.snapshot(), nowNanos);
         Commit.Builder commit = Commit.newBuilder().setStored(stored).setKept(disks.kept(stored));
         logs.plan(commit, snapshot, NANOSECONDS.toMicros(advice.getRoundNanos()), nowNanos);
+        Invariant.check(
+                commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,
+                "Cut %d at %d would follow %d and settle %d",
+                state.number() + 1,
+                snapshot,
+                state.snapshot(),
+                commit.getSettled());
         StateEntry.Builder entry = StateEntry.newBuilder()
                 .setNumber(state.number() + 1)
                 .setSnapshot(snapshot)
@@ -177,6 +191,12 @@ final class Cutter {
     }
 
     private void publish(Proposal own) {
+        Invariant.check(
+                own.previous == previousSnapshot,
+                "Cut %d was worked out after snapshot %d, but follows %d",
+                state.number(),
+                own.previous,
+                previousSnapshot);
         sendStep(); // First, since every result waits for it.
         long now = env.nanos();
         Advice advice = manager.advice();
@@ -196,7 +216,7 @@ final class Cutter {
             String node = Configuration.name(gateway);
             Turn.Builder turn = common.toBuilder();
             Long askedNanos = own.asked.get(node);
-            // The entry may have admitted another process of that name, whose clock the beat was not on.
+            // The cut may have admitted another process of that name, whose clock the beat was not on.
             if (askedNanos != null && logs.hasHeardFrom(node)) {
                 turn.setAskedNanos(askedNanos);
             }

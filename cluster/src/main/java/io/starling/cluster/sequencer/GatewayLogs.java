@@ -8,6 +8,7 @@ import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.WriterRecord;
+import io.starling.model.Invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,6 +202,10 @@ final class GatewayLogs {
             if (log.getOpened() > state.number()) {
                 log.setFloor(commit.getSettled());
             }
+            Invariant.check(
+                    state.configuration().isMember(log.getNode(), log.getIncarnation()),
+                    "The log of %s would outlive its process",
+                    log.getNode());
         }
     }
 

@@ -176,16 +176,12 @@ class FailoverTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void aLeaderWithATenthOfItsCpuHandsOver(long seed) {
+    void aLeaderWithATenthOfItsCpuGoesOnCommitting(long seed) {
         Group group = steady(seed);
         // Each pause is too short for an election.
         starve(group, "a", () -> millis(6), () -> millis(54));
-        group.world.runFor(millis(1_000));
+        group.world.runFor(millis(4_000));
         assertThat(group.longestGapMillis()).isLessThan(200);
-
-        group.world.runFor(millis(3_000));
-        assertThat(group.longestGapMillis()).isLessThan(30);
-        assertThat(group.elections).isEqualTo(2);
     }
 
     @ParameterizedTest
@@ -245,16 +241,6 @@ class FailoverTest {
         group.world.runFor(millis(1_000));
 
         assertThat(group.longestGapMillis()).isLessThan(200);
-    }
-
-    @Test
-    void theLeadDoesNotGoRoundWhenLeadingItselfMakesANodeLate() {
-        Group group = steady(0);
-        for (int i = 0; i < 150; i++) {
-            group.leader().ifPresent(leader -> group.world.node(leader).stall(Address.SEQUENCER, millis(55)));
-            group.world.runFor(millis(60));
-        }
-        assertThat(group.elections).isEqualTo(3);
     }
 
     @Test

@@ -31,6 +31,7 @@ class CutterTest {
 
     private final World world = new World(1);
     private final Map<String, Node> nodes = new HashMap<>();
+    private String leader;
     private long newestCut;
     private long seq;
     private long longestAckNanos;
@@ -82,6 +83,26 @@ class CutterTest {
         assertThat(longestUnprovedNanos).isBetween(millis(200), millis(450));
     }
 
+    @Test
+    void aLeaderWithATenthOfItsCpuMakesNobodyStaleAndHandsOver() {
+        GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
+        world.runFor(millis(1000));
+        String slow = leader;
+        longestUnprovedNanos = 0;
+        // Each pause is too short for an election.
+        for (int i = 0; i < 200; i++) {
+            longestAckNanos = i == 150 ? 0 : longestAckNanos;
+            world.node(slow).pause();
+            world.runFor(millis(54));
+            world.node(slow).resume();
+            world.runFor(millis(6));
+            assertThat(longestAckNanos).isLessThan(millis(200));
+        }
+        assertThat(longestUnprovedNanos).isLessThan(millis(450));
+        assertThat(leader).isNotEqualTo(slow);
+        assertThat(longestAckNanos).isLessThan(millis(30));
+    }
+
     /** The cutter must keep every step for them, so after a while it stops. */
     @Test
     void cutsResumeWhenTwoLedgerNodesReturnAfterLong() {
@@ -112,6 +133,7 @@ class CutterTest {
     }
 
     private Envelope observe(Address from, Address to, Envelope message) {
+        leader = message.getCuts().hasTurn() ? from.node() : leader;
         newestCut = Math.max(newestCut, message.getCuts().getTurn().getNumber());
         if (to.node().equals("g") && message.getCut().hasCoveredNanos()) {
             long nowNanos = nodes.get("g").ports().orElseThrow().writes().nanos();
