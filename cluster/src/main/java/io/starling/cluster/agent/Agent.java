@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Knocks;
+import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.port.AdminPort;
@@ -30,7 +30,7 @@ public final class Agent implements Actor {
 
     private static final long SEEK_NANOS = MILLISECONDS.toNanos(80);
     /** Often enough that the transport keeps the connections. */
-    private static final long KNOCK_NANOS = SECONDS.toNanos(20);
+    private static final long KEEP_ALIVE_NANOS = SECONDS.toNanos(20);
 
     private static final int MOST_NAMES = 16;
 
@@ -50,7 +50,7 @@ public final class Agent implements Actor {
 
     private boolean knowsTime;
     private long lateNanos;
-    private long knockNanos;
+    private long keepAliveNanos;
     private boolean urgent;
     private boolean turnedAway;
 
@@ -71,7 +71,7 @@ public final class Agent implements Actor {
         leadership = new Leadership(env, settings.seeds());
         admin = new AdminCalls(env, leadership, reports::describe);
         cluster = ClusterIdFile.read(env.disk());
-        knockNanos = env.nanos() + env.random().nextLong(KNOCK_NANOS / 4);
+        keepAliveNanos = env.nanos() + env.random().nextLong(KEEP_ALIVE_NANOS / 4);
         env.execute(() -> tick(env.nanos()));
     }
 
@@ -150,17 +150,19 @@ public final class Agent implements Actor {
         lateNanos += (Math.min(now - dueNanos, TICK_NANOS) - lateNanos) / 8;
         if (leadership.isLost() || leadership.isAmong(platform.unreachable())) {
             leadership.seek(!turnedAway);
-        } else if (now - knockNanos >= 0) {
-            knockNanos = now + KNOCK_NANOS;
-            knock();
+        } else if (now - keepAliveNanos >= 0) {
+            keepAliveNanos = now + KEEP_ALIVE_NANOS;
+            sendKeepAlives();
         }
-        long delayNanos = leadership.isLost() ? SEEK_NANOS : TICK_NANOS / 2 + env.random().nextLong(TICK_NANOS);
+        long delayNanos =
+                leadership.isLost() ? SEEK_NANOS : TICK_NANOS / 2 + env.random().nextLong(TICK_NANOS);
         env.schedule(delayNanos, () -> tick(now + delayNanos));
     }
 
-    private void knock() {
+    private void sendKeepAlives() {
         for (String voter : poll.getVotersList()) {
-            Knocks.send(env, new Address(voter, voter.equals(settings.name()) ? Address.SEQUENCER : Address.MANAGER));
+            KeepAlives.send(
+                    env, new Address(voter, voter.equals(settings.name()) ? Address.SEQUENCER : Address.MANAGER));
         }
     }
 

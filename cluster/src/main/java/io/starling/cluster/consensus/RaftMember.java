@@ -136,8 +136,7 @@ final class RaftMember {
         long previous = packet.getLogIndex();
         long stored = previous + packet.getEntriesCount();
         boolean continues = holds(previous, packet.getLogTerm());
-        var answer = RaftLink.packet(continues ? Kind.APPENDED : Kind.REJECTED)
-                .setEcho(packet.getEcho());
+        var answer = RaftLink.packet(continues ? Kind.APPENDED : Kind.REJECTED).setEcho(packet.getEcho());
         if (continues) {
             for (RaftEntry entry : packet.getEntriesList()) {
                 if (!holds(entry.getIndex(), entry.getTerm())) {

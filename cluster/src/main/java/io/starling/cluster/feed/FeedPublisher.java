@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FeedMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;

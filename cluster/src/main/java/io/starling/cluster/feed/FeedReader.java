@@ -2,9 +2,9 @@ package io.starling.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.View;

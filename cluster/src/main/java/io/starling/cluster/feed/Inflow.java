@@ -1,10 +1,10 @@
 package io.starling.cluster.feed;
 
 import io.starling.api.Bytes;
-import io.starling.cluster.env.Boxes;
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedProgress;

@@ -1,7 +1,7 @@
 package io.starling.cluster.feed;
 
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FeedRegion;
 
 /**

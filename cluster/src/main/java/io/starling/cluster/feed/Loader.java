@@ -1,10 +1,10 @@
 package io.starling.cluster.feed;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.starling.cluster.env.BoxTree;
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.bounds.BoxTree;
 import io.starling.cluster.feed.ShardWatcher.Contents;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.model.ObjectState;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.starling.cluster.feed;
 
-import io.starling.cluster.env.BoxTree;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.bounds.BoxTree;
 import io.starling.cluster.feed.ShardWatcher.Contents;
+import io.starling.cluster.shards.Shards;
 import io.starling.model.ObjectState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.starling.cluster.feed;
 
-import io.starling.cluster.env.BoxTree;
+import io.starling.cluster.bounds.BoxTree;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Shard;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.starling.cluster.feed;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FeedAmendment;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;

@@ -1,6 +1,6 @@
 package io.starling.cluster.feed;
 
-import io.starling.cluster.env.Boxes;
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.wire.FeedRegion;
 import io.starling.model.geo.Box;
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Masks;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.CopiesAt;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.Envelope;

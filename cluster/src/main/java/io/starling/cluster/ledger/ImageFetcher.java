@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.ImageAsk;
 import io.starling.cluster.wire.ImageChunk;
 import io.starling.cluster.wire.ImagePart;

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Step;
 import java.util.ArrayList;
 import java.util.List;

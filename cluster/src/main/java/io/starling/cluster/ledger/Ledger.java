@@ -3,7 +3,7 @@ package io.starling.cluster.ledger;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Knocks;
+import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.feed.FeedPublisher;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.wire.Envelope;
@@ -56,8 +56,8 @@ public final class Ledger implements Actor {
     public void onMessage(Address from, Envelope message) {
         if (message.hasFeed()) {
             feeds.onMessage(from, message.getFeed());
-        } else if (message.hasKnock()) {
-            Knocks.send(env, from);
+        } else if (message.hasKeepAlive()) {
+            KeepAlives.send(env, from);
         } else if (open == null) {
             // Steps and other nodes' messages may be lost at any time, but a view is not sent again.
             earlyView = message.hasView() ? message : earlyView;

@@ -1,8 +1,6 @@
 package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Disk;
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.files.Format1Files;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.StoredFiles;
@@ -10,6 +8,8 @@ import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Masks;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.Envelope;

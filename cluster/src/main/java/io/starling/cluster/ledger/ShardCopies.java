@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Shards;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.env.Masks;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriterRun;

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.cuts.Stage;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Stage;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.table.Applier;
 import java.util.ArrayDeque;

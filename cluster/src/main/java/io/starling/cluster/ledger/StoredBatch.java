@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.WriteBatch;

@@ -1,8 +1,8 @@
 package io.starling.cluster.manager;
 
 import io.starling.cluster.env.Meters;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.manager.roles.Replicas;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import java.util.List;

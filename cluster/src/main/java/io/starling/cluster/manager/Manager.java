@@ -3,7 +3,7 @@ package io.starling.cluster.manager;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Knocks;
+import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LeaderMessage;
@@ -26,8 +26,8 @@ public final class Manager implements Actor {
     public void onMessage(Address from, Envelope message) {
         if (message.hasLeader()) {
             onSequencer(message.getLeader());
-        } else if (message.hasKnock()) {
-            Knocks.send(env, from);
+        } else if (message.hasKeepAlive()) {
+            KeepAlives.send(env, from);
         } else if (term != null && message.hasMember()) {
             term.onMember(from.node(), message.getMember());
         }

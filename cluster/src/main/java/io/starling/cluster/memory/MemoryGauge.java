@@ -1,7 +1,7 @@
 package io.starling.cluster.memory;
 
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.TableSize;
 import java.util.Arrays;

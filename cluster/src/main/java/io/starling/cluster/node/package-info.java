@@ -1,4 +1,4 @@
-/** Puts a node's actors together, for a real process and for the simulation alike. */
+/** Puts a node's actors together, for a real process and for the simulation alike. It may use every protocol, and no protocol uses it. */
 @NullMarked
 package io.starling.cluster.node;
 

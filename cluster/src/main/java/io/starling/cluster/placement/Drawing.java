@@ -1,6 +1,6 @@
 package io.starling.cluster.placement;
 
-import io.starling.cluster.env.Boxes;
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.wire.PlaceSample;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.Query;
+import io.starling.cluster.cuts.ReadBarrier;
+import io.starling.cluster.cuts.Stage;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.ReadBarrier;
-import io.starling.cluster.env.Stage;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;

@@ -1,8 +1,8 @@
 package io.starling.cluster.region;
 
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.FeedReader;
 import io.starling.cluster.wire.Envelope;

@@ -1,7 +1,7 @@
 package io.starling.cluster.sequencer;
 
+import io.starling.cluster.cuts.Stage;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Stage;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 

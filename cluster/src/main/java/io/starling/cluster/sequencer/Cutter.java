@@ -4,21 +4,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Lease;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.CutMessage;
+import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.Steps;
-import io.starling.cluster.wire.Turn;
 import io.starling.cluster.wire.WriterRecord;
 import io.starling.model.Invariant;
 import java.util.Map;
@@ -200,7 +200,7 @@ final class Cutter {
         sendStep(); // First, since every result waits for it.
         long now = env.nanos();
         Advice advice = manager.advice();
-        Turn common = Turn.newBuilder()
+        CutNotice common = CutNotice.newBuilder()
                 .setNumber(state.number())
                 .setSnapshot(state.snapshot())
                 .setPrevious(own.previous)
@@ -214,19 +214,19 @@ final class Cutter {
                 .build();
         for (NodeRecord gateway : state.configuration().gateways()) {
             String node = Configuration.name(gateway);
-            Turn.Builder turn = common.toBuilder();
+            CutNotice.Builder notice = common.toBuilder();
             Long askedNanos = own.asked.get(node);
             // The cut may have admitted another process of that name, whose clock the beat was not on.
             if (askedNanos != null && logs.hasHeardFrom(node)) {
-                turn.setAskedNanos(askedNanos);
+                notice.setAskedNanos(askedNanos);
             }
             WriterRecord log = logs.logOf(node);
             if (log != null) {
-                turn.setWriter(log);
+                notice.setWriter(log);
             }
             var message =
                     CutMessage.newBuilder().setIncarnation(gateway.getPeer().getIncarnation());
-            env.send(new Address(node, Address.WRITES), wrap(message.setTurn(turn)));
+            env.send(new Address(node, Address.WRITES), wrap(message.setNotice(notice)));
         }
         logs.onPublished(now);
         manager.onPublished(now - publishedNanos);

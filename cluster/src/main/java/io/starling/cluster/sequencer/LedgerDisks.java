@@ -1,6 +1,6 @@
 package io.starling.cluster.sequencer;
 
-import io.starling.cluster.env.Masks;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CopiesAt;

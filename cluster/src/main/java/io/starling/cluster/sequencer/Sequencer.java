@@ -8,7 +8,7 @@ import io.starling.cluster.consensus.RaftConsensus;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Knocks;
+import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
@@ -41,8 +41,8 @@ public final class Sequencer implements Actor {
     public void onMessage(Address from, Envelope message) {
         if (message.hasConsensus()) {
             consensus.onMessage(from.node(), message.getConsensus());
-        } else if (message.hasKnock()) {
-            onKnock(from);
+        } else if (message.hasKeepAlive()) {
+            onKeepAlive(from);
         } else if (cutter != null && message.hasCuts()) {
             cutter.onMessage(from, message.getCuts());
         } else if (cutter != null && message.hasLeader()) {
@@ -58,13 +58,13 @@ public final class Sequencer implements Actor {
     }
 
     /** Its own agent says when a voter should open the connections that it would need as the leader. */
-    private void onKnock(Address from) {
+    private void onKeepAlive(Address from) {
         if (from.node().equals(env.self().node()) && from.slot() == Address.AGENT) {
             Configuration configuration = state.configuration();
-            configuration.keepers().forEach(node -> Knocks.send(env, new Address(node, Address.LEDGER)));
+            configuration.keepers().forEach(node -> KeepAlives.send(env, new Address(node, Address.LEDGER)));
             configuration
                     .gateways()
-                    .forEach(node -> Knocks.send(env, new Address(Configuration.name(node), Address.WRITES)));
+                    .forEach(node -> KeepAlives.send(env, new Address(Configuration.name(node), Address.WRITES)));
         }
     }
 

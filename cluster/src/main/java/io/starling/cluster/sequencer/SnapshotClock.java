@@ -2,7 +2,7 @@ package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.starling.cluster.env.Snapshots;
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.wire.Advice;
 import java.util.OptionalLong;
 

@@ -1,6 +1,6 @@
 package io.starling.cluster.state;
 
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Format1End;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.Losses;

@@ -5,9 +5,9 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.CutMessage;
+import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
-import io.starling.cluster.wire.Turn;
 import io.starling.cluster.wire.View;
 import org.jspecify.annotations.Nullable;
 
@@ -56,15 +56,15 @@ final class Beats {
     boolean isNews(CutMessage message) {
         return message.getCluster() == cluster
                 && message.getIncarnation() == env.incarnation()
-                && message.getTurn().getNumber() > step;
+                && message.getNotice().getNumber() > step;
     }
 
-    void onTurn(Address from, Turn turn) {
-        step = turn.getNumber();
+    void onNotice(Address from, CutNotice notice) {
+        step = notice.getNumber();
         intake.handedNanos(); // So that the answer is a recent one by the time of the beat.
         boolean newCutter = !from.equals(cutter);
         cutter = from;
-        rhythm.onCut(turn, newCutter);
+        rhythm.onCut(notice, newCutter);
     }
 
     /** Takes what the gateway's queries need of the cuts. */

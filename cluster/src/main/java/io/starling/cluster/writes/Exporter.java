@@ -2,11 +2,11 @@ package io.starling.cluster.writes;
 
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.ReadBarrier;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.ExportAsk;
 import io.starling.cluster.wire.ExportResult;
 import io.starling.cluster.wire.ExportSlice;

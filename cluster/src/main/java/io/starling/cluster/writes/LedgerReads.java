@@ -2,10 +2,10 @@ package io.starling.cluster.writes;
 
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
+import io.starling.cluster.cuts.Lease;
+import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Lease;
-import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.wire.Cut;

@@ -2,8 +2,8 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
+import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.port.Reply;

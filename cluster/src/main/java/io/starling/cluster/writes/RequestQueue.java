@@ -1,12 +1,12 @@
 package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Lease;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
-import io.starling.cluster.wire.Turn;
+import io.starling.cluster.wire.CutNotice;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -132,17 +132,17 @@ final class RequestQueue implements PackedRequest.Listener {
     }
 
     /** Comes before the lease has had the cut, and so before any request is let in. */
-    void prepare(Turn turn) {
-        newestSnapshot = turn.getSnapshot();
+    void prepare(CutNotice notice) {
+        newestSnapshot = notice.getSnapshot();
     }
 
     /** Comes after the lease has had the cut. */
-    void onTurn(Turn turn) {
+    void onNotice(CutNotice notice) {
         if (unavailable && lease.refusal(env.nanos()).isEmpty()) {
             unavailable = false;
             refusals.end();
         }
-        admission.onAbsorbed(turn.getAbsorbed(), env.nanos());
+        admission.onAbsorbed(notice.getAbsorbed(), env.nanos());
         openRows.accept((double) admission.rows());
     }
 

@@ -2,7 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
-import io.starling.cluster.wire.Turn;
+import io.starling.cluster.wire.CutNotice;
 
 /**
  * Times a gateway's beats, each of which takes a batch along. There is one in a round at most. Busy gateways all beat as
@@ -28,7 +28,7 @@ final class Rhythm {
     }
 
     /** Every cut is answered, since that moves the proof of freshness on. A new cutter's first is answered at once. */
-    void onCut(Turn cut, boolean ofNewCutter) {
+    void onCut(CutNotice cut, boolean ofNewCutter) {
         long now = env.nanos();
         long laterNanos = now - cut.getCutterNanos() - offsetNanos;
         roundNanos = cut.getRoundNanos();

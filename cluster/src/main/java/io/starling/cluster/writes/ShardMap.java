@@ -1,6 +1,6 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.env.Masks;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.Shard;
 import java.util.List;
 import java.util.Map;

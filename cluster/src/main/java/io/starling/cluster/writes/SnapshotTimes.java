@@ -1,7 +1,7 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.wire.Cut;
-import io.starling.cluster.wire.Turn;
+import io.starling.cluster.wire.CutNotice;
 import io.starling.model.Invariant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -20,25 +20,25 @@ final class SnapshotTimes {
     private record Moment(long snapshot, long nanos) {}
 
     /** Returns the cut with the newest barrier and coverage that are known. */
-    Cut onTurn(Turn turn, long nowNanos) {
+    Cut onNotice(CutNotice notice, long nowNanos) {
         Invariant.check(
-                turn.getSnapshot() > cut.getSnapshot(),
+                notice.getSnapshot() > cut.getSnapshot(),
                 "Cut %d has snapshot %d, which is not after %d",
-                turn.getNumber(),
-                turn.getSnapshot(),
+                notice.getNumber(),
+                notice.getSnapshot(),
                 cut.getSnapshot());
-        add(heard, new Moment(turn.getSnapshot(), nowNanos));
-        if (turn.hasAskedNanos() && (cut.getFloor() == 0 || turn.getAskedNanos() - cut.getAskedNanos() > 0)) {
-            add(asked, new Moment(turn.getSnapshot(), turn.getAskedNanos()));
-            cut.setFloor(turn.getPrevious())
-                    .setAskedNanos(turn.getAskedNanos())
-                    .setMajorityAgeNanos(turn.getMajorityAgeNanos());
+        add(heard, new Moment(notice.getSnapshot(), nowNanos));
+        if (notice.hasAskedNanos() && (cut.getFloor() == 0 || notice.getAskedNanos() - cut.getAskedNanos() > 0)) {
+            add(asked, new Moment(notice.getSnapshot(), notice.getAskedNanos()));
+            cut.setFloor(notice.getPrevious())
+                    .setAskedNanos(notice.getAskedNanos())
+                    .setMajorityAgeNanos(notice.getMajorityAgeNanos());
         }
-        while (!asked.isEmpty() && asked.getFirst().snapshot <= turn.getSettled()) {
+        while (!asked.isEmpty() && asked.getFirst().snapshot <= notice.getSettled()) {
             cut.setCoveredNanos(asked.removeFirst().nanos);
         }
-        return cut.setSnapshot(turn.getSnapshot())
-                .setShedding(turn.getRefusing())
+        return cut.setSnapshot(notice.getSnapshot())
+                .setShedding(notice.getRefusing())
                 .build();
     }
 

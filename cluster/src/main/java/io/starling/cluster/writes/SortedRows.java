@@ -1,7 +1,7 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.shards.Shards;
 import java.util.Arrays;
 
 /** One request's rows in the order of their shards. It is filled again for a later request. */

@@ -2,11 +2,11 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
+import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Knocks;
-import io.starling.cluster.env.Lease;
+import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
@@ -15,9 +15,9 @@ import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutMessage;
+import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
-import io.starling.cluster.wire.Turn;
 import io.starling.cluster.wire.View;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -76,10 +76,10 @@ public final class WriteRouter implements Actor, WritePort {
     public void onMessage(Address from, Envelope message) {
         switch (message.getBodyCase()) {
             case VIEW -> onView(message.getView());
-            case CUTS -> onTurn(from, message.getCuts());
+            case CUTS -> onNotice(from, message.getCuts());
             case REPORT -> beats.onReport(message.getReport());
             case LEDGER -> onLedgerMessage(from, message.getLedger());
-            case KNOCK -> Knocks.send(env, from);
+            case KEEP_ALIVE -> KeepAlives.send(env, from);
             default -> {}
         }
     }
@@ -92,23 +92,23 @@ public final class WriteRouter implements Actor, WritePort {
         }
     }
 
-    private void onTurn(Address from, CutMessage message) {
+    private void onNotice(Address from, CutMessage message) {
         if (!beats.isNews(message)) {
             return;
         }
-        Turn turn = message.getTurn();
-        Cut cut = times.onTurn(turn, env.nanos());
+        CutNotice notice = message.getNotice();
+        Cut cut = times.onNotice(notice, env.nanos());
         env.send(
                 new Address(env.self().node(), Address.QUERIES),
                 Envelope.newBuilder().setCut(cut).build());
-        log.onLimit(turn.getRoom());
-        log.onRecord(turn.getWriter());
+        log.onLimit(notice.getRoom());
+        log.onRecord(notice.getWriter());
         log.resend(false);
-        requests.prepare(turn);
+        requests.prepare(notice);
         lease.onCut(cut);
-        requests.onTurn(turn);
+        requests.onNotice(notice);
         reads.onCut(cut);
-        beats.onTurn(from, turn);
+        beats.onNotice(from, notice);
     }
 
     private long followingRoundNanos() {

@@ -3,7 +3,6 @@ package io.starling.cluster.consensus;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.RaftPacket;

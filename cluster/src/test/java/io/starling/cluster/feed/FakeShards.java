@@ -1,7 +1,7 @@
 package io.starling.cluster.feed;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Shards;
 import io.starling.model.ObjectState;
 import java.util.ArrayList;
 import java.util.List;

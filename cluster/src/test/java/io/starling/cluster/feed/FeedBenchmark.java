@@ -8,7 +8,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.ForwardingEnv;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Shard;

@@ -3,11 +3,11 @@ package io.starling.cluster.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Shards;
-import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.feed.FakeShards.Row;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Shard;

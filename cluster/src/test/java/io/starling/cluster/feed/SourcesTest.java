@@ -2,8 +2,8 @@ package io.starling.cluster.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.cluster.env.Masks;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Shard;
 import java.util.ArrayList;

@@ -3,14 +3,14 @@ package io.starling.cluster.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.HostReport;
-import io.starling.cluster.wire.Turn;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LateHostsTest {
-    private Turn turn = Turn.getDefaultInstance();
+    private CutNotice notice = CutNotice.getDefaultInstance();
 
     @ParameterizedTest(name = "{0} ms late, for queries: {1}")
     @CsvSource({"1000, false, true", "1000, true, false", "2500, true, true"})
@@ -18,7 +18,7 @@ class LateHostsTest {
         var cluster = new TestCluster(3);
         cluster.place(100, 10);
         cluster.world.network().tap((from, to, message) -> {
-            turn = message.getCuts().hasTurn() ? message.getCuts().getTurn() : turn;
+            notice = message.getCuts().hasNotice() ? message.getCuts().getNotice() : notice;
             if (message.getReport().getHost().getSnapshot() == 0) {
                 return message;
             }
@@ -29,6 +29,6 @@ class LateHostsTest {
         });
         cluster.world.runFor(World.millis(3_000));
 
-        assertThat(turn.getSnapshot() - turn.getAbsorbed() > 500_000).isEqualTo(holdsUp);
+        assertThat(notice.getSnapshot() - notice.getAbsorbed() > 500_000).isEqualTo(holdsUp);
     }
 }

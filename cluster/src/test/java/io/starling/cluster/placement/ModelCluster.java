@@ -3,8 +3,8 @@ package io.starling.cluster.placement;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.cluster.env.BoxTree;
-import io.starling.cluster.env.Boxes;
+import io.starling.cluster.bounds.BoxTree;
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord.Drain;
 import io.starling.cluster.wire.Peer;

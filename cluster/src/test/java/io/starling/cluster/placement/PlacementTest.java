@@ -2,7 +2,7 @@ package io.starling.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.cluster.env.Boxes;
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.placement.ModelCluster.Member;
 import io.starling.cluster.wire.NodeRecord.Drain;
 import io.starling.cluster.wire.Region;

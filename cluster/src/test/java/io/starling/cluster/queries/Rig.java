@@ -3,14 +3,14 @@ package io.starling.cluster.queries;
 import static io.starling.cluster.sim.World.millis;
 
 import io.starling.api.v1.GatewayStatus;
+import io.starling.cluster.bounds.Boxes;
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
-import io.starling.cluster.env.Shards;
-import io.starling.cluster.env.Snapshots;
 import io.starling.cluster.feed.FeedPublisher;
 import io.starling.cluster.region.RegionHost;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Cut;

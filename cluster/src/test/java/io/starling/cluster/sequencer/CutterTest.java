@@ -133,8 +133,8 @@ class CutterTest {
     }
 
     private Envelope observe(Address from, Address to, Envelope message) {
-        leader = message.getCuts().hasTurn() ? from.node() : leader;
-        newestCut = Math.max(newestCut, message.getCuts().getTurn().getNumber());
+        leader = message.getCuts().hasNotice() ? from.node() : leader;
+        newestCut = Math.max(newestCut, message.getCuts().getNotice().getNumber());
         if (to.node().equals("g") && message.getCut().hasCoveredNanos()) {
             long nowNanos = nodes.get("g").ports().orElseThrow().writes().nanos();
             longestUnprovedNanos =

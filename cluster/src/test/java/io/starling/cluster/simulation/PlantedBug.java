@@ -1,8 +1,8 @@
 package io.starling.cluster.simulation;
 
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Masks;
 import io.starling.cluster.queries.Installs;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Holdings;
@@ -37,11 +37,11 @@ enum PlantedBug {
 
     /** A gateway whose log was sealed puts the writes that waited meanwhile into its next one. */
     private static Envelope forgetTheFloor(Address from, Address to, Envelope message) {
-        if (!message.getCuts().getTurn().hasWriter()) {
+        if (!message.getCuts().getNotice().hasWriter()) {
             return message;
         }
         Envelope.Builder changed = message.toBuilder();
-        changed.getCutsBuilder().getTurnBuilder().getWriterBuilder().clearFloor();
+        changed.getCutsBuilder().getNoticeBuilder().getWriterBuilder().clearFloor();
         return changed.build();
     }
 

@@ -1,4 +1,4 @@
-/** Sockets, addresses and certificates, shared by the transport and the public interfaces. */
+/** Sockets, addresses and certificates, shared by the transport and the public interfaces. It knows no message and no actor. */
 @NullMarked
 package io.starling.server.net;
 

@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger.rows;
 
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Shards;
 import io.starling.model.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

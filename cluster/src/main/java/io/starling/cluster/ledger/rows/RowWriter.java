@@ -8,7 +8,7 @@ import io.starling.api.v1.Forget;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Write;
-import io.starling.cluster.env.Shards;
+import io.starling.cluster.shards.Shards;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;

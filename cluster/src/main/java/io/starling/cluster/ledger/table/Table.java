@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger.table;
 
 import io.starling.api.v1.StoredObject;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.TableSize;
 import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;

@@ -2,8 +2,8 @@ package io.starling.cluster.manager.members;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.memory.NodeMemory;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.HostReport;

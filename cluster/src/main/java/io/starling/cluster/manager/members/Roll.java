@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.starling.cluster.env.Lease;
+import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.NodeRecord;

@@ -1,7 +1,7 @@
 package io.starling.cluster.manager.roles;
 
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;

@@ -1,10 +1,10 @@
 package io.starling.cluster.manager.roles;
 
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Format1End;

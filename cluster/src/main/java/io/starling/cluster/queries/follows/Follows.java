@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.Member;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Shards;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.queries.hosts.Reported;
 import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FollowReport;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Sighting;

@@ -2,8 +2,8 @@ package io.starling.cluster.queries.hosts;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GatewayStatus;
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.EntryBatch;
 import io.starling.cluster.wire.PartialFrame;

@@ -1,6 +1,6 @@
 package io.starling.cluster.queries.hosts;
 
-import io.starling.cluster.env.BoxTree;
+import io.starling.cluster.bounds.BoxTree;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,8 +2,8 @@ package io.starling.cluster.queries.hosts;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Lease;
 import io.starling.cluster.wire.Cut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,7 @@
 package io.starling.cluster.queries.oneshots;
 
+import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.hosts.Timeline;

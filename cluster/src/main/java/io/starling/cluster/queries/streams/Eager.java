@@ -2,7 +2,7 @@ package io.starling.cluster.queries.streams;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Progress;
-import io.starling.cluster.env.Snapshots;
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.queries.hosts.Timeline;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.WatchOp;
+import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.ReadBarrier;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Plans;

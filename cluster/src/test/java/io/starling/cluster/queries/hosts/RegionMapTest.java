@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Query;
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Boxes;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;

@@ -1,4 +1,4 @@
-package io.starling.cluster.env;
+package io.starling.cluster.cuts;
 
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.View;

@@ -1,4 +1,4 @@
-package io.starling.cluster.env;
+package io.starling.cluster.bounds;
 
 import io.starling.model.geo.Box;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
-package io.starling.cluster.env;
+package io.starling.cluster.cuts;
 
+import io.starling.cluster.env.Env;
 import java.util.Locale;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;

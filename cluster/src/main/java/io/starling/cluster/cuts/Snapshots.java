@@ -1,4 +1,4 @@
-package io.starling.cluster.env;
+package io.starling.cluster.cuts;
 
 /**
  * Which snapshots are anchors. A late region host merges snapshots but reports anchors, so any two hosts have one in

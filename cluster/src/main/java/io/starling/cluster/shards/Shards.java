@@ -1,4 +1,4 @@
-package io.starling.cluster.env;
+package io.starling.cluster.shards;
 
 /** The ledger's fixed division by id. It is part of the disk format. */
 public final class Shards {

@@ -1,4 +1,4 @@
-package io.starling.cluster.env;
+package io.starling.cluster.shards;
 
 import java.util.function.IntConsumer;
 

@@ -1,5 +1,7 @@
-package io.starling.cluster.env;
+package io.starling.cluster.cuts;
 
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;

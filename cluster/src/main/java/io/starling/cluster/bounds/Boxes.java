@@ -1,4 +1,4 @@
-package io.starling.cluster.env;
+package io.starling.cluster.bounds;
 
 import io.starling.cluster.wire.Bounds;
 import io.starling.model.geo.Box;
