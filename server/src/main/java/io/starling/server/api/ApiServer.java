@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class ApiServer implements AutoCloseable {
     private static final int WINDOW_BYTES = 4 << 20;
 
-    /** The results that HTTP streams hold grow by this part of the heap in a second at most. */
-    private static final int HEAP_PARTS_EACH_SECOND = 16;
-
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
@@ -76,7 +73,7 @@ public final class ApiServer implements AutoCloseable {
     static ApiServer start(Ports ports, Setup setup, long bufferBytes, int mostConnections) throws IOException {
         Tls tls = setup.tls();
         SslContext toNodes = tls == null ? null : tls.toNodes();
-        Workers workers = new Workers(setup.threads(), Runtime.getRuntime().maxMemory() / HEAP_PARTS_EACH_SECOND);
+        Workers workers = new Workers(setup.threads());
         Loops loops = new Loops(setup.threads(), ports.writes()::nanos);
         Budget memory = new Budget(
                 "buffers for callers; try again, ask for less, or give it more heap",

@@ -38,7 +38,7 @@ public final class Response {
     private static final AsciiString NOSNIFF = AsciiString.cached("nosniff");
     private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
 
-    /** No header holds a caller's text unchecked. */
+    /** Without validation, since no header holds a caller's text unchecked. */
     private static final HttpHeadersFactory HEADERS =
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 

@@ -1,7 +1,5 @@
 package io.starling.server.api.guard;
 
-import com.google.common.primitives.Ints;
-import com.google.common.util.concurrent.RateLimiter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -26,16 +24,9 @@ public final class Workers implements Executor, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final Semaphore heavyTurns;
-    private final RateLimiter growthKibibytes;
 
-    /**
-     * Starts no thread yet.
-     *
-     * @param heavyAtOnce how many large inputs may be parsed at a time
-     * @param growthBytesPerSecond the pace of {@link #grow}
-     */
-    public Workers(int heavyAtOnce, long growthBytesPerSecond) {
-        growthKibibytes = RateLimiter.create(growthBytesPerSecond / 1024.0);
+    /** @param heavyAtOnce how many large inputs may be parsed at a time */
+    public Workers(int heavyAtOnce) {
         heavyTurns = new Semaphore(heavyAtOnce, true);
     }
 
@@ -56,14 +47,6 @@ public final class Workers implements Executor, AutoCloseable {
         } finally {
             heavyTurns.release();
         }
-    }
-
-    /**
-     * Has a worker wait that has made many objects which will stay. The collector must copy them all while the node stands
-     * still, so they come at a pace, but for a second's worth after a quiet spell.
-     */
-    public void grow(long bytes) {
-        growthKibibytes.acquire(Ints.saturatedCast(1 + bytes / 1024));
     }
 
     @Override

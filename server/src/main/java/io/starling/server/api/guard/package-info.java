@@ -1,4 +1,4 @@
-/** What both interfaces ask before they do work: who may, and whether there is memory for it. */
+/** What both interfaces ask before they do work: who may, and whether there is memory for it. Safe for any thread. */
 @NullMarked
 package io.starling.server.api.guard;
 

@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one stream's frames into lines. Frames that have queued up are merged, so a reader gets the newest state. */
@@ -53,7 +52,6 @@ final class WatchLines {
     final Pings pings = new Pings();
 
     private final Budget.Account memory;
-    private final LongConsumer onGrowth;
     private final Fields result = new Fields();
     private final ResultSlice slice = new ResultSlice();
     private final ChangeReader change = new ChangeReader();
@@ -68,9 +66,7 @@ final class WatchLines {
     private long heldBytes;
     private long countedBytes;
 
-    /** @param onGrowth told, and may wait, when the results have grown by many bytes in one round */
-    WatchLines(Budget.Account memory, LongConsumer onGrowth) {
-        this.onGrowth = onGrowth;
+    WatchLines(Budget.Account memory) {
         this.memory = memory;
     }
 
@@ -228,9 +224,7 @@ final class WatchLines {
         held.apply(change, ready, news);
         heldBytes += held.bytes();
         if (heldBytes - countedBytes > UNCOUNTED_BYTES) {
-            long grown = heldBytes - countedBytes;
             count();
-            onGrowth.accept(grown);
         }
     }
 

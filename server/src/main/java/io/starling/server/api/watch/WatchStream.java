@@ -58,11 +58,7 @@ public final class WatchStream implements QueryPort.Subscriber {
         this.leaving = leaving;
         this.id = id;
         this.exchange = exchange;
-        lines = new WatchLines(exchange.memory, bytes -> {
-            if (!exchange.channel.eventLoop().inEventLoop()) {
-                exchange.workers.grow(bytes);
-            }
-        });
+        lines = new WatchLines(exchange.memory);
         rounds = new Rounds(exchange, lines::heldBytes, this::write);
         this.queries = queries;
         this.streams = streams;

@@ -36,7 +36,7 @@ class WatchLinesTest {
     @ValueSource(longs = {1, 2, 3, 4})
     void aReaderEndsEachRoundWithTheTrueResultAndHearsOnlyNews(long seed) throws IOException {
         var random = new Random(seed);
-        var lines = new WatchLines(new Budget("", 1 << 30).open(), bytes -> {});
+        var lines = new WatchLines(new Budget("", 1 << 30).open());
         var frames = new Frames();
         for (int number = 0; number < QUERIES; number++) {
             lines.expect(new WatchLines.Watched(
