@@ -25,6 +25,8 @@ final class Costs {
      */
     private static final double SPARE_BOXES = 32;
 
+    private static final double MOST_SPARE_BOXES = 128;
+
     private static final int FIRST_THREADS = 4;
 
     /** The counts of the whole fleet weigh as much as this share of each of the first threads. */
@@ -110,8 +112,9 @@ final class Costs {
     /** How many the map should have. */
     double boxes() {
         double first = firstThreads + Math.min(firstThreads, SPARE_BOXES);
-        return Math.max(
-                MOST_BOXES_PER_THREAD, Math.min(MOST_BOXES_PER_THREAD * threads, Math.max(first, size / EASY_BUSY)));
+        // Many threads that are cold, or share their cores, seem busy. More boxes would only make them busier.
+        double most = threads + Math.min((MOST_BOXES_PER_THREAD - 1) * threads, MOST_SPARE_BOXES);
+        return Math.max(MOST_BOXES_PER_THREAD, Math.min(most, Math.max(first, size / EASY_BUSY)));
     }
 
     double boxSize() {
