@@ -28,7 +28,6 @@ public final class Agent implements Actor {
     /** On average. A fixed period would fall in step with those in which a kernel rations CPU, and never be late. */
     private static final long TICK_NANOS = MILLISECONDS.toNanos(240);
 
-    private static final long SEEK_NANOS = MILLISECONDS.toNanos(80);
     /** Often enough that the transport keeps the connections. */
     private static final long KEEP_ALIVE_NANOS = SECONDS.toNanos(20);
 
@@ -154,8 +153,9 @@ public final class Agent implements Actor {
             keepAliveNanos = now + KEEP_ALIVE_NANOS;
             sendKeepAlives();
         }
-        long delayNanos =
-                leadership.isLost() ? SEEK_NANOS : TICK_NANOS / 2 + env.random().nextLong(TICK_NANOS);
+        long delayNanos = leadership.hasJustLost()
+                ? TICK_NANOS / 3
+                : TICK_NANOS / 2 + env.random().nextLong(TICK_NANOS);
         env.schedule(delayNanos, () -> tick(now + delayNanos));
     }
 

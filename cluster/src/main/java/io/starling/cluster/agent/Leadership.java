@@ -37,10 +37,16 @@ final class Leadership {
     Leadership(Env env, List<String> seeds) {
         this.env = env;
         this.seeds = seeds;
+        polledNanos = env.nanos();
     }
 
     boolean isLost() {
         return !polled || env.nanos() - polledNanos >= LOST_NANOS;
+    }
+
+    /** Seeking is quick only at first. A whole zone that is cut off would otherwise do little else. */
+    boolean hasJustLost() {
+        return isLost() && env.nanos() - polledNanos < 3 * LOST_NANOS;
     }
 
     /** Returns false if the sender has been deposed, and does not know it yet. */
