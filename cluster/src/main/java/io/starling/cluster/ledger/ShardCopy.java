@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Entries;
 import io.starling.cluster.ledger.table.Table;
@@ -8,6 +9,7 @@ import io.starling.cluster.wire.Step;
 import io.starling.model.Invariant;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one shard. Its table is always the shard's true state after some step. */
 final class ShardCopy {
@@ -98,6 +100,11 @@ final class ShardCopy {
         @Override
         public ByteString rows(int entry) {
             return batches.get(entry).entry(shard);
+        }
+
+        @Override
+        public @Nullable RowDictionary dictionary(int entry) {
+            return batches.get(entry).dictionary;
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.BatchOutcome;
@@ -24,6 +25,7 @@ final class StoredBatch {
 
     final int limit;
     final int dearRows;
+    final @Nullable RowDictionary dictionary;
 
     /** The shards whose rows are here, if only to know that there are none. */
     long shards;
@@ -51,6 +53,8 @@ final class StoredBatch {
         format = part.getFormat();
         limit = part.getLimit();
         dearRows = part.getDearRows();
+        dictionary = part.getDictionary().isEmpty() ? null : new RowDictionary(part.getDictionary());
+        bytes += part.getDictionary().size();
     }
 
     /** Takes the part's shards that are new, and returns whether there were any. */
@@ -79,6 +83,7 @@ final class StoredBatch {
                 .setGateway(gateway)
                 .setFormat(format)
                 .setLimit(limit)
+                .setDictionary(dictionary == null ? ByteString.EMPTY : dictionary.encoded())
                 .setDearRows(dearRows)
                 .setShards(wanted & shards);
         Masks.forEach(wanted & shards, shard -> part.addEntries(entries[shard]));

@@ -3,7 +3,6 @@ package io.starling.cluster.writes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
@@ -37,6 +36,7 @@ final class GatewayLog {
     private final SnapshotTimes times;
     private final LongSupplier followingRoundNanos;
     private final DoubleConsumer gatherSeconds;
+    private final BatchLayout layout = new BatchLayout();
     private final ArrayDeque<PackedRequest> waiting = new ArrayDeque<>();
     private final ArrayDeque<OpenBatch> open = new ArrayDeque<>();
 
@@ -44,7 +44,7 @@ final class GatewayLog {
     private @Nullable WriterRecord log;
 
     private int limit = GrowthLimit.ANY;
-    private byte[] scratch = {};
+
     private long committedNanos;
     private long ended;
     private long sent;
@@ -217,13 +217,11 @@ final class GatewayLog {
     private void post(OpenBatch batch) {
         batch.sentNanos = env.nanos();
         batch.sends++;
-        byte[] rows = scratch.length >= batch.bytes ? scratch : new byte[batch.bytes + batch.bytes / 4];
-        scratch = rows.length <= 2 * Mail.ENOUGH_BYTES ? rows : scratch;
-        ByteString[] entries = batch.layOut(rows);
+        batch.layOut(layout);
         long nextInNanos = followingRoundNanos.getAsLong() - batch.sentNanos;
         shardMap.shardsByNode().forEach((node, shards) -> {
             var message = WriteBatches.newBuilder()
-                    .addBatches(batch.part(entries, shards))
+                    .addBatches(batch.part(layout, shards))
                     .setNextInNanos(nextInNanos);
             Mail.toLedger(env, node, LedgerMessage.newBuilder().setBatches(message));
         });

@@ -1,7 +1,5 @@
 package io.starling.cluster.writes;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.Cursor;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.ledger.rows.Row;
@@ -28,6 +26,7 @@ final class OpenBatch {
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
     private final int dearRows;
+    private boolean shortened;
     private long withRows;
     private long answered;
 
@@ -41,24 +40,20 @@ final class OpenBatch {
                 requests.stream().mapToInt(request -> request.rows.dearRows()).sum();
     }
 
-    /** Lays the rows out by shard, in an array of at least {@link #bytes}, and returns a view for each shard. */
-    ByteString[] layOut(byte[] rows) {
-        var entries = new ByteString[Shards.COUNT];
-        int end = 0;
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            int start = end;
-            for (int i = 0; i < requests.size(); i++) {
-                end = requests.get(i).rows.copyTo(shard, rows, end);
-            }
-            entries[shard] =
-                    end == start ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(rows, start, end - start);
-            withRows |= end > start ? Masks.of(shard) : 0;
+    /** Comes before {@link #part}, at each send. */
+    void layOut(BatchLayout layout) {
+        if (withRows != 0) {
+            layout.layOut(requests, bytes, shortened);
+            return;
         }
-        return entries;
+        shortened = layout.layOutNew(requests, bytes);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            withRows |= layout.entries[shard].isEmpty() ? 0 : Masks.of(shard);
+        }
     }
 
     /** What the node that keeps these shards gets. */
-    WriteBatch part(ByteString[] entries, long shards) {
+    WriteBatch part(BatchLayout layout, long shards) {
         var part = WriteBatch.newBuilder()
                 .setWriter(writer.getId())
                 .setOpened(writer.getOpened())
@@ -66,9 +61,10 @@ final class OpenBatch {
                 .setNumber(number)
                 .setFormat(Row.FORMAT)
                 .setLimit(limit)
+                .setDictionary(layout.dictionary)
                 .setDearRows(dearRows)
                 .setShards(shards);
-        Masks.forEach(shards, shard -> part.addEntries(entries[shard]));
+        Masks.forEach(shards, shard -> part.addEntries(layout.entries[shard]));
         return part.build();
     }
 

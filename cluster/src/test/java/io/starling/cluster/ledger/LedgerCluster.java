@@ -48,6 +48,7 @@ final class LedgerCluster {
     final AdminPort admin;
     final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
     int objects = 300;
+    String idPrefix = "object-";
     int writesPerRequest = 10;
     boolean loaded = true;
     long longestAckNanos;
@@ -221,7 +222,7 @@ final class LedgerCluster {
         var request = WriteRequest.newBuilder();
         List<Sent> writes = new ArrayList<>();
         for (int i = 0; i < writesPerRequest; i++) {
-            var report = new Report("object-" + world.random().nextInt(objects), ++nextSeq);
+            var report = new Report(idPrefix + world.random().nextInt(objects), ++nextSeq);
             request.addWrites(Write.newBuilder()
                     .setId(report.id())
                     .setSeq(report.seq())

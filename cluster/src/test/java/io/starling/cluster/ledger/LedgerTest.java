@@ -50,6 +50,7 @@ class LedgerTest {
     void outcomesStayTrueUnderFaults(long seed) {
         var cluster = new LedgerCluster(seed);
         SplittableRandom random = cluster.world.random();
+        cluster.idPrefix = seed % 2 == 0 ? cluster.idPrefix : "long-".repeat(12); // Their rows are shortened.
         double cutLoss = random.nextDouble(0.3);
         cluster.tap = (from, to, message) -> message.hasCuts() && random.nextDouble() < cutLoss ? null : message;
         cluster.world.network().loss(random.nextDouble(0.01));
@@ -332,11 +333,13 @@ class LedgerTest {
         var cluster = new LedgerCluster(3);
         LEDGERS.forEach(node -> cluster.world.node(node).laneDelay(World.millis(40), World.millis(50)));
         Set<String> sent = new HashSet<>();
+        var sentBytes = new AtomicInteger();
         cluster.tap = (from, to, message) -> {
             for (WriteBatch batch : message.getLedger().getBatches().getBatchesList()) {
                 assertThat(from.slot() != Address.WRITES
                                 || sent.add(to.node() + batch.getWriter() + " " + batch.getNumber()))
                         .isTrue();
+                sentBytes.addAndGet(batch.getSerializedSize());
             }
             return message;
         };
@@ -355,6 +358,9 @@ class LedgerTest {
             }
         }
         cluster.run(600);
+        assertThat(sentBytes.get() / 3 / 60_000)
+                .as("bytes for each copy of a row")
+                .isLessThan(60);
         assertThat(replies)
                 .hasSize(10)
                 .allMatch(reply -> Set.copyOf(reply.getOutcomesList()).equals(Set.of(Outcome.APPLIED)));

@@ -5,6 +5,7 @@ import io.starling.api.Cursor;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.rows.RowResult;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class Applier {
     private final @Nullable ShardWatcher watcher;
     private final Effects effects;
     private final Row row = new Row();
+    private final RowDictionary.Expander expander = new RowDictionary.Expander();
 
     /** Entries are copied here, which fetches them quicker than reading them row by row would. */
     private final byte[] buffer = new byte[KEPT_BUFFER_BYTES];
@@ -76,6 +78,8 @@ public final class Applier {
                 begun = true;
                 table.beginEntries(snapshot, watcher);
             }
+            RowDictionary dictionary = entries.dictionary(entry);
+            rows = dictionary == null ? rows : expander.expand(rows, dictionary);
             if (rows.size() > buffer.length - size || entries.format(entry) != Row.FORMAT) {
                 applyGroup(table, entries, buffer);
                 size = 0;

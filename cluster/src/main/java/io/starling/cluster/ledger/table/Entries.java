@@ -3,7 +3,9 @@ package io.starling.cluster.ledger.table;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.rows.RowResult;
+import org.jspecify.annotations.Nullable;
 
 /** What one step brings one table: the shard's rows of each batch, in the order in which they apply. */
 public interface Entries {
@@ -11,6 +13,11 @@ public interface Entries {
 
     /** There may be none. */
     ByteString rows(int entry);
+
+    /** Null if the rows are whole. */
+    default @Nullable RowDictionary dictionary(int entry) {
+        return null;
+    }
 
     /** See {@link Row#FORMAT}. */
     int format(int entry);

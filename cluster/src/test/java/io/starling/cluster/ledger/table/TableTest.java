@@ -11,6 +11,8 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.ledger.rows.RowDictionary;
+import io.starling.cluster.ledger.rows.RowShortener;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.model.Limits;
@@ -205,6 +207,34 @@ class TableTest {
 
         assertThat(one.write("id:'plain' seq:1 lon:1 lat:2")).containsExactly(APPLIED);
         assertThat(one.object("plain").getTagsList()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void shortenedRowsExpandToWhatTheyWereAndMangledOnesStopNothing(long seed) {
+        var random = new SplittableRandom(seed);
+        var inputs = new RandomWrites(random);
+        var shortener = new RowShortener();
+        var expander = new RowDictionary.Expander();
+        for (int step = 0; step < 100; step++) {
+            List<Write> writes = new ArrayList<>();
+            for (int entries = step % 10 == 0 ? 100 : 2; entries > 0; entries--) {
+                writes.addAll(inputs.entry(step, one.snapshot));
+            }
+            byte[] rows = TestTable.pack(writes).toByteArray();
+            shortener.begin(rows.length);
+            byte[] shortened = shortener.add(rows, 0, rows.length).toByteArray();
+            var dictionary = new RowDictionary(shortener.dictionary());
+            assertThat(expander.expand(ByteString.copyFrom(shortened), dictionary)
+                            .toByteArray())
+                    .isEqualTo(rows);
+
+            shortened[random.nextInt(shortened.length)] = (byte) random.nextInt();
+            var cutShort = new RowDictionary(
+                    shortener.dictionary().substring(shortener.dictionary().size() / 2));
+            assertThat(expander.expand(ByteString.copyFrom(shortened), cutShort))
+                    .isNotEmpty();
+        }
     }
 
     @Test
