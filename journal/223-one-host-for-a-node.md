@@ -19,6 +19,21 @@ Its price is that results from helpers are recorded and copied once more, and th
 - **Regions that stand by come after the results have left.** They were 7% of a host's time in that profile.
 - **A later host settles fewer anchors.** It used to settle one for each 100 ms of its backlog, so the cost of a backlog grew with its length. It now takes those whose number divides by a power of two that follows the backlog's length. Two late hosts thus still have snapshots in common.
 - **Writes are not refused for a host that its queries make late,** for the first 1.5 s. Before, any lag of the median host counted.
+- **A host that is short of time no longer sorts all its queries** every 100 ms, to find few or none to end. It ranks 500 of each region. The scan for the dearest, 6 ms every 2 s, is now spread over the regions. Both were found by reading, and their gain was not measured.
+
+## Faults of growing length
+
+Five nodes on eight shared cores, `shortage` at scale 0.12, one run at `cc81c3e`. No answer was wrong.
+
+| Fault | City-seconds | p99 of the worst second | p99 under 100 ms again |
+|---|---|---|---|
+| One node frozen for 0.3, 1, 2.5 and 5 s | 0.0002, 0, 0 and 0 | 238 to 360 ms | In the second after the freeze began |
+| All five frozen for 1.5 s | 1.4 | Over 1.3 s | Within 2 s of its end |
+| One node at a tenth of its CPU for about 6 s | 0.006 | 355 ms | Within 1 s of its end |
+
+After the freeze of 5 s the node lost its regions three times in 1.5 s. The likely cause is that it loaded the new ones from its own copies, which were as old as it was and about to be replaced. A host that loses its regions now asks only for what is newer.
+
+`shortage` at the full load refused 1.4 million writes at `7ee5d68`, and none in its measured time once writes no longer waited for queries, on another machine. It was still stale for 6 s after the free cars returned. The gateways left most hosts at once then, and no host ended a query. The cause was not found.
 
 ## How many boxes
 

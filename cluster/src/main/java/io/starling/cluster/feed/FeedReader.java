@@ -140,7 +140,7 @@ public final class FeedReader {
         LOG.warn("The {} regions of this node will be rebuilt: {}", regions.size(), cause);
         regions.values().forEach(RegionFeed::lose);
         regions.clear();
-        inflow.onRegionsChanged();
+        inflow.startOver(skipTo);
         onLost.run();
     }
 

@@ -13,6 +13,7 @@ import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.cluster.wire.Shard;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,6 +53,15 @@ final class Inflow {
 
     void onRegionsChanged() {
         regionsChanged = true;
+    }
+
+    /**
+     * For a host that has no region left. New ones will load from copies that have reached the snapshot, and not from
+     * one that was away as long as the host, and is about to be replaced.
+     */
+    void startOver(long snapshot) {
+        reconcile();
+        Arrays.setAll(through, shard -> Math.max(through[shard], snapshot));
     }
 
     /** Returns whether the message counts. Its bytes are not needed afterwards. */

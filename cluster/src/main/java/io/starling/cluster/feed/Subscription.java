@@ -120,6 +120,7 @@ final class Subscription {
         if (follows(shard)) {
             if (from < history.start()) {
                 onGone(shard);
+                onSkip(history.reached()); // Any other copy must merge as much.
                 return NO_CHANGE;
             }
             first = history.firstAfter(from);

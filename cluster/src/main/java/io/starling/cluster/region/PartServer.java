@@ -33,9 +33,14 @@ final class PartServer {
 
     private static final int NANOS_PER_LOADED_BYTE = 10;
 
-    private static final long DEAR_REPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** To find a region's dearest parts reads them all, so the regions take turns. */
+    private static final int TICKS_PER_DEAR_REPORT = 10;
+
     private static final int DEAR_PARTS_REPORTED = 5;
     private static final double LEAST_REPORTED_LOAD = 0.002;
+
+    /** To rank all parts would take a host that is short of time a good part of it. */
+    private static final int MOST_SHED_IN_A_REGION = 500;
 
     final GatewaySessions sessions;
 
@@ -55,7 +60,7 @@ final class PartServer {
     private long searchNanos;
     private long upkeepNanos;
     private boolean unfinishedSnapshot;
-    private long dearReportNanos;
+    private long ticks;
 
     PartServer(Env env, Long2ObjectMap<HostedRegion> regions, Crew crew, long heapBytes) {
         this.env = env;
@@ -72,7 +77,6 @@ final class PartServer {
         evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
         fed = Stage.FED.meter(env);
         indexed = Stage.INDEXED.meter(env);
-        dearReportNanos = env.nanos();
     }
 
     long snapshot() {
@@ -164,12 +168,14 @@ final class PartServer {
 
     void tick() {
         sessions.closeAbandoned();
-        if (env.nanos() - dearReportNanos >= DEAR_REPORT_NANOS) {
-            dearReportNanos = env.nanos();
-            dearest(DEAR_PARTS_REPORTED).stream()
-                    .limit(DEAR_PARTS_REPORTED)
-                    .filter(cost -> loadOf(cost) >= LEAST_REPORTED_LOAD)
-                    .forEach(cost -> sessions.of(cost.tag()).note(cost.tag(), PartialEntries.Kind.DEAR, loadOf(cost)));
+        ticks++;
+        for (HostedRegion region : regions.values()) {
+            if (region.isReady() && (region.id + ticks) % TICKS_PER_DEAR_REPORT == 0) {
+                region.index.dearest(DEAR_PARTS_REPORTED).stream()
+                        .filter(cost -> loadOf(cost) >= LEAST_REPORTED_LOAD)
+                        .forEach(cost ->
+                                sessions.of(cost.tag()).note(cost.tag(), PartialEntries.Kind.DEAR, loadOf(cost)));
+            }
         }
     }
 
@@ -203,25 +209,17 @@ final class PartServer {
     }
 
     private void shed() {
-        List<QueryCost> costs = dearest(Integer.MAX_VALUE);
+        List<QueryCost> costs = regions.values().stream()
+                .filter(HostedRegion::isReady)
+                .flatMap(region -> region.index.dearest(MOST_SHED_IN_A_REGION).stream())
+                .sorted(Comparator.comparingLong(QueryCost::nanosPerSecond).reversed())
+                .toList();
         List<QueryCost> evicted = strain.toShed(costs, cost -> loadOf(cost) / threads);
         evicted.forEach(cost -> sessions.of(cost.tag()).evict(cost.tag(), loadOf(cost)));
         if (!evicted.isEmpty()) {
             evictions.accept(evicted.size());
-            LOG.info(
-                    "Host {} is short of time, and has ended the dearest {} of its {} queries",
-                    env.self(),
-                    evicted.size(),
-                    costs.size());
+            LOG.info("This node's host is short of time, and has ended its dearest {} queries", evicted.size());
         }
-    }
-
-    private List<QueryCost> dearest(int mostInEachRegion) {
-        return regions.values().stream()
-                .filter(HostedRegion::isReady)
-                .flatMap(region -> region.index.dearest(mostInEachRegion).stream())
-                .sorted(Comparator.comparingLong(QueryCost::nanosPerSecond).reversed())
-                .toList();
     }
 
     private static double loadOf(QueryCost cost) {

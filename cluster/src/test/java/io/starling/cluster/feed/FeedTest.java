@@ -158,6 +158,26 @@ class FeedTest {
     }
 
     @Test
+    void aHostThatLostItsRegionsAsksForNoContentsAsOldAsThose() {
+        startWithRegion();
+        world.network().isolate(List.of("host"));
+        cutFor(500);
+        long healedAt = snapshot;
+        world.network().heal();
+        cutFor(150);
+        List<Long> asked = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            message.getFeed().getSubscribe().getSinceList().forEach(since -> asked.add(since.getSnapshot()));
+            return message;
+        });
+        onHost(this::replaceRegion);
+        cutFor(20);
+
+        assertThat(asked).isNotEmpty().allMatch(since -> since >= healedAt);
+        assertThat(regions.get(lastId).ready).isTrue();
+    }
+
+    @Test
     void aHostMissesNoSnapshotWhenItsRegionsChange() {
         startWithRegion();
         world.network().delay(World.millis(15), World.millis(25));
