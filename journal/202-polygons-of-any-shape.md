@@ -62,4 +62,5 @@ The third column applies those prices to each load's counts. The measured figure
 | `mixed` 31, 32, 33, 34 | | | 1,921, 1,265, 1,412, 1,252 | 1,279, 1,050, 1,222, 1,170 | |
 
 The members of `awkward`, `depots`, `shortage` and `gates` are estimated from their bytes. `fleets` grows dearer with the scale, as far queries get more parts: it took 2,926 ns at the full load.
-Seed 11 lies on the 180th meridian, where a disc that crosses it is covered by a whole band of latitude. It took 2,700 ns, and at scale 0.12 on eight busy cores 6% of its query-seconds were stale.
+Seed 11 lies on the 180th meridian, where a disc that crossed it was covered by a whole band of latitude. Covers now count longitude in units that fill an int, so differences wrap by themselves: 2,302 to 2,044 ns, and no change on `rush`.
+Before that, at scale 0.12 on eight busy cores, 6% of its query-seconds were stale.

@@ -8,11 +8,14 @@ import io.starling.model.geo.Trig;
  * holds every place in the cell that matters to it. Most changes can be dismissed from that alone, without fetching the
  * query.
  *
- * <p>A <i>reach</i> is a squared distance from the centre, in units of latitude.
+ * <p>It takes places as {@link #point}s. A <i>reach</i> is a squared distance from the centre, in units of latitude.
  */
 public final class Cover {
     public static final int WORDS = 2;
     public static final int MOST_TICKETS = 1 << 23;
+
+    /** A point's longitude has this many units for one of a place, so that an int holds exactly one turn. */
+    public static final double LON_UNITS = 0x1p31 / Trig.HALF_TURN_E7;
 
     /** A track's rates are multiplied by this. */
     public static final int RATE_SCALE = 1 << 7;
@@ -37,22 +40,32 @@ public final class Cover {
     /** More than any reach. */
     private static final long EVERYWHERE = (long) (DIGIT_MASK - 1) << (Long.SIZE - 1 - DIGIT_BITS);
 
+    private static final long LON_FACTOR = Math.round(LON_UNITS * 0x1p31);
+
+    /** More than the rounding of points and of the length moves a place, in units of latitude. */
+    private static final int ROUNDING = 4;
+
     private Cover() {}
+
+    /** Returns a place whose longitude is such that differences are right across the 180th meridian. */
+    public static long point(long place) {
+        return Place.of((int) ((Place.lon(place) * LON_FACTOR) >> 31), Place.lat(place));
+    }
 
     /** Rounds the length of a unit of longitude down to one that a shape can hold. */
     static double rounded(double lonLength) {
-        return Math.min(LENGTH_MASK, (int) (lonLength * (1 << LENGTH_BITS))) / (double) (1 << LENGTH_BITS);
+        return lonLength((long) (lonLength / LON_UNITS * (1 << LENGTH_BITS)));
     }
 
     /** The length has been {@link #rounded}. A shape that looks ahead has no core. */
     static long shape(double lonLength, double rimE7, double coreE7, double aheadSeconds, int ticket) {
-        long rim = Math.min(EVERYWHERE, (long) ((rimE7 + 2) * (rimE7 + 2)));
-        long core = (long) (Math.max(0, coreE7 - 2) * Math.max(0, coreE7 - 2));
+        long rim = Math.min(EVERYWHERE, (long) ((rimE7 + ROUNDING) * (rimE7 + ROUNDING)));
+        long core = (long) (Math.max(0, coreE7 - ROUNDING) * Math.max(0, coreE7 - ROUNDING));
         long coreOrSeconds = aheadSeconds > 0 ? Math.round(aheadSeconds * SECONDS_SCALE) : shortened(core);
         return (long) ticket << TICKET
                 | coreOrSeconds << CORE_OR_SECONDS
                 | shortened(rim + (rim >> (DIGIT_BITS - 1)) + 1) << RIM
-                | (long) (lonLength * (1 << LENGTH_BITS));
+                | Math.round(lonLength / LON_UNITS * (1 << LENGTH_BITS));
     }
 
     public static int ticket(long shape) {
@@ -71,9 +84,9 @@ public final class Cover {
     }
 
     /** Returns a negative number if the place is within both the rim and the strip. */
-    public static long inStrip(long centre, long shape, long place) {
-        return (reach(centre, shape, place) - rim(shape))
-                & ~Strip.room((char) (shape >>> CORE_OR_SECONDS), centre, place);
+    public static long inStrip(long centre, long shape, long point) {
+        return (reach(centre, shape, point) - rim(shape))
+                & ~Strip.room((char) (shape >>> CORE_OR_SECONDS), centre, point);
     }
 
     /** Every place that matters has a lower reach. */
@@ -86,22 +99,21 @@ public final class Cover {
         return (shape >>> (CORE_OR_SECONDS + EXPONENT_BITS) & DIGIT_MASK) << (shape >>> CORE_OR_SECONDS);
     }
 
-    /** A difference that overflows only gets smaller, and never small enough for a core. */
-    public static long reach(long centre, long shape, long place) {
-        return squared(shape, Place.lon(place) - Place.lon(centre), Place.lat(place) - Place.lat(centre));
+    public static long reach(long centre, long shape, long point) {
+        return squared(shape, Place.lon(point) - Place.lon(centre), Place.lat(point) - Place.lat(centre));
     }
 
     /** For a query that looks ahead: the reach of a track at the time that it looks to. */
-    public static long reach(long centre, long shape, long place, long lonRate, long latRate) {
+    public static long reach(long centre, long shape, long point, long lonRate, long latRate) {
         long seconds = (char) (shape >>> CORE_OR_SECONDS);
         return squared(
                 shape,
-                Place.lon(place) + (int) ((lonRate * seconds) >> TRACK_SHIFT) - Place.lon(centre),
-                Place.lat(place) + (int) ((latRate * seconds) >> TRACK_SHIFT) - Place.lat(centre));
+                Place.lon(point) + (int) ((lonRate * seconds) >> TRACK_SHIFT) - Place.lon(centre),
+                Place.lat(point) + (int) ((latRate * seconds) >> TRACK_SHIFT) - Place.lat(centre));
     }
 
     static double lonLength(long shape) {
-        return (double) (shape & LENGTH_MASK) / (1 << LENGTH_BITS);
+        return (double) (shape & LENGTH_MASK) * LON_UNITS / (1 << LENGTH_BITS);
     }
 
     /** For a query that looks ahead. */
@@ -111,7 +123,8 @@ public final class Cover {
 
     /** Whether any place of a cell is within this distance of the centre, as the shape measures it. */
     static boolean comesWithin(long centre, long shape, double radiusE7, long west, long south, long side) {
-        long lonGap = Math.max(west - Place.lon(centre), Place.lon(centre) - west - side);
+        long lonE7 = Math.round(Place.lon(centre) / LON_UNITS);
+        long lonGap = Math.max(west - lonE7, lonE7 - west - side);
         long otherWay = 2 * (long) Trig.HALF_TURN_E7 - lonGap - side;
         double x = lonLength(shape) * (double) Math.max(0, Math.min(lonGap, otherWay));
         double y = (double) Math.max(0, Math.max(south - Place.lat(centre), Place.lat(centre) - south - side));

@@ -35,23 +35,25 @@ final class Strip {
         }
         int direction = (int) Math.round(polygons.mainAxis(centre) / Math.PI * DIRECTIONS) & (DIRECTIONS - 1);
         long across = ACROSS[direction];
-        double halfWidth = 2 + polygons.extent(centre, Packed.high(across), Packed.low(across)) / (1 << UNIT_BITS);
+        double halfWidth = 4
+                + polygons.extent(centre, Packed.high(across) * Cover.LON_UNITS, Packed.low(across)) / (1 << UNIT_BITS);
         return halfWidth < WIDEST * radiusE7 && radiusE7 < 1 << 28
                 ? direction << WIDTH_BITS | (1 + Math.getExponent(halfWidth * halfWidth))
                 : NONE;
     }
 
-    /** Returns a negative number if the place is outside. */
-    static long room(int strip, long centre, long place) {
+    /** Returns a negative number if a {@link Cover#point} is outside. */
+    static long room(int strip, long centre, long point) {
         long across = ACROSS[strip >>> WIDTH_BITS];
-        long off = ((long) Packed.high(across) * (Place.lon(place) - Place.lon(centre))
-                        + (long) Packed.low(across) * (Place.lat(place) - Place.lat(centre)))
+        long off = ((long) Packed.high(across) * (Place.lon(point) - Place.lon(centre))
+                        + (long) Packed.low(across) * (Place.lat(point) - Place.lat(centre)))
                 >> UNIT_BITS;
         return (1L << strip) - off * off;
     }
 
     private static long across(int direction) {
         double angleE7 = Trig.HALF_TURN_E7 * direction / DIRECTIONS;
-        return Packed.of((int) (-Trig.sin(angleE7) * (1 << UNIT_BITS)), (int) (Trig.cos(angleE7) * (1 << UNIT_BITS)));
+        return Packed.of((int) (-Trig.sin(angleE7) / Cover.LON_UNITS * (1 << UNIT_BITS)), (int)
+                (Trig.cos(angleE7) * (1 << UNIT_BITS)));
     }
 }

@@ -2,7 +2,6 @@ package io.starling.index.cells;
 
 import static io.starling.model.geo.Sphere.METERS_PER_E7;
 import static io.starling.model.geo.Sphere.RADIUS_METERS;
-import static io.starling.model.geo.Trig.HALF_TURN_E7;
 
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
@@ -16,9 +15,6 @@ public final class Zone {
     }
 
     public static final int NO_STRIP = Strip.NONE;
-
-    /** A larger core could hold a difference of longitudes that has overflowed. */
-    private static final double MOST_CORE_E7 = 3e8;
 
     private static final double ROUNDING_METERS = 0.01;
 
@@ -48,13 +44,11 @@ public final class Zone {
         double rimE7 = 1.0001 * outerMeters / METERS_PER_E7;
         double lonLength = 0;
         double coreE7 = 0;
-        if (radians < cosLat / 4 && Math.abs(centre.lonE7()) + 1.2 * rimE7 / cosLat < HALF_TURN_E7) {
+        if (radians < cosLat / 4) {
             // The haversine formula, with the least cosine in the disc and a sine's shortfall from its angle.
             lonLength = Cover.rounded(Math.sqrt(cosLat * (cosLat - radians)));
             rimE7 /= 1 - radians * radians / (20 * cosLat * cosLat);
-            coreE7 = area && !ignoresMoves
-                    ? 0
-                    : lonLength * Math.min(MOST_CORE_E7, 0.9999 * coreMeters / METERS_PER_E7 / (cosLat + radians));
+            coreE7 = area && !ignoresMoves ? 0 : lonLength * 0.9999 * coreMeters / METERS_PER_E7 / (cosLat + radians);
         }
         return Cover.shape(lonLength, rimE7, coreE7, aheadSeconds, ticket);
     }
@@ -69,7 +63,6 @@ public final class Zone {
     /** Returns the shape of a cover for a cell that is inside, with as much again on every side. */
     long innerShape(long side) {
         double radiusE7 = 1.5 * (double) side - 1;
-        boolean hasCore = ignoresMoves && radiusE7 < MOST_CORE_E7;
-        return Cover.shape(Cover.rounded(1), radiusE7, hasCore ? Cover.rounded(1) * radiusE7 : 0, 0, ticket);
+        return Cover.shape(Cover.rounded(1), radiusE7, ignoresMoves ? Cover.rounded(1) * radiusE7 : 0, 0, ticket);
     }
 }

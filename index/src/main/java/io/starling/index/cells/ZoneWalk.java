@@ -195,7 +195,7 @@ public final class ZoneWalk {
             rows = Arrays.copyOf(rows, leaves.length * WORDS);
         }
         rows[size * WORDS + FLAGS] = flags | (zone.area ? AREA : 0);
-        rows[size * WORDS + CENTRE] = centre;
+        rows[size * WORDS + CENTRE] = Cover.point(centre);
         rows[size * WORDS + SHAPE] = shape;
         leaves[size++] = leaf;
     }

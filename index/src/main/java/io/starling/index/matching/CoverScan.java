@@ -128,8 +128,8 @@ final class CoverScan {
     /** A place matters unless the other one is in the core. The visit to that one's leaf then has the hit, if any. */
     private void scanAreas(int leaf, int subject) {
         int change = subject >>> FLAG_BITS;
-        long from = log.oldPlace(change);
-        long to = log.place(change);
+        long from = Cover.point(log.oldPlace(change));
+        long to = Cover.point(log.place(change));
         long hasFrom = -(subject & FROM);
         long hasTo = -(subject & TO);
         long sameLabels = log.relabeled(change) - 1L;
@@ -160,8 +160,8 @@ final class CoverScan {
     /** The old place matters unless the new one is in the core, so that few moves hit a query twice. */
     private void scanNearest(int leaf, int subject) {
         int change = subject >>> FLAG_BITS;
-        long from = log.oldPlace(change);
-        long to = log.place(change);
+        long from = Cover.point(log.oldPlace(change));
+        long to = Cover.point(log.place(change));
         long hasFrom = -(subject & FROM) & -(subject & HELD);
         long hasTo = -(subject & TO);
         long sameLabels = log.relabeled(change) - 1L;
@@ -192,7 +192,7 @@ final class CoverScan {
     }
 
     private void scanTrack(int start, int end, int change, boolean old, Hits hits) {
-        long place = old ? log.oldPlace(change) : log.place(change);
+        long point = Cover.point(old ? log.oldPlace(change) : log.place(change));
         long lonRate = tracks.lonRate(change, old);
         long latRate = tracks.latRate(change, old);
         int always = lonRate == Tracks.CURVED ? 1 : 0;
@@ -203,7 +203,7 @@ final class CoverScan {
         for (int at = start; at != end; at += Cover.WORDS) {
             long shape = words[at + 1];
             found[size] = hit | Cover.ticket(shape);
-            size += (int) ((Cover.reach(words[at], shape, place, lonRate, latRate) - Cover.rim(shape)) >>> 63) | always;
+            size += (int) ((Cover.reach(words[at], shape, point, lonRate, latRate) - Cover.rim(shape)) >>> 63) | always;
         }
         hits.setSize(size);
     }

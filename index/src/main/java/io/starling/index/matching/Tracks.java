@@ -55,7 +55,7 @@ final class Tracks {
 
     private void lay(Track which, long place, long motion, int at) {
         which.lay(place, motion);
-        rates[at] = which.isStraight() ? (int) (Cover.RATE_SCALE * which.lonPerSecond()) : CURVED;
+        rates[at] = which.isStraight() ? (int) (Cover.RATE_SCALE * Cover.LON_UNITS * which.lonPerSecond()) : CURVED;
         rates[at + 1] = (int) (Cover.RATE_SCALE * which.latPerSecond());
     }
 }

@@ -215,7 +215,8 @@ final class AreaSearch {
         while (objects.size() > from && hasRoom() && (areInside || hasTime())) {
             int slot = objects.popInt();
             long place = table.place(slot);
-            long reach = query.aheadSeconds > 0 ? 0 : Cover.reach(query.place(), shape, place);
+            long reach =
+                    query.aheadSeconds > 0 ? 0 : Cover.reach(Cover.point(query.place()), shape, Cover.point(place));
             if (reach >= Cover.rim(shape) || !table.isPresent(slot)) {
                 continue;
             }

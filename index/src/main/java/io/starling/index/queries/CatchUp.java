@@ -95,7 +95,10 @@ final class CatchUp {
         long shape = zone.shape(travelMeters);
         Box centre = new Box(query.lonE7, query.latE7, query.lonE7, query.latE7);
         for (Box box : centre.widenedBy(zone.meters + travelMeters)) {
-            past.addThoseIn(box, place -> Cover.reach(query.place(), shape, place) < Cover.rim(shape), log);
+            past.addThoseIn(
+                    box,
+                    place -> Cover.reach(Cover.point(query.place()), shape, Cover.point(place)) < Cover.rim(shape),
+                    log);
         }
         search.collectNear(query, near);
         if (query.reportsMoves()) {
