@@ -41,6 +41,11 @@ accepting loop set each connection up itself, in cold code, and so never found t
 It now only accepts, and the other loops make the channels. Opening a stream also gives way to other callers' work. The lag was then
 about 400 ms, spent waiting to be set up, with 2 stale lines against 18. Those two runs had a load average of 45 on 32 cores beside them.
 
+That was still enough for the cutter to seal the gateway's log, which refused a write in both of two further runs. So on a crowded
+loop, a connection that opens a stream is now set aside after its first bytes, until the others have been read. Of two runs, one held
+with a worst wait of 0.31 s. The other had one refusal, one stale line and a wait of 0.55 s, at a load average of 57. What is left is
+making and registering channels in cold code. Warming that at a node's start was not tried.
+
 ## What failed
 
 300 non-readers that each watch 8,000 members still stall a bystander for 1 to 2 s. All their first results arrive within a second, and the

@@ -46,6 +46,7 @@ final class SharedPort {
     private static final int MOST_SURPLUS_SCRAPERS = 16;
 
     private static final int SCRAPE_SECONDS = 10;
+    private static final String STREAM_POST = "POST /v1/watch ";
     private static final String LINK = "link";
     private static final AttributeKey<Boolean> SERVED_HERE = AttributeKey.valueOf("servedHere");
 
@@ -141,6 +142,7 @@ final class SharedPort {
         private boolean surplus;
         private boolean refused;
         private boolean passedHere;
+        private boolean setAside;
         private Standby.@Nullable Way way;
 
         FirstBytes(Connection connection) {
@@ -202,6 +204,14 @@ final class SharedPort {
                             : event);
         }
 
+        /** A decoder that has handed nothing on would ask for more. */
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            if (!setAside) {
+                super.channelReadComplete(context);
+            }
+        }
+
         /** A port scan or a failed TLS handshake is not worth the stack trace that gRPC would log. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -210,7 +220,7 @@ final class SharedPort {
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (in.readableBytes() < Integer.BYTES) {
+            if (in.readableBytes() < Integer.BYTES || setAside) {
                 return;
             }
             int opening = in.getInt(in.readerIndex());
@@ -222,6 +232,10 @@ final class SharedPort {
                 takeLink(context);
             } else if (surplus) {
                 takeSurplus(context, in);
+            } else if (way == null && connection.isCrowded() && opensStream(in)) {
+                // The crowd's other connections may bring writes, whose time counts until they are read.
+                setAside = true;
+                connection.setAside(() -> serve(false));
             } else if (way == null) {
                 serve(opening == PRI);
             } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
@@ -246,6 +260,13 @@ final class SharedPort {
                 refuse(context, in.getInt(in.readerIndex()) == PRI);
                 in.skipBytes(in.readableBytes());
             }
+        }
+
+        private static boolean opensStream(ByteBuf in) {
+            return in.readableBytes() >= STREAM_POST.length()
+                    && (start(in).equals("GET /v1/watc")
+                            || in.toString(in.readerIndex(), STREAM_POST.length(), StandardCharsets.ISO_8859_1)
+                                    .equals(STREAM_POST));
         }
 
         private static String start(ByteBuf in) {

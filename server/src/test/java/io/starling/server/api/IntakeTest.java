@@ -215,6 +215,30 @@ class IntakeTest {
     }
 
     @Test
+    void aCrowdOfStreamsThatCameAtOnceAllOpenAndAWriteAmongThemIsLive() throws Exception {
+        try (var served = new Served(cluster.ports(), 1)) {
+            CountDownLatch resume = stopLoop(call(served, "false", null));
+            List<Socket> crowd = new ArrayList<>();
+            for (int i = 0; i < 100; i++) {
+                crowd.add(served.connect());
+                send(
+                        crowd.get(i),
+                        i == 50
+                                ? Served.rawPost("/v1/write", line(1))
+                                : Served.rawPost("/v1/watch", "\n".repeat(i * 50)));
+            }
+            resume.countDown();
+            assertThat(arrivals.take().kind()).isEqualTo(Kind.LIVE);
+            for (Socket socket : crowd) {
+                try (socket) {
+                    assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                            .isEqualTo("HTTP/1.1 200");
+                }
+            }
+        }
+    }
+
+    @Test
     void aMisspeltWishIsAnError() throws Exception {
         try (var served = new Served(cluster.ports())) {
             assertThat(served.post("/v1/write?live=no", line(1)).body()).contains("takes only ?live=false");

@@ -26,6 +26,8 @@ public final class Connection extends NioSocketChannel implements Backlog {
     /** Without a live writer. One may be about to start behind a burst of other traffic. */
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final int CROWD_TASKS = 8;
+
     /** The earliest at which it may have been made. */
     final long openedNanos;
 
@@ -111,6 +113,23 @@ public final class Connection extends NioSocketChannel implements Backlog {
     /** The same as {@link #post}, for a task of which there may be thousands at once. Other work does not queue behind it. */
     public void postChore(Runnable chore) {
         loop().addChore(chore);
+    }
+
+    /** Whether many tasks wait at its loop, as when a crowd connects. */
+    public boolean isCrowded() {
+        return loop().pendingTasks() > CROWD_TASKS;
+    }
+
+    /** Reads nothing until a chore has run. Nobody waits for it meanwhile, so the live writes that came by then are refused. */
+    public void setAside(Runnable chore) {
+        config().setAutoRead(false);
+        postChore(() -> {
+            if (isOpen()) {
+                passedOverNanos = loop().clock.getAsLong();
+                config().setAutoRead(true);
+                chore.run();
+            }
+        });
     }
 
     /** Has the loop ask this backlog after each poll, until it is empty. */
