@@ -20,6 +20,10 @@ paths:
           in: query
           description: False for a file's load, whose delays and refusals then make no result stale.
           schema: {type: boolean, default: true}
+        - name: Starling-May-Repeat
+          in: header
+          description: True from a proxy that repeats requests. The outcome is then unknown wherever it would be refused.
+          schema: {type: boolean, default: false}
       requestBody:
         content:
           application/x-ndjson:
