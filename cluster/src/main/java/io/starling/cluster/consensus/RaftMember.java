@@ -183,9 +183,28 @@ final class RaftMember {
                 machine.onLeading(true);
             }
         }
-        if (applied - file.snapshot().getIndex() >= ENTRIES_PER_SNAPSHOT) {
+        if (replication == null) {
+            compactIfDue();
+        } else if (isSnapshotDue()) {
+            // What the machine has just sent leaves when this turn ends, and the next proposal is furthest away then.
+            env.execute(() -> {
+                if (replication != null) {
+                    compactIfDue();
+                }
+            });
+        }
+    }
+
+    private void compactIfDue() {
+        if (isSnapshotDue()) {
             file.compact(applied, machine.image());
         }
+    }
+
+    /** A snapshot takes several syncs, so each seat makes its own at another time. */
+    private boolean isSnapshotDue() {
+        int sooner = Math.floorMod(self.getId() >> 1, ENTRIES_PER_SNAPSHOT / 4);
+        return applied - file.snapshot().getIndex() >= ENTRIES_PER_SNAPSHOT - sooner;
     }
 
     private void lead() {
