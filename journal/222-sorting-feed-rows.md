@@ -24,6 +24,14 @@ The hosts' end takes 18 ns warm and 43 cold for both twins. With 1,000 hosts it 
 
 Loading built its tree of regions anew for each run of slots. Building it once took 13 shards for 4,000 regions from 2.6 to 1.3 s of the ledger's thread (`62468f2`).
 
+## At the full load
+
+The aim was 0.35 cores for feeds and hosts together. It was missed: two profiles on five nodes gave 0.37 and 0.41 for the feeds, and 0.19 and 0.21 for the hosts, in rounds of 8 ms. Before, with the same rounds on a machine a third slower, they were 0.72 and 0.25.
+In the first, the scatter took 0.09 cores, the history's writes on three copies about 0.05, routing 0.04, the tree 0.035, and the hosts' copying and reading of rows 0.05. The hosts' share is mostly frames, orders and the helpers' results.
+Copying a plain row as five longs came between the two profiles, and shows no gain.
+
+In `pulse` the buffers were given up between two bursts and grown again, which made 3.5% of the garbage. They are now kept four times as long. That was not measured again.
+
 ## Not built
 
 | Idea | Why not |

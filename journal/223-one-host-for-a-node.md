@@ -44,6 +44,7 @@ With threads shared, a node no longer needs two boxes for each.
 | Boxes for two threads of each node, and more only as the load shows (`43d3d55`) | The first map is drawn before the load shows, so it stayed half as fine as wanted. In `PlacementTest` with much noise, its large boxes passed for crowds: 28 regions were built in three steady minutes, against at most 2. |
 | One box a thread, on real machines | 43 cores against 50 at 1,000 nodes, and about 23 against 26 at 200, with the same waits. One run each. |
 | One a thread, and up to 32 spare ones (`f675732`) | Kept. A small cluster has its two, and a large one has one. |
+| More boxes wherever one takes over 6% of a thread | On 1,000 real nodes, hosts that were cold or waited for a core looked busy. The map doubled, and the p99 was 290 ms against 160. The extra boxes are now 128 at most. |
 
 With one box each, a cluster that doubles would leave hosts empty, since no box is yet 1.8 times too large. So while a quarter of the boxes are lacking, 1.5 times is enough.
 In the model, a cluster that grows from 100 to 1,000 nodes in 36 s under the full load is whole, with every node loaded, half a second after the last has joined. Its busiest node has 2.5 times the mean then, and 1.9 times 10 s later. It builds 3,000 regions to end with 1,600.

@@ -12,10 +12,10 @@ final class Buffer {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** A larger array is given up once it has been nearly empty for a number of rounds in a row. */
+    /** A larger array is given up once it has been nearly empty for longer than a fleet takes between two bursts. */
     private static final int KEPT_BYTES = 16 << 10;
 
-    private static final int SPARSE_ROUNDS = 256;
+    private static final int SPARSE_ROUNDS = 1024;
 
     byte[] bytes = EMPTY;
     int size;
