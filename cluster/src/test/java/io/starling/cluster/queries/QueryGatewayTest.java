@@ -608,6 +608,24 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void manyStreamsShareOnePaceForFirstResultsAndASmallAreaGoesFirst() {
+        Rig rig = new Rig(30, 8_000);
+        List<CheckingSubscriber> heavy = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            heavy.add(new CheckingSubscriber(rig, true));
+            heavy.get(i).watch("all", square(0, 0, Town.STEPS), false, 0);
+        }
+        rig.world.runFor(millis(60));
+        CheckingSubscriber modest = new CheckingSubscriber(rig, true);
+        modest.watch("small", square(0, 0, 1), false, 0);
+
+        assertThat(rig.world.runUntil(modest::allFresh, millis(100))).isTrue();
+        assertThat(heavy.stream().filter(CheckingSubscriber::allFresh)).hasSizeLessThan(30);
+        assertThat(rig.world.runUntil(() -> heavy.stream().allMatch(CheckingSubscriber::allFresh), millis(1000)))
+                .isTrue();
+    }
+
+    @Test
     void aBadWatchFailsAloneAndLeavesTheOldOneStanding() {
         Rig rig = new Rig(7, OBJECTS);
         CheckingSubscriber subscriber = new CheckingSubscriber(rig);

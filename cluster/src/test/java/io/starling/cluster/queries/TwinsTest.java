@@ -112,6 +112,23 @@ class TwinsTest {
     }
 
     @Test
+    void nothingMovesToTheOneHostThatIsOnTimeWhileAllOthersAreLate() {
+        Rig rig = new Rig(7, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchAreas(rig);
+        int[] installs = {0};
+        rig.world.network().tap((from, to, message) -> {
+            installs[0] += Installs.in(message).size();
+            return message;
+        });
+
+        List.of("h0", "h1", "h2").forEach(host -> rig.world.network().hold(host, Rig.GATEWAY));
+        healAfter(rig, 300);
+
+        assertThat(installs[0]).isZero();
+        assertThat(subscriber.allFresh()).isTrue();
+    }
+
+    @Test
     void aHostThatKeepsFailingGetsItsPartsBackEverMoreSlowly() {
         Rig rig = new Rig(5, OBJECTS).withTwins();
         watchAreas(rig);

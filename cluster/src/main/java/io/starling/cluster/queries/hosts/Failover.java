@@ -3,6 +3,7 @@ package io.starling.cluster.queries.hosts;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Env;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.DoubleConsumer;
@@ -38,6 +39,7 @@ final class Failover {
     }
 
     private final DoubleConsumer failovers;
+    private final LongArrayList lateNanos = new LongArrayList();
 
     Failover(Env env) {
         failovers = env.meters().counter("host_failovers_total", "Times that a gateway moved off a region host.");
@@ -45,9 +47,11 @@ final class Failover {
 
     /** Returns whether any host has begun or ceased to be avoided. */
     boolean review(Collection<HostLink> links, RegionMap map, long nowNanos) {
+        links.forEach(link -> link.delay.onReview(nowNanos));
+        long usualLateNanos = usualLateNanos(links);
+        links.forEach(link -> link.delay.onUsual(usualLateNanos));
         boolean changed = false;
         for (HostLink link : links) {
-            link.delay.onReview(nowNanos);
             Conduct conduct = link.conduct;
             boolean inDoubt = conduct.avoided
                     || (link.delay.isLagging() && link.delay.overdueNanos(nowNanos) > link.delay.graceNanos());
@@ -67,6 +71,24 @@ final class Failover {
             }
         }
         return changed;
+    }
+
+    /** What more than half of the hosts in use have lately been late by. */
+    private long usualLateNanos(Collection<HostLink> links) {
+        lateNanos.clear();
+        int used = 0;
+        for (HostLink link : links) {
+            used += link.delay.recentLateNanos() < 0 ? 0 : 1;
+            if (link.delay.recentLateNanos() > 0) {
+                lateNanos.add(link.delay.recentLateNanos());
+            }
+        }
+        int most = used / 2 + 1;
+        if (lateNanos.size() < Math.max(2, most)) {
+            return 0;
+        }
+        lateNanos.unstableSort(null);
+        return lateNanos.getLong(lateNanos.size() - most);
     }
 
     private void avoid(HostLink link, long nowNanos) {

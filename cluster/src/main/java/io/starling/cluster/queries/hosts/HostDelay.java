@@ -23,6 +23,7 @@ public final class HostDelay {
     private boolean expected;
     private boolean lagging;
     private long recentLateNanos;
+    private long usualLateNanos;
     private long reviewedNanos;
 
     /** @param unconfirmedNanos for how long, at a given time, the host has left orders unconfirmed */
@@ -79,6 +80,16 @@ public final class HostDelay {
         reviewedNanos = nowNanos;
     }
 
+    /** The worst of the last seconds, or -1 if the gateway does not use the host. */
+    long recentLateNanos() {
+        return expected ? recentLateNanos : -1;
+    }
+
+    /** Says how late most hosts have lately been. One that is on time just then has only been lucky. */
+    void onUsual(long lateNanos) {
+        usualLateNanos = lateNanos;
+    }
+
     /** Whether it had missed a cut or so at the last review. */
     boolean isLagging() {
         return lagging;
@@ -96,7 +107,7 @@ public final class HostDelay {
 
     /** How much of its lead over another host may be luck. */
     long doubtNanos(long nowNanos) {
-        return 2 * Math.max(recentLateNanos, lateNanos(nowNanos));
+        return 2 * Math.max(Math.max(recentLateNanos, usualLateNanos), lateNanos(nowNanos));
     }
 
     long graceNanos() {

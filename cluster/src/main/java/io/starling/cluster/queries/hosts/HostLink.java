@@ -69,6 +69,7 @@ public final class HostLink {
     private long interestNanos;
     private long wantedNanos;
 
+    private boolean saidOverdue;
     private float hostLoad;
     private double promised;
     private long promisedNanos;
@@ -194,6 +195,7 @@ public final class HostLink {
         if (hasInstallsToSend()
                 || (orders.getDropsCount() > 0 && sinceSentNanos >= graceNanos)
                 || (inquiring && mayInquire)
+                || (overdue && !saidOverdue)
                 || session.hasMissed()
                 || unconfirmedBytes >= UNCONFIRMED_BYTES
                 || (hasParts() && sinceSentNanos >= KEEP_ALIVE_NANOS)) {
@@ -263,6 +265,7 @@ public final class HostLink {
 
     /** No result of a query has a later snapshot than the newest, so its new parts cannot take it back in time. */
     private void send() {
+        saidOverdue = orders.getOverdue();
         orders.setInstalls(installs.take()).setHostIncarnation(incarnation).setNotBefore(timeline.newest());
         session.send(RegionMessage.newBuilder().setOrders(orders));
         orders = Orders.newBuilder();

@@ -28,6 +28,7 @@ public final class FirstResultPace {
 
     private long creditBytes;
     private long creditNanos;
+    private long requestedBytes;
     private int usualBytes = 64 << 10;
 
     public FirstResultPace(long nowNanos) {
@@ -45,8 +46,8 @@ public final class FirstResultPace {
         }
     }
 
-    /** Takes each entry of a part that is not yet whole. */
-    void onEntry(PartTable table, int part, PartialEntries.Reader entry) {
+    /** Takes each entry of a part that is not yet whole. Returns how much larger it is than was charged. */
+    int onEntry(PartTable table, int part, PartialEntries.Reader entry) {
         int bytes = entry.size();
         if (!table.hasBegun(part) && table.expectedBytes(part) > 0) {
             usualBytes += (bytes - usualBytes) / 8;
@@ -54,15 +55,27 @@ public final class FirstResultPace {
         Plan plan = table.plan(part);
         plan.pieceBytes =
                 Math.max(plan.pieceBytes, entry.kind() == PartialEntries.Kind.WHOLE ? bytes : FULL_PIECE_BYTES);
-        creditBytes += table.expectedBytes(part) - bytes;
+        int excessBytes = bytes - table.expectedBytes(part);
+        creditBytes -= excessBytes;
         table.setExpectedBytes(part, 0);
+        return excessBytes;
+    }
+
+    /** What all its requests so far were charged. */
+    long requestedBytes() {
+        return requestedBytes;
+    }
+
+    /** The credit after some time, which is saved up only briefly. */
+    static long refill(long creditBytes, long bytesPerSecond, long nanos) {
+        double earnedBytes = bytesPerSecond * (nanos / 1e9);
+        return (long) Math.min(Math.min(0, creditBytes) + earnedBytes, bytesPerSecond * LONGEST_SAVING_SECONDS);
     }
 
     /** Makes the requests of one cut. Returns whether more will be needed. */
     boolean serve(long bytesPerSecond, long nowNanos, PartTable table, Parts parts) {
-        double earnedBytes = bytesPerSecond * ((nowNanos - creditNanos) / 1e9);
+        creditBytes = refill(creditBytes, bytesPerSecond, nowNanos - creditNanos);
         creditNanos = nowNanos;
-        creditBytes = (long) Math.min(Math.min(0, creditBytes) + earnedBytes, bytesPerSecond * LONGEST_SAVING_SECONDS);
         // With any credit, each queue gets one request, however large.
         boolean owed = creditBytes > 0 && !continuing.isEmpty();
         for (boolean first = creditBytes > 0; !starting.isEmpty() && (first || creditBytes >= usualBytes); ) {
@@ -114,6 +127,7 @@ public final class FirstResultPace {
     private void request(int part, int bytes, PartTable table, Parts parts) {
         table.setExpectedBytes(part, bytes);
         creditBytes -= bytes;
+        requestedBytes += bytes;
         if (table.state(part) == PartTable.State.UNSENT) {
             parts.send(part);
         } else {

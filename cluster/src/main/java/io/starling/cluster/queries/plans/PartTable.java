@@ -278,10 +278,13 @@ final class PartTable {
         while (count < batch.length && ahead.next()) {
             batch[count++] = PartIds.slot(ahead.part());
         }
+        // A store whose place depends on these reads would hold up the reads after it, so there is none.
+        for (int i = 0; i < count; i++) {
+            read += rows[at(batch[i], SHORTCUT)] + (audiences[batch[i]] == null ? 1L : 0);
+        }
         int closed = 0;
         for (int i = 0; i < count; i++) {
             int part = batch[i];
-            read += audiences[part] == null ? 1 : 0;
             batch[closed] = part;
             closed += rows[at(part, SHORTCUT)] >>> 31;
         }

@@ -31,6 +31,7 @@ final class Placer {
     final PartSnapshots snapshots = new PartSnapshots(table);
     final Backlogs backlogs = new Backlogs();
     final Parts parts;
+    final FirstResults firstResults;
 
     private final Env env;
     private final Hosts hosts;
@@ -40,13 +41,13 @@ final class Placer {
     private final Parts.Router router = this::routeFor;
     private final ArrayDeque<Plan> waiting = new ArrayDeque<>();
     private final Set<Plan> awaitingMap = new LinkedHashSet<>();
-    private final Set<Audience> paced = new LinkedHashSet<>();
 
     Placer(Env env, Hosts hosts, Timeline timeline) {
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;
         parts = new Parts(env, table);
+        firstResults = new FirstResults(table, parts, env.nanos());
         replans = env.meters().counter("replans_total", "Plans placed again: to widen, narrow, move or recover them.");
         for (Upset upset : Upset.values()) {
             upsets.put(upset, upset.counter(env.meters()));
@@ -140,22 +141,6 @@ final class Placer {
                         wanted.isServing() && wanted.box.equals(twins.box()) ? wanted : routeFor(plan, twins, present));
     }
 
-    void wantPull(int part) {
-        Plan plan = table.plan(part);
-        table.enter(part, PartTable.State.AWAITING_PULL);
-        plan.audience.pace().keepOn(plan);
-        paced.add(plan.audience);
-    }
-
-    boolean isPacing() {
-        return !paced.isEmpty();
-    }
-
-    /** Asks for as much of the areas' first results as is due at this cut. */
-    void pace() {
-        paced.removeIf(audience -> !audience.pace().serve(audience.firstBytesPerSecond(), env.nanos(), table, parts));
-    }
-
     private void place(Plan plan, Parts.Router routes) {
         List<Twins> boxes =
                 plan.search.isNearest() ? surround(plan) : hosts.map().tile(plan.boxesNeeded());
@@ -227,8 +212,7 @@ final class Placer {
             plan.exactAt = 0;
             plan.pieceBytes = 0;
             backlogs.clear(plan);
-            plan.audience.pace().start(plan);
-            paced.add(plan.audience);
+            firstResults.start(plan);
         }
     }
 

@@ -191,8 +191,8 @@ public final class Plans implements Hosts.Listener {
 
     /** Adds to the orders that are about to leave. Returns whether first results will need more cuts. */
     public boolean pace() {
-        placer.pace();
-        return placer.isPacing();
+        placer.firstResults.serve(env.nanos());
+        return !placer.firstResults.isEmpty();
     }
 
     /** After this, every live reader has all changes up to the newest snapshot that its hosts have in common. */
@@ -262,7 +262,7 @@ public final class Plans implements Hosts.Listener {
                     notices.add(new Notice(entry.part(), entry.kind(), 0));
                 }
             }
-            case AWAITING_PULL -> placer.wantPull(part);
+            case AWAITING_PULL -> placer.firstResults.wantPull(part);
             case DEAR, EVICTED, REFUSED -> notices.add(new Notice(entry.part(), entry.kind(), entry.measure()));
         }
     }

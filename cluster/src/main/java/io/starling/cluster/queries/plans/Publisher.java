@@ -64,7 +64,7 @@ final class Publisher {
                 return true;
             }
             if (!table.isWhole(part)) {
-                plan.audience.pace().onEntry(table, part, entry);
+                placer.firstResults.onEntry(part, entry);
             }
         }
         if (!begun) {

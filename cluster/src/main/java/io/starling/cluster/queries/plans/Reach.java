@@ -124,7 +124,7 @@ final class Reach {
         double lastMeters = merge == null
                 ? table.lastMeters(plan.firstPart)
                 : count < search.k ? horizonMeters : merge.meters(search.k - 1);
-        boolean uncertain = lastMeters > clearMeters || lastMeters >= horizonMeters;
+        boolean uncertain = Math.min(lastMeters, search.limitMeters) > clearMeters || lastMeters >= horizonMeters;
         // A distance that has outgrown a reach of its own may well go on growing.
         double margin = (uncertain && plan.urgent && !plan.once ? 2 : 1) / Math.sqrt(search.k);
         plan.idealMeters = Math.min(search.limitMeters, lastMeters * (1 + margin) + SLACK_METERS);

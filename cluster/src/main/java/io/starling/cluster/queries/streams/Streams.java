@@ -49,9 +49,6 @@ public final class Streams {
     final Mailbox mailbox;
     final Searches searches;
 
-    /** Keeps the compiler from dropping the reads that only fill the cache. */
-    long fetched;
-
     private final Env env;
     private final Timeline timeline;
     private final ReadBarrier barrier;
@@ -296,7 +293,6 @@ public final class Streams {
             done += query.weight();
         }
         long bytes = 0;
-        fetched += stream.fetchQueries(share - done);
         while (done < share
                 && !stream.operations.isEmpty()
                 && barrier.hasPassed(stream.operations.getFirst().arrivedNanos())) {

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,17 +82,6 @@ final class WatchStream implements Audience {
     @Nullable
     StandingQuery find(String name) {
         return byName.get(name);
-    }
-
-    /** Looks up the queries of its next operations, in a loop so short that the cache misses overlap. */
-    long fetchQueries(int most) {
-        long sum = 0;
-        Iterator<CheckedOp> next = operations.iterator();
-        for (int left = most; left > 0 && next.hasNext(); left--) {
-            StandingQuery query = byName.get(next.next().name());
-            sum += query == null ? 0 : query.version + query.bytes();
-        }
-        return sum;
     }
 
     StandingQuery numbered(int number) {
