@@ -41,7 +41,7 @@ three and a half lines, and the floor's 55 ns is for two lines and warm caches.
 
 | Design | Would gain | Against it |
 |---|---|---|
-| Gateways remember each id's slot, and send that in its place. An id cannot be freed for 60 s after a report, so a slot that is under 45 s old needs no check. | About 0.4 cores: eight lines a write in place of ten and a half, one hash in place of three, and 24 bytes less on each wire and disk | 200 MB for each gateway that sees the whole fleet, as each does behind a balancer, while memory is further from its target than cores are. This is the next thing to try. |
+| Gateways remember each id's slot, and send that in its place. An id cannot be freed for 60 s after a report, so a slot that is under 45 s old needs no check. | About 0.4 cores: eight lines a write in place of ten and a half, one hash in place of three, and 24 bytes less on each wire and disk | 200 MB for each gateway that sees the whole fleet, as each does behind a balancer, while memory is further from its target than cores are. See below. |
 | A record of one line, with a 128-bit fingerprint in place of the id | 0.15 cores | Two ids could then be taken for one, however rarely. |
 | Records without epoch and fix time, until a chunk needs them | 170 MB and 0.03 cores | Only for fleets that send no fix time, which we advise them to send. |
 | The gateway's hash in the row | 0.035 cores | It is not secret, so the index would need a defence against ids that collide. |
@@ -57,5 +57,7 @@ so without the id each of them would have to remember all ids. Neither was built
 Fetching the sets ahead took 7 to 11 ns a row even when a table had two. It is now done only above 16.
 
 A million marks that expired at one moment made a bystander wait 1.6 s. Each had been parsed into maps and built again, and lay in a
-tree of objects. They now lie in a heap of two arrays, a set's successor is worked out once, from its bytes, and the shards are
-spread over the cores. Spreading the expiry over several snapshots was no option, since a mark must be gone at its time.
+tree of objects. They now lie in a heap of two arrays, and a set's successor is worked out once, from its bytes.
+Spreading the expiry over several snapshots was no option, since a mark must be gone at its time.
+The bystander then waited 0.6 s, and was stale for a moment. With one pass over the slots in place of drawing each from the heap, and the
+shards spread over the cores, it waited 0.32 s and was not stale. That is one run each, of three nodes with eight cores between them.
