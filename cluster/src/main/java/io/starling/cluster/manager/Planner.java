@@ -141,7 +141,7 @@ final class Planner {
         views.relays().plan(change, situation);
         regions.plan(change, views.relays(), nowNanos);
         outage.review(change, regions.round);
-        advice.setRoom(fullness.room()).addAllVoters(voters.wanted(situation));
+        advice.setGrowthLimit(fullness.growthLimit()).addAllVoters(voters.wanted(situation));
         voters.successor(news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
                 .ifPresent(advice::setSuccessor);
     }

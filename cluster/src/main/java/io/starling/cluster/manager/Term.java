@@ -162,8 +162,9 @@ final class Term {
         poll();
         long now = env.nanos();
         majorityNanos = roll.majorityNanos(recentSize(now), now);
-        var advice =
-                Advice.newBuilder().setRoundNanos(planner.pace.roundNanos()).setRoom(planner.fullness.room());
+        var advice = Advice.newBuilder()
+                .setRoundNanos(planner.pace.roundNanos())
+                .setGrowthLimit(planner.fullness.growthLimit());
         majorityNanos.ifPresent(advice::setMajorityNanos);
         time.advise(advice, news.getVotersList(), now);
         advice.setHostLagMicros(planner.pace.hostLagMicros());

@@ -71,21 +71,21 @@ public final class MemoryGauge {
                 ceiling = Math.min(ceiling, Math.min(weight, weightAt(node.snapshot())) + freeBytes / Shards.COUNT);
             }
         }
-        int room = GrowthLimit.of((long) ceiling, share < 1);
+        int growthLimit = GrowthLimit.of((long) ceiling, share < 1);
         for (NodeMemory node : members) {
             if (node.takesData() && node.measuredBytes() >= EMERGENCY_SHARE * node.budgetBytes()) {
                 String problem = describe(node.name(), node.measuredBytes() / node.budgetBytes());
-                return new Fullness(share, GrowthLimit.withoutReturns(room), List.of(problem + NO_RETURNS));
+                return new Fullness(share, GrowthLimit.withoutReturns(growthLimit), List.of(problem + NO_RETURNS));
             }
         }
         if (share >= WARNING_SHARE) {
-            return new Fullness(share, room, List.of(describe(fullest, share)));
+            return new Fullness(share, growthLimit, List.of(describe(fullest, share)));
         }
         double heaviest =
                 (double) tables.stream().mapToLong(TableSize::getWeight).max().orElse(0);
         return heaviest > 2 * weight && heaviest >= WARNING_SHARE * ceiling
-                ? new Fullness(Math.min(1, heaviest / Math.max(1, ceiling)), room, List.of(LOPSIDED))
-                : new Fullness(share, room, List.of());
+                ? new Fullness(Math.min(1, heaviest / Math.max(1, ceiling)), growthLimit, List.of(LOPSIDED))
+                : new Fullness(share, growthLimit, List.of());
     }
 
     /** What one copy of every shard takes. */

@@ -210,7 +210,7 @@ final class Cutter {
                 .setAbsorbed(Math.min(disks.appliedSnapshot(), state.snapshot() - advice.getHostLagMicros()))
                 .setRoundNanos(timetable.roundNanos())
                 .setCutterNanos(now)
-                .setRoom(advice.getRoom())
+                .setGrowthLimit(advice.getGrowthLimit())
                 .build();
         for (NodeRecord gateway : state.configuration().gateways()) {
             String node = Configuration.name(gateway);

@@ -101,7 +101,7 @@ public final class WriteRouter implements Actor, WritePort {
         env.send(
                 new Address(env.self().node(), Address.QUERIES),
                 Envelope.newBuilder().setCut(cut).build());
-        log.onLimit(notice.getRoom());
+        log.onLimit(notice.getGrowthLimit());
         log.onRecord(notice.getWriter());
         log.resend(false);
         requests.prepare(notice);

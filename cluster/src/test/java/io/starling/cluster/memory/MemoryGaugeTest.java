@@ -23,10 +23,10 @@ class MemoryGaugeTest {
         assertThat(gauge.review(List.of(ledger(256, 0))).problems()).isEmpty();
         Fullness filling = gauge.review(List.of(ledger(320, 0)));
         assertThat(filling.problems()).singleElement().asString().contains("80%", "memory", "will be refused");
-        assertThat(GrowthLimit.allowsNewIds(filling.room())).isTrue();
+        assertThat(GrowthLimit.allowsNewIds(filling.growthLimit())).isTrue();
         Fullness full = gauge.review(List.of(ledger(416, 0)));
-        assertThat(GrowthLimit.allowsNewIds(full.room())).isFalse();
-        assertThat(64 * GrowthLimit.ceilingBytes(full.room()) / MB).isEqualTo(560);
+        assertThat(GrowthLimit.allowsNewIds(full.growthLimit())).isFalse();
+        assertThat(64 * GrowthLimit.ceilingBytes(full.growthLimit()) / MB).isEqualTo(560);
     }
 
     @Test
@@ -43,7 +43,7 @@ class MemoryGaugeTest {
         List<NodeMemory> nodes =
                 new ArrayList<>(List.of(ledger(64, 640), new NodeMemory("g", 0, MB, List.of(), List.of())));
         IntStream.range(0, 100).forEach(i -> nodes.add(host("h" + i, 10)));
-        assertThat(64 * GrowthLimit.ceilingBytes(gauge.review(nodes).room()) / MB)
+        assertThat(64 * GrowthLimit.ceilingBytes(gauge.review(nodes).growthLimit()) / MB)
                 .isEqualTo(560);
         nodes.add(host("crowded", 200));
         assertThat(gauge.review(nodes).problems()).singleElement().asString().contains("crowded", "are refused");
@@ -52,10 +52,10 @@ class MemoryGaugeTest {
     @Test
     void onlyWhatANodeReallyHoldsKeepsAbsentObjectsOut() {
         assertThat(GrowthLimit.allowsReturns(
-                        gauge.review(List.of(ledger(64, 6400), host("a", 600))).room()))
+                        gauge.review(List.of(ledger(64, 6400), host("a", 600))).growthLimit()))
                 .isTrue();
         Fullness crowded = gauge.review(List.of(ledger(64, 640), host("a", 650), host("b", 0)));
-        assertThat(GrowthLimit.allowsReturns(crowded.room())).isFalse();
+        assertThat(GrowthLimit.allowsReturns(crowded.growthLimit())).isFalse();
         assertThat(crowded.problems()).singleElement().asString().contains("Node a", "have expired");
     }
 
@@ -64,8 +64,8 @@ class MemoryGaugeTest {
         for (long weightMb : List.of(64, 128, 256)) {
             NodeMemory ledger = ledger(weightMb, 0);
             var roomy = new NodeMemory("ledger", 0, 100_000 * MB, ledger.copies(), List.of());
-            int room = gauge.review(List.of(roomy, host("late", 0))).room();
-            assertThat(64 * GrowthLimit.ceilingBytes(room) / MB).isEqualTo(64 + 560);
+            int growthLimit = gauge.review(List.of(roomy, host("late", 0))).growthLimit();
+            assertThat(64 * GrowthLimit.ceilingBytes(growthLimit) / MB).isEqualTo(64 + 560);
         }
     }
 

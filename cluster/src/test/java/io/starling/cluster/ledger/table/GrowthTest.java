@@ -52,7 +52,7 @@ class GrowthTest {
     @Test
     void withoutRoomForIdsTheFleetStillChangesItsTagsAndIsClaimed() {
         table.write(CAR + "seq:1");
-        table.room = GrowthLimit.of(1 << 20, false);
+        table.limit = GrowthLimit.of(1 << 20, false);
         assertThat(table.write(
                         "id:'new' seq:1 lon:1 lat:2",
                         "id:'new' op:REMOVE seq:1",
@@ -69,7 +69,7 @@ class GrowthTest {
         String claim = "id:'car' op:MARK mark{add:'claimed' key:'k'}";
         table.write(CAR + "seq:1 tags{values:'own'}", claim, "id:'0' seq:1 lon:1 lat:2 tags{values:'busy'}");
         table.write(trips(1, 100));
-        table.room = GrowthLimit.of(table.table.weight() - 1024, true);
+        table.limit = GrowthLimit.of(table.table.weight() - 1024, true);
         assertThat(table.write(
                         "id:'new' seq:1 lon:1 lat:2",
                         "id:'1' seq:2 lon:1 lat:2 tags{values:'unheard of'}",
@@ -91,8 +91,8 @@ class GrowthTest {
         var random = new SplittableRandom(seed);
         var inputs = new RandomWrites(random);
         var twin = new TestTable();
-        table.room = GrowthLimit.of(100_000, true);
-        twin.room = table.room;
+        table.limit = GrowthLimit.of(100_000, true);
+        twin.limit = table.limit;
         List<Result> all = new ArrayList<>();
         for (int step = 0; step < 300; step++) {
             table.snapshot += random.nextLong(1, 10 * SECOND);
@@ -119,7 +119,7 @@ class GrowthTest {
         TableSize light = table.table.size();
         assertThat(light.getWeight()).isLessThan(100 * Growth.ID_WEIGHT + 1000);
 
-        table.room = GrowthLimit.of(light.getWeight() + 200_000, true);
+        table.limit = GrowthLimit.of(light.getWeight() + 200_000, true);
         List<Outcome> outcomes = table.write(IntStream.range(0, 100)
                 .mapToObj(i -> report.formatted(i, 2, fat))
                 .toArray(String[]::new));
@@ -134,7 +134,7 @@ class GrowthTest {
     void inAnEmergencyOnlyThePresentReport() {
         table.write(CAR + "seq:1", trips(0, 1)[0]);
         table.snapshot += SECOND;
-        table.room = GrowthLimit.withoutReturns(GrowthLimit.of(1 << 20, true));
+        table.limit = GrowthLimit.withoutReturns(GrowthLimit.of(1 << 20, true));
         assertThat(table.write(
                         CAR + "seq:2",
                         "id:'0' seq:2 lon:1 lat:2",

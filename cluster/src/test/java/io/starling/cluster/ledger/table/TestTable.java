@@ -27,7 +27,7 @@ final class TestTable implements ShardWatcher {
     final List<String> heard = new ArrayList<>();
     Table table = new Table(0, 1);
     long snapshot = 1_800_000_000 * SECOND;
-    int room = GrowthLimit.ANY;
+    int limit = GrowthLimit.ANY;
 
     private final Applier applier = new Applier(this);
 
@@ -61,7 +61,7 @@ final class TestTable implements ShardWatcher {
     List<Result> apply(List<Write> writes) {
         List<Result> results =
                 new ArrayList<>(Collections.nCopies(writes.size(), Result.of(Outcome.APPLIED, snapshot)));
-        var entries = new TestEntries(List.of(pack(writes)), room);
+        var entries = new TestEntries(List.of(pack(writes)), limit);
         int rows = applier.apply(table, entries, snapshot);
         byte[] exceptions = entries.exceptions().get(0).toByteArray();
         var result = new RowResult();
