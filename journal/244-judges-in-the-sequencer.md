@@ -5,7 +5,7 @@
 `Alarm` had a leader hand over when four of its last eight timers ran 15 ms late. The manager's `Health` asks the same of every node's timers, against the median, and also moves the lead.
 
 With `Alarm`'s verdict switched off, `cluster/simulate drill 5 slow:leader` gave the same figures in three seeds. So it went (`cc04a46`), with its rests and its field on the wire.
-The price: a leader whose pauses are too short for an election now hands over after some 6 s, not 0.4. Meanwhile acks take up to a pause longer, and nobody is stale.
+The price: a leader whose pauses are too short for an election now hands over within 9 s in the test, where it took 0.4. Meanwhile acks take up to a pause longer, and nobody is stale.
 
 The new test then failed: the leader never handed over. The agent's tick of 233 ms was meant to share no factor with any period of rationing. But each tick was set from the end of a pause,
 so with pauses every 60 ms it always fell 1 to 7 ms before the next end. It is now random.
