@@ -2,7 +2,7 @@
 
 ## Before
 
-`Failover` had five degrees of health, ten timing constants, a rule for when most hosts fail and another for saturated twins.
+`Failover` had five degrees of health, eleven timing constants, a rule for when most hosts fail and another for saturated twins.
 `HostLink`, `Migration`, `Resting` and `Twins` each had a notion of keeping up too. A verdict moved all of a host's parts in one turn.
 
 ## Now
@@ -18,8 +18,10 @@ part that moves, so a rescue stops when the host speaks again or the twin falls 
 | In `cluster.queries`, without `follows` | 603d8c6 | Now |
 |---|---|---|
 | Constants that hold a time | 51 | 33 |
-| Of those, for judging hosts (`Failover`, `HostLink`, `Twins`, `Hosts`, and keeping up elsewhere) | 22 | 7 |
+| Of those, for judging hosts (`Failover`, `HostLink`, `Twins`, `Hosts`, and keeping up elsewhere) | 23 | 7 |
 | Degrees of health | 5 | Avoided or not, and trusted or not |
+
+Four times that were constants are now multiples of the grace, or of another time.
 
 ## Choices
 
