@@ -41,4 +41,4 @@ The rest is probably sessions that are renewed to give up a shard. Rows name the
 
 ## Timing constants
 
-By the names of constants, `feed` had 12 and has 8. The judge of silent sessions is gone, and so is the hosts' list of bad links. `Sources` and `Strain` both stay: one compares copies with each other to choose one, and the other compares a thread's work with the clock to end queries.
+By the names of constants, `feed` had 12 and has 9. `region` had 10 and has 12, since helpers and loading need measures of work. `placement` keeps its 9. The judge of silent sessions is gone, and so is the hosts' list of bad links. `Sources` and `Strain` both stay: one compares copies with each other to choose one, and the other compares a thread's work with the clock to end queries.
