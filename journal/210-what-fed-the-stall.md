@@ -55,7 +55,10 @@ Of the cases of heavy neighbours, in one run at efa2d35, `star`, `islands`,
 the public threads 1.9, and refinement 0.6.
 
 300 streams that each asked for 8,000 members got them all within a second, since the pace of first results was each stream's own, and
-copying those 500 MB paused the node. All streams now share one pace.
+copying those 500 MB paused the node. All streams now share one pace, and a bystander's worst wait fell from over a second to 0.19 s.
+
+At 31773f9, on a machine with twice as many runnable threads as cores, `streams`, `city-wide-watches` and `new-ids` held, and
+`many-outlines` gave the bystander two stale lines. `fat-tags` was not run.
 
 ## Not built
 
