@@ -246,7 +246,7 @@ public final class Hosts {
     }
 
     private Route newRoute(Region region, Map<Address, HostLink> linksBefore) {
-        Address address = new Address(region.getOwner().getNode(), Address.FIRST_HOST + region.getHost());
+        Address address = new Address(region.getOwner().getNode(), Address.FIRST_HOST);
         long incarnation = region.getOwner().getIncarnation();
         HostLink link = links.getOrDefault(address, linksBefore.get(address));
         if (link == null || link.incarnation != incarnation) {
