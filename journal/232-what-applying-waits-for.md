@@ -61,3 +61,19 @@ tree of objects. They now lie in a heap of two arrays, and a set's successor is 
 Spreading the expiry over several snapshots was no option, since a mark must be gone at its time.
 The bystander then waited 0.6 s, and was stale for a moment. With one pass over the slots in place of drawing each from the heap, and the
 shards spread over the cores, it waited 0.32 s and was not stale. That is one run each, of three nodes with eight cores between them.
+
+## At the full load
+
+Cores for `rush` on five nodes, from one profile each. The last two were taken with all else paused, by `benchmarks/stages`. The
+first divides the stages differently, and had rounds of 20 ms where they have 8.
+
+| Stage | 603d8c6 | With the fixed head and the direct log | With all of this page | Floor |
+|---|---|---|---|---|
+| Check and pack | 0.5 | 0.26 | 0.32 | 0.05 |
+| Apply on three copies | 1.1 | 1.14 | 1.18 | 0.33 |
+| Log and checkpoints | Not apart | 0.50 | 0.52 | Part of 0.57 |
+
+So the aim of 0.7 cores for all three is missed by far, and the later changes do not show above the spread between runs. Within
+applying, 45% is fetching index cells and records, 34% the rules and the comparing of ids and tags, 10% finding and hashing rows,
+and 6% copying them. The rest of the stage is what each step costs a copy, however few its rows. No change to the loops will halve
+that. It takes fewer cache lines for each write, and so one of the designs above that spend memory.
