@@ -73,7 +73,7 @@ first divides the stages differently, and had rounds of 20 ms where they have 8.
 | Apply on three copies | 1.1 | 1.14 | 1.18 | 0.33 |
 | Log and checkpoints | Not apart | 0.50 | 0.52 | Part of 0.57 |
 
-So the aim of 0.7 cores for all three is missed by far, and the later changes do not show above the spread between runs. Within
-applying, 45% is fetching index cells and records, 34% the rules and the comparing of ids and tags, 10% finding and hashing rows,
-and 6% copying them. The rest of the stage is what each step costs a copy, however few its rows. No change to the loops will halve
+So the aim of 0.7 cores for all three is missed by far, and the later changes do not show above the spread between runs. The
+applier is 0.9 cores of its stage, and the rest was not taken apart. Of the applier, 45% is fetching index cells and records, 34% the rules and the comparing of ids and tags, 10% finding and hashing rows,
+and 6% copying them. No change to the loops will halve
 that. It takes fewer cache lines for each write, and so one of the designs above that spend memory.
