@@ -143,6 +143,11 @@ final class Planner {
         outage.review(change, regions.round);
         advice.setGrowthLimit(fullness.growthLimit()).addAllVoters(voters.wanted(situation));
         voters.successor(news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
+                .or(() -> voters.betterConnected(
+                        roll,
+                        membership.links(),
+                        advice.getVotersList().stream().filter(news.getVotersList()::contains).toList(),
+                        news.getLaggingVotersList()))
                 .ifPresent(advice::setSuccessor);
     }
 

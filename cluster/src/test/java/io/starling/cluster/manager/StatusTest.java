@@ -88,6 +88,25 @@ class StatusTest {
     }
 
     @Test
+    void ofThreeNodesTheOneThatReachesBothOthersComesToLead() {
+        var cluster = new TestCluster(3);
+        String leader = cluster.await(s -> true).getLeader();
+        List<String> followers = followers(cluster);
+        cluster.world.network().cut(leader, followers.get(1));
+        cluster.world.network().cut(followers.get(1), leader);
+
+        for (int round = 0; round < 100; round++) {
+            cluster.place(followers.get(0), 200, 10);
+            cluster.world.runFor(World.millis(200));
+        }
+
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(status.getLeader()).isEqualTo(followers.get(0));
+        assertThat(status.getNodesCount()).isEqualTo(3);
+        assertThat(status.getShardsList()).allMatch(shard -> shard.getCopies() == 3);
+    }
+
+    @Test
     void aNodeThatReachesOnlyTheLeaderRests() {
         var cluster = new TestCluster(5);
         List<String> followers = followers(cluster);

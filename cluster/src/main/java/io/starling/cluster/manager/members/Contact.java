@@ -50,7 +50,8 @@ public final class Contact {
         return answered && answeredNanos - nanos >= 0;
     }
 
-    boolean hasAnswered() {
+    /** Whether it has answered a poll of this leader. */
+    public boolean hasAnswered() {
         return answered;
     }
 

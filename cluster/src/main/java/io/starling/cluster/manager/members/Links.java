@@ -13,7 +13,7 @@ import java.util.TreeMap;
 public final class Links {
     /** Its ends are in the order of their names. */
     public record Link(String one, String other) {
-        static Link between(String one, String other) {
+        public static Link between(String one, String other) {
             return one.compareTo(other) < 0 ? new Link(one, other) : new Link(other, one);
         }
     }

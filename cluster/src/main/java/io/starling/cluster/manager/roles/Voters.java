@@ -1,5 +1,8 @@
 package io.starling.cluster.manager.roles;
 
+import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Links;
+import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Spread.Fitness;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
@@ -33,6 +36,25 @@ public final class Voters {
                 .filter(Spread::isFit)
                 .map(Configuration::name)
                 .filter(voter -> wanted.contains(voter) && !lagging.contains(voter))
+                .findFirst();
+    }
+
+    /**
+     * A voter that reaches another one, to which the leader's own link has gone bad. That one would else be removed. A
+     * leader that it has never answered keeps the lead, so a node that no leader can reach makes it move only once.
+     */
+    public Optional<String> betterConnected(Roll roll, Links links, List<String> wanted, List<String> lagging) {
+        List<String> cutOff = wanted.stream()
+                .filter(voter -> links.bad().contains(Links.Link.between(self, voter)))
+                .filter(voter -> roll.heardFrom(voter).filter(Contact::hasAnswered).isPresent())
+                .toList();
+        return configuration.membersAmong(cutOff.isEmpty() ? List.of() : wanted).stream()
+                .filter(Spread::isFit)
+                .map(Configuration::name)
+                .filter(voter -> !voter.equals(self) && !lagging.contains(voter))
+                .filter(voter -> roll.of(voter)
+                        .filter(contact -> contact.beat().getSeekersList().containsAll(cutOff))
+                        .isPresent())
                 .findFirst();
     }
 
