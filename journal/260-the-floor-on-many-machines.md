@@ -1,7 +1,7 @@
 # The floor on many machines
 
 All runs of 260 to 265 are on virtual machines (AMD EPYC) in three zones: 24 with four cores and 176 with one, and four more for the bench. Their traffic
-goes through tunnels in user space. Each figure is one run at the full `rush` load. Four sets of machines were used, and they differ by up to a half.
+goes through tunnels in user space. Each figure is one run at the full load, of `rush` unless it says otherwise. Five sets of machines were used, and they differ by up to a half.
 
 ## The parts
 

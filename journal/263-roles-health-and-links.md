@@ -33,7 +33,19 @@ and they report that. A node with twice as many bad links as any of its peers re
 
 On 200 machines a cut link between a gateway and a ledger node was named within 10 s and cost under 0.001 city-seconds.
 
+Among three or five nodes, a node that could not reach the leader was as good as lost. The leader now hands over to a voter that reaches both.
+
 ## Answers that were not true
 
 - A cluster that grew from one node showed no problem while shards had one copy. It now says so until two disks have everything.
 - A drain was answered before its commit. And a drained leader could hand over to a voter that was about to lose its vote, and would hand straight back (seed 71002117).
+
+## The count
+
+| In `cluster` | Before (`603d8c6`) | After (`f18e9df`) |
+|---|---|---|
+| Constants of time, by their names | 181 | 160 |
+| Judges of a late node: `Health`, `Failover`, `Sources`, `GatewayLogs`, `Strain`, `Front`, and before also `Alarm` | 7 | 6 |
+| Protocols that guess at links from lateness | 2 | 0 |
+
+Most of the constants went with the gateway's rewrite. The aim of one judge is not met: each of the six acts on what it waits for itself, faster than the leader could.

@@ -146,7 +146,9 @@ final class Planner {
                 .or(() -> voters.betterConnected(
                         roll,
                         membership.links(),
-                        advice.getVotersList().stream().filter(news.getVotersList()::contains).toList(),
+                        advice.getVotersList().stream()
+                                .filter(news.getVotersList()::contains)
+                                .toList(),
                         news.getLaggingVotersList()))
                 .ifPresent(advice::setSuccessor);
     }

@@ -46,7 +46,8 @@ public final class Voters {
     public Optional<String> betterConnected(Roll roll, Links links, List<String> wanted, List<String> lagging) {
         List<String> cutOff = wanted.stream()
                 .filter(voter -> links.bad().contains(Links.Link.between(self, voter)))
-                .filter(voter -> roll.heardFrom(voter).filter(Contact::hasAnswered).isPresent())
+                .filter(voter ->
+                        roll.heardFrom(voter).filter(Contact::hasAnswered).isPresent())
                 .toList();
         return configuration.membersAmong(cutOff.isEmpty() ? List.of() : wanted).stream()
                 .filter(Spread::isFit)
