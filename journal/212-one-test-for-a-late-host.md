@@ -54,3 +54,9 @@ The full `rush`, one run with little else on the machine: a different node was p
 
 No pause left a lasting stall. But the twins start only about 160,000 parts a second, so a whole node's take 300 ms after the 120 that
 it takes to notice. That leaves no room within the 430 ms, and a lost node at the full load still makes some queries stale.
+
+## A twin's past
+
+Two of 3,000 simulated seeds stayed stale for over a second after a node was lost. The twin had itself been out of reach a second before,
+and twice that lateness was added to the wait. Forgetting it on recovery would let hosts that pause in turn trade their parts again. So it is
+left out only once the other has been silent for 400 ms. What most hosts have lately been late by still counts.

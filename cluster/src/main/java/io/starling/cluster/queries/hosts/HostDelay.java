@@ -9,6 +9,9 @@ public final class HostDelay {
     /** How much more than the grace a host may be later than a twin. */
     private static final long MARGIN_NANOS = MILLISECONDS.toNanos(50);
 
+    /** Longer than a network pauses. */
+    private static final long GONE_NANOS = MILLISECONDS.toNanos(400);
+
     /** In this time the memory of its lateness fades to about a third. */
     private static final long MEMORY_NANOS = MILLISECONDS.toNanos(2000);
 
@@ -102,7 +105,9 @@ public final class HostDelay {
      */
     public boolean outruns(HostDelay other, long nowNanos) {
         long otherNanos = Math.max(other.silentNanos(nowNanos), other.overdueNanos(nowNanos) - graceNanos());
-        return otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos);
+        // An outage that this one is over must not keep parts on a host that has gone.
+        boolean gone = other.silentNanos(nowNanos) > graceNanos() + GONE_NANOS + 2 * Math.max(usualLateNanos, lateNanos(nowNanos));
+        return gone || otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos);
     }
 
     /** How much of its lead over another host may be luck. */
