@@ -38,10 +38,12 @@ class SimulationTest {
         "OLD_WRITES_AFTER_A_SEAL, FRESH"
     })
     void catchesAPlantedBug(PlantedBug bug, String complaint) {
-        assertThat(LongStream.range(0, 200)
-                        .mapToObj(seed -> failureOf(seed, bug))
-                        .anyMatch(f -> f.contains(complaint)))
-                .isTrue();
+        // One in 200 must catch it. A smaller sample misses a rare bug by chance, since seeds drift with the code.
+        assertThat(LongStream.range(0, 400)
+                        .filter(seed -> failureOf(seed, bug).contains(complaint))
+                        .limit(2)
+                        .count())
+                .isEqualTo(2);
     }
 
     private static String failureOf(long seed, PlantedBug bug) {

@@ -106,7 +106,8 @@ public final class HostDelay {
     public boolean outruns(HostDelay other, long nowNanos) {
         long otherNanos = Math.max(other.silentNanos(nowNanos), other.overdueNanos(nowNanos) - graceNanos());
         // An outage that this one is over must not keep parts on a host that has gone.
-        boolean gone = other.silentNanos(nowNanos) > graceNanos() + GONE_NANOS + 2 * Math.max(usualLateNanos, lateNanos(nowNanos));
+        boolean gone = other.silentNanos(nowNanos)
+                > graceNanos() + GONE_NANOS + 2 * Math.max(usualLateNanos, lateNanos(nowNanos));
         return gone || otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos);
     }
 
