@@ -100,7 +100,7 @@ carried the load on 13 to 14 cores with a p99 of 240 to 680 ms, and a sixth fell
 
 ## The host and the harder loads
 
-On the [slow machines](../docs/benchmarks.md#figures), the host's other tenants hide any difference between versions. The first three rows
+On the [slow machines](289-the-figures-up-to-0-3-0.md), the host's other tenants hide any difference between versions. The first three rows
 ran in turn with the runs of `79885ad` in the manual, on the same seeds. Times are p99 in ms.
 
 | Commit | Scenario | Steal, s | Freshness | Ack | Cores | `79885ad`: steal, freshness |

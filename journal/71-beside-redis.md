@@ -37,7 +37,7 @@ The first compared runs were a step smaller, so that a busy host would not void 
 | 500 ms | 0.36 | `9e8dfda` | 19.3 | 5.9 | 3.3 |
 | 100 ms | 0.13 | `4387db1` | 19.0 | 3.7 | 5.1 |
 
-[The manual's figures](../docs/benchmarks.md#beside-redis) are from a faster machine, with all 32 cores, so their better ratios are not the
+[The later figures](289-the-figures-up-to-0-3-0.md#beside-redis) are from a faster machine, with all 32 cores, so their better ratios are not the
 code's alone. There Redis had room at these sizes, and the 100 ms ratio was 7.1, short of the goal of 8. Only then was scale 0.18 tried,
 once, and it gave 8.2. The manual has both. The largest size that Redis carries on that machine was not sought.
 
