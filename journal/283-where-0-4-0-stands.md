@@ -20,6 +20,9 @@ with the beat alone (3d8db59) the servers took 15.9 cores, in the one run of thr
 
 With the rewrite half done (c6897af), and again at 2e6457a, the host withheld 250 to 1,500 s from each run. Every run of those twelve stalled, the three of the old design too.
 
+The last change of code (d05f03f, which leaves a silent host sooner) ran in turn with the commit before it, with a warm-up of 33 s. Before: a p99 of 54, 90 and 66 ms.
+After: one run 99% stale, then 68 and 51. The stale run had 53 s withheld, and took twice as long as the others. Whether the change had a part in it is not known.
+
 ## Twenty fresh seeds of `mixed`
 
 At 547a993, with `--warmup 32 --seconds 16`, one run each. Later commits changed the pace of first results and the size of long rows. Only 7304 and 7310 met the waits.
