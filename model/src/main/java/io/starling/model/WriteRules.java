@@ -91,9 +91,14 @@ public final class WriteRules {
         return Math.abs(millis - nowMillis) <= TEN_YEARS_MILLIS;
     }
 
-    /** A holder's drop or renewal does no harm when it is repeated. */
+    /** A holder's drop or renewal touches no other holder's marks when it is repeated. */
     public static boolean needsKey(Mark mark) {
         return mark.getHolder().isEmpty() || (mark.getAddCount() > 0 && !mark.getRenew());
+    }
+
+    /** Whether it is a holder's drop with a key, which keeps a late copy from dropping that holder's next claim. */
+    public static boolean isKeyedRelease(Mark mark) {
+        return !needsKey(mark) && mark.getDropCount() > 0 && !mark.getKey().isEmpty();
     }
 
     public static void checkId(String id) {

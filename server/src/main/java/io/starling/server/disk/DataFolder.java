@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 
 /** A node's folder: locked against a second process, marked with its owner, and divided among the actors. */
 public final class DataFolder implements AutoCloseable {
-    private static final int FORMAT = 3;
-    private static final List<String> READABLE_FORMATS = List.of("1", "2", "3");
+    private static final int FORMAT = 4;
+    private static final List<String> READABLE_FORMATS = List.of("1", "2", "3", "4");
     private static final String IDENTITY_FILE = "identity";
     private static final Pattern FORMAT_LINE = Pattern.compile("format=(\\d+)\n");
     private static final Pattern OWNER_LINES = Pattern.compile("cluster=(\\p{Graph}+)\nnode=(\\p{Graph}+)\n");

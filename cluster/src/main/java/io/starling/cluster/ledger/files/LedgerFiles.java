@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** The names of the files in the ledger's folder, and the version of what they hold. */
 public final class LedgerFiles {
-    public static final int FORMAT = 3;
+    public static final int FORMAT = 4;
 
     /** Its files are laid out alike, and its rows say which rules they follow. */
     private static final int EARLIEST_FORMAT = 2;

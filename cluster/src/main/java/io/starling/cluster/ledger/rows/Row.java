@@ -22,8 +22,11 @@ import java.nio.ByteOrder;
  * id means nothing.
  */
 public final class Row {
-    /** That of the rows that this class reads and {@link RowWriter} writes. */
-    public static final int FORMAT = 3;
+    /** That of the rows that {@link RowWriter} writes. */
+    public static final int FORMAT = 4;
+
+    /** The first whose rows this class reads. {@link EarlierRows} reads those before it. */
+    public static final int FIRST_FORMAT = 3;
 
     /** Later than any snapshot. */
     public static final long NO_FIX_TIME = Long.MAX_VALUE / 1000;

@@ -149,7 +149,7 @@ public final class RowWriter {
     /** A retry then has the same bytes, in whatever order its sender lists things. */
     private static Mark sorted(Mark mark) {
         var sorted = Mark.newBuilder()
-                .setKey(WriteRules.needsKey(mark) ? mark.getKey() : "")
+                .setKey(WriteRules.needsKey(mark) || WriteRules.isKeyedRelease(mark) ? mark.getKey() : "")
                 .setHolder(mark.getHolder())
                 .setRenew(mark.getRenew())
                 .addAllAdd(new TreeSet<>(mark.getAddList()))

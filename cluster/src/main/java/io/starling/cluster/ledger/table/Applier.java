@@ -80,11 +80,12 @@ public final class Applier {
             }
             RowDictionary dictionary = entries.dictionary(entry);
             rows = dictionary == null ? rows : expander.expand(rows, dictionary);
-            if (rows.size() > buffer.length - size || entries.format(entry) != Row.FORMAT) {
+            boolean earlier = entries.format(entry) < Row.FIRST_FORMAT;
+            if (rows.size() > buffer.length - size || earlier) {
                 applyGroup(table, entries, buffer);
                 size = 0;
             }
-            if (entries.format(entry) != Row.FORMAT) {
+            if (earlier) {
                 applyEarlier(table, entries, entry);
             } else if (rows.size() > buffer.length) {
                 byte[] own = rows.toByteArray();
@@ -137,6 +138,7 @@ public final class Applier {
         shrinks = table.pages.shrinks();
         fetch(table, rowCount);
         for (int run = 0; run < runCount; run++) {
+            row.format = entries.format(runEntries[run]);
             row.limit = entries.limit(runEntries[run]);
             applyRows(table, bytes, run == 0 ? 0 : runEnds[run - 1], runEnds[run]);
             if (runEndings[run] != GOES_ON) {

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail.Reason;
@@ -10,6 +11,7 @@ import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import io.starling.model.WriteRules;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +34,14 @@ final class MarkEffects {
 
     void mark(Table table, int found, Row row, byte[] bytes) {
         Mark mark = row.payload(bytes, Mark.parser());
-        if (!WriteRules.needsKey(mark)) {
+        boolean release = isKeyedRelease(row, mark);
+        if (!release && !WriteRules.needsKey(mark)) {
             answer(table, mark, markOnce(table, found, row, bytes, mark, 0), table.snapshot);
             return;
         }
-        byte[] name = MarkKeys.name(bytes, row.idOffset, row.idLength, mark.getKeyBytes());
         long operation = IdBytes.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
+        byte[] name = MarkKeys.name(
+                bytes, row.idOffset, row.idLength, release ? keyOfRelease(operation) : mark.getKeyBytes());
         MarkKeys.FirstUse first = table.keys.find(name, table.snapshot);
         if (first == null) {
             Verdict verdict = markOnce(table, found, row, bytes, mark, Growth.weightOfKey(name.length));
@@ -46,11 +50,21 @@ final class MarkEffects {
             }
             answer(table, mark, verdict, table.snapshot);
         } else if (first.operation() == operation || first.operation() == MarkKeys.ANY_OPERATION) {
-            long expires = mark.getAddCount() == 0 ? ObjectState.NEVER : expiry(row, first.snapshot());
+            long expires =
+                    mark.getAddCount() == 0 && !mark.getRenew() ? ObjectState.NEVER : expiry(row, first.snapshot());
             answer(table, mark, new Verdict(first.outcome(), first.reason(), expires), first.snapshot());
         } else {
             exceptions.invalid(RowResult.Fault.KEY_REUSED);
         }
+    }
+
+    private static boolean isKeyedRelease(Row row, Mark mark) {
+        return row.format >= 4 && WriteRules.isKeyedRelease(mark);
+    }
+
+    /** The hash covers the given key. So a release never meets the key of another mark, such as that of its claim. */
+    private static ByteString keyOfRelease(long operation) {
+        return ByteString.copyFromUtf8(HexFormat.of().toHexDigits(operation));
     }
 
     private void answer(Table table, Mark mark, Verdict verdict, long snapshot) {
@@ -90,8 +104,13 @@ final class MarkEffects {
             return Verdict.of(Growth.allowsKey(table, row, keyWeight) ? Outcome.INVALID : Outcome.REFUSED);
         }
         LabelSet after = labels.build();
-        if (!Growth.allows(table, found, row, after, keyWeight)
-                && !(addsNothing && Growth.allowsRelease(table, row, keyWeight))) {
+        // A release that frees a mark always has room for its key: there are no more of those than there were marks.
+        boolean allowed = isKeyedRelease(row, mark)
+                ? labels.markCount() < marksBefore
+                        || (Growth.allows(table, found, row, after, 0) && Growth.allowsRelease(table, row, keyWeight))
+                : Growth.allows(table, found, row, after, keyWeight)
+                        || (addsNothing && Growth.allowsRelease(table, row, keyWeight));
+        if (!allowed) {
             return Verdict.of(Outcome.REFUSED);
         }
         table.relabel(table.slotFor(found, row, bytes), after, table.snapshot, watcher);

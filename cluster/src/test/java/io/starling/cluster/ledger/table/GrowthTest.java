@@ -85,6 +85,22 @@ class GrowthTest {
                 .containsOnly(APPLIED);
     }
 
+    @Test
+    void aReleaseKeepsItsKeyHoweverFullTheTableIs() {
+        String hold = "id:'%d' op:MARK mark{add:'claimed' holder:'a' key:'%s'}";
+        String release = "id:'%d' op:MARK mark{drop:'claimed' holder:'a' key:'%s'}";
+        table.write(trips(0, 100));
+        table.write(hold.formatted(0, "1"), hold.formatted(1, "1"), hold.formatted(2, "1"), release.formatted(2, "2"));
+        table.limit = GrowthLimit.of(table.table.weight() - 1024, true);
+        assertThat(table.write(release.formatted(2, "of nothing"))).containsOnly(APPLIED);
+        table.limit = GrowthLimit.of(1024, true);
+        assertThat(table.write(release.formatted(0, "2"))).containsOnly(APPLIED);
+
+        table.limit = GrowthLimit.ANY;
+        table.write(hold.formatted(0, "3"), release.formatted(0, "2"));
+        assertThat(table.object("0").getMarksList()).containsExactly("claimed");
+    }
+
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})
     void copiesRefuseAlikeAndStayNearTheCeilingWhateverArrives(long seed) {

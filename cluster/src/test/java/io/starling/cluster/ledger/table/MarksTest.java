@@ -19,12 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MarksTest {
     private static final String REPORT = "id:'car' lon:1 lat:2 seq:";
     private static final String MARK = "id:'car' op:MARK ";
     private static final String CLAIM = MARK + "mark{add:'claimed' condition{none:'claimed'} key:'ride'}";
+    private static final String HOLD = MARK + "mark{add:'claimed' holder:'a' key:'%s'}";
+    private static final String RELEASE = MARK + "mark{drop:'claimed' holder:'a' key:'%s'}";
     private static final String RESTORE = "id:'car' op:RESTORE stored{seq:5 placed:true marks:['banned','claimed']}";
 
     private final TestTable table = new TestTable();
@@ -65,7 +68,7 @@ class MarksTest {
     void aHolderRenewsAndDropsOnlyItsOwnMarksAndKeepsNoKey() {
         String hold = MARK + "ttl_seconds:5 mark{add:'claimed' condition{} holder:'%s' key:'%<s'}";
         String renew = MARK + "ttl_seconds:%d mark{renew:true holder:'%s'}";
-        String drop = MARK + "mark{drop:'claimed' holder:'%s' key:'ignored'}";
+        String drop = MARK + "mark{drop:'claimed' holder:'%s'}";
         List<Result> race = table.results(
                 hold.formatted("early"), REPORT + "1 ttl_seconds:1", hold.formatted("a"), hold.formatted("b"));
         assertThat(race)
@@ -84,6 +87,39 @@ class MarksTest {
         assertThat(table.write(drop.formatted("a"), renew.formatted(9, "a"))).containsExactly(APPLIED, CONFLICT);
         assertThat(marks()).isEmpty();
         assertThat(table.table.keys.weight()).isEqualTo(weightOfKeys);
+    }
+
+    @Test
+    void aLateCopyOfAReleaseWithAKeyLeavesTheHoldersNextClaim() {
+        table.write(REPORT + 1, HOLD.formatted("1"));
+        List<Result> released = table.results(RELEASE.formatted("2"));
+        table.write(HOLD.formatted("3"));
+        table.reload();
+
+        assertThat(table.results(RELEASE.formatted("2"))).isEqualTo(released);
+        assertThat(marks()).containsExactly("claimed");
+        table.write(RELEASE.formatted("4"));
+        assertThat(marks()).isEmpty();
+    }
+
+    @Test
+    void aReleaseMayHaveTheKeyOfItsClaim() {
+        assertThat(table.write(HOLD.formatted("ride"), RELEASE.formatted("ride"), HOLD.formatted("ride")))
+                .containsOnly(APPLIED);
+        assertThat(marks()).isEmpty();
+    }
+
+    @Test
+    void aBackupKeepsTheKeyOfARelease() {
+        var source = new TestTable();
+        source.write(HOLD.formatted("1"), RELEASE.formatted("2"), HOLD.formatted("3"));
+        table.snapshot = source.snapshot;
+        table.apply(Stream.concat(source.objects().stream(), source.table.image().keys(0, source.snapshot).stream())
+                .map(TestTable::restoring)
+                .toList());
+
+        table.write(RELEASE.formatted("2"));
+        assertThat(marks()).containsExactly("claimed");
     }
 
     @Test

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 final class PlainTable {
     final Map<String, StoredObject> objects = new HashMap<>();
 
-    private final Map<List<String>, Claim> claims = new HashMap<>();
+    private final Map<List<Object>, Claim> claims = new HashMap<>();
 
     private record Claim(Write write, Result result) {}
 
@@ -46,8 +46,10 @@ final class PlainTable {
         if (write.hasMark() && write.getMark().getKey().isEmpty()) {
             return mark(before, write, snapshot);
         } else if (write.hasMark()) {
+            boolean release =
+                    !write.getMark().getHolder().isEmpty() && write.getMark().getAddCount() == 0;
             Claim first = claims.computeIfAbsent(
-                    List.of(write.getId(), write.getMark().getKey()),
+                    List.of(write.getId(), release ? write : write.getMark().getKey()),
                     name -> new Claim(write, mark(before, write, snapshot)));
             return first.write.equals(write) ? first.result : Result.of(Outcome.INVALID, 0);
         }

@@ -77,7 +77,7 @@ final class RandomWrites {
         }
         if (random.nextBoolean() && mark.getAddCount() + mark.getDropCount() > 0) {
             mark.setHolder("holder-" + random.nextInt(2));
-            if (add.isEmpty()) {
+            if (add.isEmpty() && random.nextBoolean()) {
                 mark.clearKey();
             }
             if (write.hasTtlSeconds() && random.nextBoolean()) {
