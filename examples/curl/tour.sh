@@ -44,5 +44,5 @@ JSON
 # Renew, then release. Neither can touch the claim of a later ride.
 write <<JSON
 {"op":"mark","id":"curl-1","holder":"ride-a","renew":true,"ttlSeconds":30}
-{"op":"mark","id":"curl-1","holder":"ride-a","drop":["claimed"]}
+{"op":"mark","id":"curl-1","holder":"ride-a","drop":["claimed"],"key":"release-a-$now"}
 JSON

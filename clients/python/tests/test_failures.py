@@ -7,11 +7,13 @@ from aiohttp import test_utils, web
 from starling_client import Starling
 
 MARK = {"op": "mark", "id": "car", "add": ["a"], "key": "1"}
+PLAIN = {"op": "update", "id": "car", "seq": 2, "lon": 0, "lat": 0}
+TAGGED = {**PLAIN, "seq": 1, "tags": []}
 
 
 class FailuresTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
-        self.replies, self.bodies, self.sockets = [], [], asyncio.Queue()
+        self.replies, self.bodies, self.sent, self.sockets = [], [], [], asyncio.Queue()
         app = web.Application()
         app.add_routes([web.post("/{node}/v1/write", self.write), web.get("/{node}/v1/watch", self.watch)])
         server = await self.enterAsyncContext(test_utils.TestServer(app))
@@ -20,6 +22,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
 
     async def write(self, request):
         self.bodies.append((request.match_info["node"], (await request.text()).count('"op"')))
+        self.sent.append([json.loads(line) for line in (await request.text()).splitlines()])
         outcomes = self.replies.pop(0) if self.replies else ["refused"]
         if outcomes is None:
             return web.Response(status=502)
@@ -46,12 +49,27 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_the_rest_of_a_short_reply_goes_to_the_next_node(self):
         self.replies = [["applied"], ["applied", "conflict"]]
-        self.assertEqual(await self.outcomes([MARK] * 3), ["applied", "applied", "conflict"])
+        marks = [{**MARK, "id": id} for id in "abc"]
+        self.assertEqual(await self.outcomes(marks), ["applied", "applied", "conflict"])
         self.assertIn(self.bodies, ([("a", 3), ("b", 2)], [("b", 3), ("a", 2)]))
 
-    async def test_no_write_is_retried_behind_a_later_one(self):
-        self.replies = [["refused", "applied"], ["applied"]]
-        self.assertEqual(await self.outcomes([MARK] * 2), ["refused", "applied"])
+    async def test_a_write_waits_for_those_that_it_does_not_make_needless(self):
+        self.replies = [None, ["refused"], ["applied"], ["applied"] * 3, ["applied"], ["applied"]]
+        self.assertEqual(await self.outcomes([MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK]), ["applied"] * 6)
+        self.assertEqual(self.sent, [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED], [PLAIN], [MARK]])
+
+    async def test_no_write_is_sent_behind_one_that_failed(self):
+        self.replies = [None]
+        self.assertEqual(await self.outcomes([TAGGED, PLAIN]), ["unknown", "refused"])
+        self.assertNotIn(PLAIN, sum(self.sent, []))
+
+    async def test_a_release_keeps_one_key_through_its_retries(self):
+        self.replies = [None, ["applied"], ["applied"]]
+        for _ in range(2):
+            await self.starling.release("car", "claimed", "ride")
+        first, retry, second = (release.get("key") for [release] in self.sent)
+        self.assertEqual(first, retry)
+        self.assertNotEqual(first, second)
 
     async def test_results_turn_stale_unprompted_and_never_go_back(self):
         async def serve(snapshot, count):

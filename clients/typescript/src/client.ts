@@ -4,10 +4,9 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { StarlingError, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
 import { Nodes, Unanswered } from './nodes.js';
+import { requests, withReleaseKey } from './order.js';
 import { Stream } from './stream.js';
 import type { Watch } from './watch.js';
-
-const WRITES_IN_A_REQUEST = 5000;
 
 export interface Options {
   token?: string;
@@ -41,9 +40,18 @@ export class Starling {
    */
   async write(writes: readonly Write[], { live = true } = {}): Promise<WriteResult[]> {
     const path = live ? '/v1/write' : '/v1/write?live=false';
-    const results: WriteResult[] = [];
-    for (let first = 0; first < writes.length; first += WRITES_IN_A_REQUEST) {
-      results.push(...(await this.#settle(path, writes.slice(first, first + WRITES_IN_A_REQUEST))));
+    const pending = writes.map(withReleaseKey);
+    const error = 'an earlier write to this object failed';
+    const results = pending.map(({ id }): WriteResult => ({ id, outcome: 'refused', error }));
+    const failed = new Set<string>();
+    for (const request of requests(pending)) {
+      const places = request.filter((place) => !failed.has(pending[place]!.id));
+      if (places.length === 0) continue;
+      const sent = places.map((place) => pending[place]!);
+      for (const [index, result] of (await this.#settle(path, sent)).entries()) {
+        results[places[index]!] = result;
+        if (isUnsettled(result)) failed.add(sent[index]!.id);
+      }
     }
     return results;
   }
@@ -114,7 +122,7 @@ export class Starling {
         if (result.outcome === 'refused' && results[place]!.outcome === 'unknown') result.outcome = 'unknown';
         results[place] = result;
       }
-      places = worthRetrying(results);
+      places = places.filter((place) => isUnsettled(results[place]!));
       if (places.length === 0) break;
       this.#nodes.leave(url);
       await sleep(Math.max(...places.map((place) => results[place]!.retryAfterMs ?? 0)));
@@ -137,12 +145,6 @@ export class Starling {
   }
 }
 
-/** The places of the unsettled writes, but for those that would now apply after a later write to their object. */
-function worthRetrying(results: WriteResult[]): number[] {
-  const lastApplied = new Map(
-    results.flatMap(({ id, outcome }, place) => (outcome === 'applied' ? [[id, place]] : [])),
-  );
-  return results.flatMap(({ id, outcome }, place) =>
-    (outcome === 'refused' || outcome === 'unknown') && place > (lastApplied.get(id) ?? -1) ? [place] : [],
-  );
+function isUnsettled({ outcome }: WriteResult): boolean {
+  return outcome === 'refused' || outcome === 'unknown';
 }

@@ -9,11 +9,13 @@ import { Starling } from 'starling-client';
 import { WebSocketServer } from 'ws';
 
 const MARK = { op: 'mark', id: 'car', add: ['a'], key: '1' };
+const PLAIN = { op: 'update', id: 'car', seq: 2, lon: 0, lat: 0 };
+const TAGGED = { ...PLAIN, seq: 1, tags: [] };
 let replies = [];
 let requests = [];
 
 const server = createServer(async (request, reply) => {
-  requests.push({ path: request.url, writes: (await text(request)).split('\n').length });
+  requests.push({ path: request.url, writes: (await text(request)).split('\n').map((line) => JSON.parse(line)) });
   const outcomes = replies.length > 0 ? replies.shift() : ['refused'];
   reply.writeHead(outcomes ? 200 : 502);
   reply.end(outcomes?.map((outcome) => `${JSON.stringify({ id: 'car', outcome })}\n`).join(''));
@@ -37,17 +39,37 @@ test('refused is said only if no attempt can have applied', async () => {
 
 test('the rest of a short reply goes to the next node', async () => {
   [replies, requests] = [[['applied'], ['applied', 'conflict']], []];
-  assert.deepEqual(await outcomes(MARK, MARK, MARK), ['applied', 'applied', 'conflict']);
+  const marks = ['a', 'b', 'c'].map((id) => ({ ...MARK, id }));
+  assert.deepEqual(await outcomes(...marks), ['applied', 'applied', 'conflict']);
   assert.deepEqual(
-    requests.map(({ writes }) => writes),
+    requests.map(({ writes }) => writes.length),
     [3, 2],
   );
   assert.notEqual(requests[0].path, requests[1].path);
 });
 
-test('no write is retried behind a later one', async () => {
-  replies = [['refused', 'applied'], ['applied']];
-  assert.deepEqual(await outcomes(MARK, MARK), ['refused', 'applied']);
+test('a write waits for those that it does not make needless', async () => {
+  [replies, requests] = [[null, ['refused'], ['applied'], Array(3).fill('applied'), ['applied'], ['applied']], []];
+  assert.deepEqual(await outcomes(MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK), Array(6).fill('applied'));
+  assert.deepEqual(
+    requests.map(({ writes }) => writes),
+    [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED], [PLAIN], [MARK]],
+  );
+});
+
+test('no write is sent behind one that failed', async () => {
+  [replies, requests] = [[null], []];
+  assert.deepEqual(await outcomes(TAGGED, PLAIN), ['unknown', 'refused']);
+  assert.ok(requests.flatMap(({ writes }) => writes).every(({ tags }) => tags));
+});
+
+test('a release keeps one key through its retries', async () => {
+  [replies, requests] = [[null, ['applied'], ['applied']], []];
+  await starling.release('car', 'claimed', 'ride');
+  await starling.release('car', 'claimed', 'ride');
+  const [first, retry, second] = requests.map(({ writes }) => writes[0].key);
+  assert.equal(first, retry);
+  assert.notEqual(first, second);
 });
 
 test('results turn stale unprompted and never go back', { timeout: 60_000 }, async () => {

@@ -8,10 +8,10 @@ from urllib.parse import quote
 
 from .messages import Filter, Mark, Member, Query, Result, StarlingError, Write, WriteResult, to_member
 from .nodes import Nodes, Unanswered
+from .order import object_of, requests, with_release_key
 from .stream import Stream
 from .watch import Watch
 
-WRITES_IN_A_REQUEST = 5000
 UNSETTLED = ("refused", "unknown")
 
 
@@ -45,10 +45,17 @@ class Starling:
         :param live: False for a file's load, whose waits then make nobody's results stale
         """
         path = "/v1/write" if live else "/v1/write?live=false"
-        pending = list(writes)
-        results = []
-        for first in range(0, len(pending), WRITES_IN_A_REQUEST):
-            results += await self._settle(path, pending[first:first + WRITES_IN_A_REQUEST])
+        pending = [with_release_key(write) for write in writes]
+        results: list[WriteResult] = [
+            {"id": write.get("id"), "outcome": "refused", "error": "an earlier write to this object failed"}
+            for write in pending]
+        failed: set[str] = set()
+        for places in requests(pending):
+            if places := [place for place in places if object_of(pending[place]) not in failed]:
+                for place, result in zip(places, await self._settle(path, [pending[at] for at in places])):
+                    results[place] = result
+                    if result["outcome"] in UNSETTLED:
+                        failed.add(object_of(pending[place]))
         return results
 
     async def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
@@ -104,7 +111,7 @@ class Starling:
                 if result["outcome"] == "refused" and results[place]["outcome"] == "unknown":
                     result["outcome"] = "unknown"
                 results[place] = result
-            if not (places := worth_retrying(results)):
+            if not (places := [place for place in places if results[place]["outcome"] in UNSETTLED]):
                 break
             self._nodes.leave(url)
             await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in places) / 1000)
@@ -120,10 +127,3 @@ class Starling:
         for write in writes[len(results):]:
             results.append({"id": write.get("id"), "outcome": "unknown", "error": error})
         return results
-
-
-def worth_retrying(results: list[WriteResult]) -> list[int]:
-    """The places of the unsettled writes, but for those that would now apply after a later write to their object."""
-    last_applied = {result["id"]: place for place, result in enumerate(results) if result["outcome"] == "applied"}
-    return [place for place, result in enumerate(results)
-            if result["outcome"] in UNSETTLED and place > last_applied.get(result["id"], -1)]

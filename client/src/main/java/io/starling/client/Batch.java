@@ -29,8 +29,9 @@ final class Batch {
 
     long notBeforeNanos;
 
-    /** As in {@link Submission}. */
-    boolean hasKeylessMark;
+    /** Its writes' time counts from no earlier than this. */
+    long startNanos;
+
     /** Writes that follow each other in one submission. */
     static final class Run {
         final Submission submission;
@@ -65,7 +66,6 @@ final class Batch {
             runs.add(last);
         }
         last.to = to;
-        hasKeylessMark |= submission.hasKeylessMark;
         size += to - from;
         bytes += submission.start(to) - submission.start(from);
         oldestNanos = Math.min(oldestNanos, submission.submittedNanos);
@@ -84,9 +84,22 @@ final class Batch {
         return size + to - from < MAX_WRITES && bytes + submission.start(to) - submission.start(from) < MAX_BYTES;
     }
 
-    /** When its oldest write was submitted. */
+    /** From when its oldest write's time counts. */
     long oldestNanos() {
-        return oldestNanos;
+        return Math.max(oldestNanos, startNanos);
+    }
+
+    /** From when the time of a submission's writes in it counts. */
+    long sinceNanos(Submission submission) {
+        return Math.max(submission.submittedNanos, startNanos);
+    }
+
+    /** An empty batch for some of its writes, which have had so many attempts by then. */
+    Batch successor(int failures, String reason) {
+        Batch next = new Batch(failures);
+        next.reason = reason;
+        next.startNanos = startNanos;
+        return next;
     }
 
     /** Gives each write's submission, and its index there. */

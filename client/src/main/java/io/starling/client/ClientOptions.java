@@ -16,6 +16,7 @@ public final class ClientOptions {
     final List<String> servers;
     boolean pinned;
     boolean live = true;
+    boolean stopsAtFailure;
     boolean tls;
 
     @Nullable
@@ -63,6 +64,16 @@ public final class ClientOptions {
      */
     public ClientOptions live(boolean live) {
         this.live = live;
+        return this;
+    }
+
+    /**
+     * For a job that is run again after a failure, such as a file's load. Once a write ends as refused or unknown, no
+     * other is sent, since a later report would supersede it for good, tags and all. In return, a write's wait for
+     * earlier ones to its object does not count towards {@link #retryFor}.
+     */
+    public ClientOptions stopAtFailure(boolean stopsAtFailure) {
+        this.stopsAtFailure = stopsAtFailure;
         return this;
     }
 

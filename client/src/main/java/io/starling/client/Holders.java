@@ -16,12 +16,13 @@ final class Holders {
     /** The most writes that are claimed at once. */
     static final int TOGETHER = 128;
 
+    private static final int HASH_SHIFT = NUMBER_BITS + Precedence.BITS;
     private static final int LEAST_SLOTS = 8 * TOGETHER;
 
     /** Kept so that the compiler cannot drop the reads that make it. */
     long fetched;
 
-    /** A hash above the number of a batch, or 0 in a free slot. Probing is linear. */
+    /** A hash, the precedence of its last write in a batch, and that batch's number; or 0. Probing is linear. */
     private long[] slots = new long[LEAST_SLOTS];
 
     private int used;
@@ -29,24 +30,28 @@ final class Holders {
     /** By number, from 1. One that has ended is null. */
     private final List<@Nullable Batch> batches = new ArrayList<>(Arrays.asList((Batch) null));
 
-    /** Returns the batch that holds the object, which is this one if no other did. Then add the write to it. */
-    Batch claim(long idHash, Batch batch) {
+    /**
+     * Returns the batch that the write must wait for, which may be this one. Null means that this one now holds the
+     * object: then add the write to it.
+     */
+    @Nullable
+    Batch claim(Submission submission, int index, Batch batch) {
         makeRoom(1, batch);
+        long idHash = submission.idHash(index);
+        int precedence = submission.precedence(index);
         int at = find(idHash);
         if (slots[at] == 0) {
             used++;
         } else {
             Batch holder = batches.get((int) slots[at] & ((1 << NUMBER_BITS) - 1));
-            if (holder != null) {
+            int earlier = (int) (slots[at] >>> NUMBER_BITS) & Precedence.MASK;
+            if (holder != null && (holder != batch || !Precedence.mayFollow(precedence, earlier))) {
+                slots[at] = slot(idHash, Precedence.ALONE, holder.number); // All after it wait too.
                 return holder;
             }
         }
-        slots[at] = idHash << NUMBER_BITS | numberOf(batch);
-        return batch;
-    }
-
-    boolean isHeldBy(long idHash, Batch batch) {
-        return batch.number != 0 && slots[find(idHash)] == (idHash << NUMBER_BITS | batch.number);
+        slots[at] = slot(idHash, precedence, numberOf(batch));
+        return null;
     }
 
     /** Claims writes for as long as nobody is in their way. Returns the first that it did not. Then add those to it. */
@@ -60,7 +65,7 @@ final class Holders {
             if (slots[at] != 0) {
                 return index;
             }
-            slots[at] = idHash << NUMBER_BITS | number;
+            slots[at] = slot(idHash, submission.precedence(index), number);
             used++;
         }
         return to;
@@ -118,14 +123,19 @@ final class Holders {
             batch.forEach((submission, index) -> {
                 int at = find(submission.idHash(index));
                 used += slots[at] == 0 ? 1 : 0;
-                slots[at] = submission.idHash(index) << NUMBER_BITS | number;
+                // A write may wait for this object already, and must not be overtaken.
+                slots[at] = slot(submission.idHash(index), Precedence.ALONE, number);
             });
         }
     }
 
+    private static long slot(long idHash, int precedence, int number) {
+        return idHash << HASH_SHIFT | (long) precedence << NUMBER_BITS | number;
+    }
+
     private int find(long idHash) {
         int at = home(idHash);
-        while (slots[at] != 0 && slots[at] >>> NUMBER_BITS != idHash) {
+        while (slots[at] != 0 && slots[at] >>> HASH_SHIFT != idHash) {
             at = (at + 1) & (slots.length - 1);
         }
         return at;

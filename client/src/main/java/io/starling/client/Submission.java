@@ -18,19 +18,15 @@ final class Submission {
     final Consumer<WriteResults> callback;
     final long submittedNanos;
 
-    /** A retry carries such a mark out again, where any other write only gets its first outcome. */
-    final boolean hasKeylessMark;
-
     private final int[] starts;
     private final long[] idHashes;
     int unsettled;
 
     /** It reads the first so many writes of the page, until {@link #release}. */
-    Submission(WritePage page, int size, boolean hasKeylessMark, Consumer<WriteResults> callback, long submittedNanos) {
+    Submission(WritePage page, int size, Consumer<WriteResults> callback, long submittedNanos) {
         page.readers.incrementAndGet();
         this.page = page;
         this.size = size;
-        this.hasKeylessMark = hasKeylessMark;
         encoded = page.bytes;
         starts = page.starts;
         idHashes = page.idHashes;
@@ -59,7 +55,11 @@ final class Submission {
      * befall one large request in a hundred.
      */
     long idHash(int index) {
-        return idHashes[index];
+        return idHashes[index] >>> Precedence.BITS;
+    }
+
+    int precedence(int index) {
+        return (int) idHashes[index] & Precedence.MASK;
     }
 
     int start(int index) {

@@ -9,6 +9,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.starling.api.Fields;
 import io.starling.api.Varints;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -60,8 +62,6 @@ public final class WriteBuffer {
     /** The last write may get more fields, and lacks its length. */
     private boolean open;
 
-    private boolean hasKeylessMark;
-
     public WriteBuffer() {
         this(16);
     }
@@ -86,20 +86,18 @@ public final class WriteBuffer {
         }
         size = 0;
         end = 0;
-        hasKeylessMark = false;
         open = false;
     }
 
-    /** Adds a write of any kind. */
+    /** Adds a write of any kind. A holder's release that has no key gets one, so that it applies only once. */
     public WriteBuffer add(Write write) {
         begin(0);
-        hasKeylessMark |= write.hasMark() && write.getMark().getKey().isEmpty();
         int start = end;
-        putMessage(write);
-        page.idHashes[size - 1] = 0;
+        putMessage(withReleaseKey(write));
+        page.idHashes[size - 1] = Precedence.of(write);
         for (fields.open(bytes, start, end); fields.next(); ) {
             if (fields.number() == Write.ID_FIELD_NUMBER) {
-                page.idHashes[size - 1] = hash(bytes, fields.start(), fields.end());
+                page.idHashes[size - 1] |= hash(bytes, fields.start(), fields.end());
                 break;
             }
         }
@@ -157,6 +155,7 @@ public final class WriteBuffer {
     public WriteBuffer tags(Tags tags) {
         putVarint(Write.TAGS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, tags.getSerializedSize());
         putMessage(tags);
+        page.idHashes[size - 1] |= Precedence.TAGGED;
         return this;
     }
 
@@ -165,7 +164,20 @@ public final class WriteBuffer {
         complete();
         page.starts[size] = end;
         boolean lends = end >= LEAST_LENT_BYTES && end > bytes.length / 2;
-        return new Submission(lends ? page : page.copy(size), size, hasKeylessMark, callback, nowNanos);
+        return new Submission(lends ? page : page.copy(size), size, callback, nowNanos);
+    }
+
+    private static Write withReleaseKey(Write write) {
+        Mark mark = write.getMark();
+        if (mark.getDropCount() == 0
+                || (mark.getAddCount() > 0 && !mark.getRenew())
+                || mark.getHolder().isEmpty()
+                || !mark.getKey().isEmpty()) {
+            return write;
+        }
+        return write.toBuilder()
+                .setMark(mark.toBuilder().setKey(UUID.randomUUID().toString()))
+                .build();
     }
 
     /** Starts a write that has room for so many bytes. */
@@ -252,12 +264,13 @@ public final class WriteBuffer {
         return (bits & HIGH_BITS) == 0;
     }
 
+    /** It leaves room for a precedence, which is plain until one is set. */
     private static long hash(byte[] id, int from, int to) {
         long hash = (long) to - from;
         for (int at = from; at < to; at += Long.BYTES) {
             hash = ((Long.rotateLeft(hash, 29) * 0xC2B2AE3D27D4EB4FL) ^ word(id, at, from, to)) * 0x9E3779B97F4A7C15L;
         }
-        return hash >>> Holders.NUMBER_BITS;
+        return (hash >>> Holders.NUMBER_BITS) & ~Precedence.MASK;
     }
 
     /** Eight bytes of an id. The last word overlaps the one before it, unless the id is shorter than one. */

@@ -12,6 +12,7 @@ final class WritePage {
     /** Where each write starts, and then where the last ends. */
     int[] starts;
 
+    /** For each write, the hash of its id above its {@link Precedence}. */
     long[] idHashes;
 
     /** How many submissions still read it. Writes may be appended meanwhile, but none changed. */

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Batches writes and tries them until each has an outcome.
  *
  * <p>One batch at a time holds an object, through all its retries, and later writes to that object wait. That keeps an
- * object's writes in order even when the first is refused, and lets any batch go whole to any gateway. Every queue here
- * is bounded by {@link #memory}.
+ * object's writes in order even when the first is refused, and lets any batch go whole to any gateway. {@link Precedence}
+ * says which of them may share a batch. Every queue here is bounded by {@link #memory}.
  */
 final class Writer implements WriteLinks.Listener {
     /** So many writes wait for company only while others have just gone. */
@@ -38,6 +38,7 @@ final class Writer implements WriteLinks.Listener {
     private final long firstAttemptNanos;
 
     private final boolean live;
+    private final boolean stopsAtFailure;
     private final int maxBytes;
     private final Semaphore memory;
     private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
@@ -51,6 +52,9 @@ final class Writer implements WriteLinks.Listener {
     private boolean ticking;
     private boolean closed;
 
+    /** Why no more writes are sent, or null. */
+    private @Nullable String stopped;
+
     Writer(Loop loop, Directory directory, ClientOptions options) {
         this.loop = loop;
         this.links = new WriteLinks(loop, directory, options, this);
@@ -58,6 +62,7 @@ final class Writer implements WriteLinks.Listener {
         this.retryNanos = options.retryFor.toNanos();
         this.firstAttemptNanos = Math.max(retryNanos, options.timeout.toNanos());
         this.live = options.live;
+        this.stopsAtFailure = options.stopsAtFailure;
         this.maxBytes = options.maxPendingBytes;
         this.memory = new Semaphore(maxBytes, true);
     }
@@ -163,11 +168,8 @@ final class Writer implements WriteLinks.Listener {
             settle(submission, index, Outcome.INVALID, 0, error(cause));
             return;
         }
-        if (filling.hasKeylessMark && holders.isHeldBy(submission.idHash(index), filling)) {
-            seal(); // Or a retry would carry the mark out again after this write.
-        }
-        Batch holder = holders.claim(submission.idHash(index), filling);
-        if (holder == filling) {
+        Batch holder = holders.claim(submission, index, filling);
+        if (holder == null) {
             filling.add(submission, index);
             if (filling.isFull()) {
                 seal();
@@ -182,6 +184,7 @@ final class Writer implements WriteLinks.Listener {
 
     private void seal() {
         if (filling.size() > 0) {
+            filling.startNanos = stopsAtFailure ? loop.now() : 0;
             ready.add(filling);
             filling = new Batch(0);
         }
@@ -215,7 +218,9 @@ final class Writer implements WriteLinks.Listener {
             ready.addFirst(resting.remove());
         }
         while (!closed && !ready.isEmpty()) {
-            if (isOverdue(ready.element(), now)) {
+            if (stopped != null) {
+                onDenied(stopped);
+            } else if (isOverdue(ready.element(), now)) {
                 // Writes that waited behind an earlier one to their object can be overdue before any tick has seen
                 // them.
                 giveUp(ready.remove(), now);
@@ -283,6 +288,7 @@ final class Writer implements WriteLinks.Listener {
     /** A few writes that the cluster has no memory for would keep their whole calls pending, and block all others. */
     private boolean wouldCrowdOut(WriteReply reply) {
         return live
+                && !stopsAtFailure
                 && reply.getRetryAfterMs() >= LASTING_REFUSAL_MS
                 && memory.availablePermits() < maxBytes / 2
                 && reply.getOutcomesList().contains(Outcome.REFUSED)
@@ -291,8 +297,7 @@ final class Writer implements WriteLinks.Listener {
     }
 
     private Batch retryOf(Batch batch, String reason, boolean atOnce, long atLeastNanos) {
-        Batch retry = new Batch(batch.failures + 1);
-        retry.reason = reason;
+        Batch retry = batch.successor(batch.failures + 1, reason);
         retry.failedAt = batch.failedAt;
         retry.notBeforeNanos = loop.now() + (atOnce ? 0 : Backoff.delayNanos(loop, retry.failures, atLeastNanos));
         return retry;
@@ -302,7 +307,7 @@ final class Writer implements WriteLinks.Listener {
         if (unknown) {
             submission.results.markUnknown(index);
         }
-        if (retry.notBeforeNanos - submission.submittedNanos < retryNanos) {
+        if (retry.notBeforeNanos - retry.sinceNanos(submission) < retryNanos) {
             retry.add(submission, index);
         } else {
             settle(submission, index, Outcome.REFUSED, 0, cause);
@@ -315,11 +320,10 @@ final class Writer implements WriteLinks.Listener {
 
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
     private void giveUp(Batch batch, String reason, long now) {
-        Batch rest = new Batch(batch.failures);
-        rest.reason = batch.reason;
+        Batch rest = batch.successor(batch.failures, batch.reason);
         WriteDetail cause = error(reason);
         batch.forEach((submission, index) -> {
-            if (now - submission.submittedNanos >= patienceNanos(batch)) {
+            if (now - batch.sinceNanos(submission) >= patienceNanos(batch)) {
                 settle(submission, index, Outcome.REFUSED, 0, cause);
             } else {
                 rest.add(submission, index);
@@ -331,7 +335,7 @@ final class Writer implements WriteLinks.Listener {
     /** Hands a finished batch's objects to its retry, or else to the writes that wait for them. */
     private void conclude(Batch batch, Batch retry) {
         holders.release(batch);
-        retry.forEach((submission, index) -> holders.claim(submission.idHash(index), retry));
+        retry.forEach((submission, index) -> holders.claim(submission, index, retry));
         if (retry.size() > 0) {
             resting.add(retry);
         }
@@ -343,6 +347,9 @@ final class Writer implements WriteLinks.Listener {
 
     private void settle(
             Submission submission, int index, Outcome outcome, long snapshot, @Nullable WriteDetail detail) {
+        if (stopsAtFailure && stopped == null && outcome == Outcome.REFUSED && detail != null) {
+            stopped = "An earlier write failed: " + detail.getError();
+        }
         submission.results.set(index, outcome, snapshot, detail);
         onSettled(submission, 1);
     }

@@ -74,7 +74,7 @@ public final class Writes {
         return expiring(mark(id, Mark.newBuilder().setHolder(holder).setRenew(true)), ttl);
     }
 
-    /** Drops a mark if it is the holder's, and so never a later claim. */
+    /** Drops a mark if it is the holder's. The client gives it a new key each time that it is written. */
     public static Write releaseHeld(String id, String mark, String holder) {
         return mark(id, Mark.newBuilder().addDrop(mark).setHolder(holder));
     }

@@ -50,22 +50,6 @@ class WritesTest extends TwoGateways {
     }
 
     @Test
-    void repeatsNoKeylessMarkAfterALaterWriteToItsObject() {
-        Write release = Writes.releaseHeld(CAR.getId(), "claimed", "ride-1");
-        List<List<Write>> requests = new ArrayList<>();
-        first.onWrite = (request, replies) -> {
-            requests.add(request.getWritesList());
-            replies.onNext(reply(request, requests.size() == 1 ? Outcome.UNKNOWN : Outcome.APPLIED));
-        };
-        var settled = new CompletableFuture<WriteResults>();
-
-        connect(options(first).pinned(true)).write(List.of(release, CAR), settled::complete);
-        time.await(settled);
-
-        assertThat(requests).containsExactly(List.of(release), List.of(release), List.of(CAR));
-    }
-
-    @Test
     void takesABriefReplyForEveryWriteOfItsRequest() {
         first.onWrite = (request, replies) -> replies.onNext(WriteReply.newBuilder()
                 .setNumber(request.getNumber())

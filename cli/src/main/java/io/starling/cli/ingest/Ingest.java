@@ -32,10 +32,7 @@ import org.apache.kafka.common.errors.RebalanceInProgressException;
  * before it have their outcomes, and their bad records are set aside. It runs on one thread.
  */
 public final class Ingest implements ConsumerRebalanceListener {
-    /** A write that overtook one that the client gave up would supersede it, tags and all. So this gives up first. */
-    public static final Duration RETRY_FOR = Duration.ofMinutes(5);
-
-    private static final Duration LONGEST_WAIT = RETRY_FOR.minusMinutes(1);
+    public static final Duration RETRY_FOR = Duration.ofMinutes(4);
 
     private static final Logger LOG = Logger.getLogger(Ingest.class.getName());
 
@@ -70,7 +67,7 @@ public final class Ingest implements ConsumerRebalanceListener {
     /**
      * Returns what came of it, in words.
      *
-     * @param client must retry for {@link #RETRY_FOR}
+     * @param client must retry for {@link #RETRY_FOR}, and stop at a failure
      */
     public static String run(KafkaOptions kafka, StarlingClient client, boolean untilCaughtUp, BooleanSupplier stopped)
             throws IOException {
@@ -111,8 +108,7 @@ public final class Ingest implements ConsumerRebalanceListener {
             unsettled.add(batch);
             unsettledBytes += batch.bytes();
         }
-        while (unsettledBytes > MOST_UNSETTLED_BYTES
-                || (!unsettled.isEmpty() && unsettled.element().settlesWithin(Duration.ZERO))) {
+        while (!unsettled.isEmpty() && isTimeToFinish(unsettled.element())) {
             finishOldest();
         }
         long now = System.nanoTime();
@@ -127,14 +123,16 @@ public final class Ingest implements ConsumerRebalanceListener {
         }
     }
 
+    private boolean isTimeToFinish(PolledBatch oldest) {
+        return unsettledBytes > MOST_UNSETTLED_BYTES
+                || oldest.settlesWithin(Duration.ZERO)
+                || oldest.age().compareTo(REPORT_EVERY) > 0;
+    }
+
     /** If this fails the batch stays first, so that no later one can be committed over it. */
     private void finishOldest() {
         PolledBatch batch = unsettled.element();
         while (!batch.settlesWithin(REPORT_EVERY)) {
-            if (batch.age().compareTo(LONGEST_WAIT) > 0) {
-                throw new IllegalStateException("The cluster has not taken some records for " + LONGEST_WAIT.toMinutes()
-                        + " minutes. Their offsets are not committed, so the next run starts with them.");
-            }
             LOG.warning("Waiting for the cluster to take the records. `starling status` says why it does not.");
         }
         List<Rejected> rejected = batch.conclude(counts);

@@ -41,8 +41,11 @@ public final class IngestCommand implements Callable<Integer> {
         }));
         try {
             // The client is not closed: after a failure that would wait for writes that the next run repeats anyway.
-            System.out.println(
-                    Ingest.run(kafka, server.connect(!notLive, Ingest.RETRY_FOR), untilCaughtUp, () -> stopped));
+            System.out.println(Ingest.run(
+                    kafka,
+                    ServerOptions.answering(server.startJob(!notLive, Ingest.RETRY_FOR)),
+                    untilCaughtUp,
+                    () -> stopped));
         } finally {
             ended.countDown();
         }

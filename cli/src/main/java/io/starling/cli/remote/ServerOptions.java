@@ -12,6 +12,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say which cluster a command talks to. */
 final class ServerOptions {
+    private static final Duration RETRY_FOR = Duration.ofSeconds(30);
+
     @Option(
             names = "--server",
             paramLabel = "HOST:PORT",
@@ -49,16 +51,24 @@ final class ServerOptions {
 
     /** A client for long work. Fails now if the cluster does not answer, instead of waiting for it without a word. */
     StarlingClient connect() {
-        return connect(true);
+        return answering(StarlingClient.connect(options().retryFor(RETRY_FOR)));
     }
 
-    /** @param live false for writes that go as fast as the cluster takes them */
+    /**
+     * The same for a job whose first failed write ends it.
+     *
+     * @param live false for writes that go as fast as the cluster takes them
+     */
     StarlingClient connect(boolean live) {
-        return connect(live, Duration.ofSeconds(30));
+        return answering(startJob(live, RETRY_FOR));
     }
 
-    StarlingClient connect(boolean live, Duration retryFor) {
-        var client = StarlingClient.connect(options().live(live).retryFor(retryFor));
+    /** Does not wait for the cluster. */
+    StarlingClient startJob(boolean live, Duration retryFor) {
+        return StarlingClient.connect(options().live(live).retryFor(retryFor).stopAtFailure(true));
+    }
+
+    static StarlingClient answering(StarlingClient client) {
         try {
             await(client.status());
             return client;

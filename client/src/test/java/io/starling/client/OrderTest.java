@@ -1,0 +1,163 @@
+package io.starling.client;
+
+import static io.starling.client.ScriptedGateway.reply;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One object's writes take effect in the order of the calls, whatever is refused or lost. */
+class OrderTest extends TwoGateways {
+    private static final Write RELEASE = Writes.releaseHeld("car", "claimed", "ride-1");
+
+    private final List<List<Write>> requests = new ArrayList<>();
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3, 4})
+    void writesTakeEffectInOrderThroughPartialRefusalsAndLostReplies(long seed) {
+        var random = new Random(seed);
+        Map<String, Car> actual = new HashMap<>();
+        first.onWrite = (request, replies) -> {
+            var reply = reply(request, Outcome.APPLIED).toBuilder();
+            for (int index = 0; index < request.getWritesCount(); index++) {
+                Write write = request.getWrites(index);
+                if (random.nextInt(8) == 0) {
+                    reply.setOutcomes(index, Outcome.REFUSED);
+                } else {
+                    actual.computeIfAbsent(write.getId(), id -> new Car()).apply(write);
+                }
+            }
+            replies.onNext(random.nextInt(8) == 0 ? reply(request, Outcome.UNKNOWN) : reply.build());
+        };
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ofMinutes(5)));
+        Map<String, Car> expected = new HashMap<>();
+        List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+
+        for (int seq = 1; seq <= 3000; seq++) {
+            String id = "car-" + random.nextInt(seq / 100 * 20, seq / 100 * 20 + 40);
+            Write write = switch (random.nextInt(8)) {
+                case 0 -> Writes.hold(id, "claimed", Filter.newBuilder(), "ride-" + seq, Duration.ofHours(1));
+                case 1 -> Writes.remove(id, seq).build();
+                case 2, 3, 4 -> tagged(id, seq);
+                default -> plain(id, seq);
+            };
+            expected.computeIfAbsent(id, same -> new Car()).apply(write);
+            results.add(client.write(write));
+            time.advance(random.nextInt(200) == 0 ? 10 : 0);
+        }
+        results.forEach(time::await);
+
+        expected.forEach(
+                (id, car) -> assertThat(String.valueOf(actual.get(id))).as(id).isEqualTo(car.toString()));
+    }
+
+    @Test
+    void anObjectsReportsShareARequestThoughTheCallHasARelease() {
+        answer(Outcome.APPLIED);
+        List<Write> writes = new ArrayList<>(List.of(RELEASE));
+        IntStream.rangeClosed(1, 3000).forEach(seq -> writes.add(seq < 2000 ? plain("van", seq) : tagged("van", seq)));
+
+        write(options(first), writes);
+
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
+    void aReleaseKeepsOneKeyThroughItsRetriesAndTheNextGetsAnother() {
+        answer(Outcome.UNKNOWN, Outcome.APPLIED);
+
+        write(options(first), List.of(RELEASE, RELEASE));
+
+        assertThat(requests).hasSize(3).allMatch(request -> request.size() == 1);
+        List<String> keys = requests.stream()
+                .map(request -> request.get(0).getMark().getKey())
+                .toList();
+        assertThat(keys.get(0)).isNotEmpty().isEqualTo(keys.get(1)).isNotEqualTo(keys.get(2));
+    }
+
+    @Test
+    void aJobSendsNothingAfterAWriteThatItGaveUp() {
+        answer(Outcome.REFUSED, Outcome.APPLIED);
+
+        WriteResults results = write(
+                options(first).retryFor(Duration.ZERO).stopAtFailure(true), List.of(tagged("car", 1), plain("car", 2)));
+
+        assertThat(requests).containsExactly(List.of(tagged("car", 1)));
+        assertThat(results.get(1).error()).isEqualTo("An earlier write failed: scripted");
+    }
+
+    @Test
+    void aJobsWritesDoNotRunOutOfTimeBehindEachOther() {
+        List<Runnable> held = new ArrayList<>();
+        first.onWrite = (request, replies) -> held.add(() -> replies.onNext(reply(request, Outcome.APPLIED)));
+        Duration patience = Duration.ofSeconds(1);
+        var settled = new CompletableFuture<WriteResults>();
+
+        connect(options(first).pinned(true).timeout(patience).retryFor(patience).stopAtFailure(true))
+                .write(List.of(RELEASE, RELEASE, RELEASE, RELEASE), settled::complete);
+        for (int turn = 0; turn < 4; turn++) {
+            time.advance(600);
+            held.remove(0).run();
+        }
+
+        assertThat(time.await(settled).outcome(3)).isEqualTo(Outcome.APPLIED);
+    }
+
+    /** The last outcome goes for all further requests. */
+    private void answer(Outcome... outcomes) {
+        first.onWrite = (request, replies) -> {
+            requests.add(request.getWritesList());
+            replies.onNext(reply(request, outcomes[Math.min(requests.size(), outcomes.length) - 1]));
+        };
+    }
+
+    private WriteResults write(ClientOptions options, List<Write> writes) {
+        var settled = new CompletableFuture<WriteResults>();
+        connect(options.pinned(true)).write(writes, settled::complete);
+        return time.await(settled);
+    }
+
+    private static Write plain(String id, long seq) {
+        return Writes.update(id, seq, 13.4, 52.5).build();
+    }
+
+    private static Write tagged(String id, long seq) {
+        return plain(id, seq).toBuilder().setTags(Writes.tags("tag-" + seq)).build();
+    }
+
+    /** What a cluster would hold of an object, and what each of its claims has met. */
+    private static final class Car {
+        private final Map<String, String> claims = new TreeMap<>();
+        private long seq;
+        private List<String> tags = List.of();
+
+        void apply(Write write) {
+            if (write.hasMark()) {
+                claims.putIfAbsent(write.getMark().getKey(), seq + " " + tags + " " + claims.size());
+            } else if (write.getSeq() > seq) {
+                seq = write.getSeq();
+                tags = write.hasTags() || write.getOp() == Write.Op.REMOVE
+                        ? write.getTags().getValuesList()
+                        : tags;
+            }
+        }
+
+        @Override
+        public String toString() {
+            return seq + " " + tags + " " + claims;
+        }
+    }
+}
