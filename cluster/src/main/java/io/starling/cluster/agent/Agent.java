@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Border;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
@@ -36,13 +37,13 @@ public final class Agent implements Actor {
     private final Env env;
     private final NodeSettings settings;
     private final Platform platform;
+    private final Border border;
     private final NodeRecord record;
     private final Reports reports = new Reports();
     private final Leadership leadership;
     private final AdminCalls admin;
 
     private Poll poll = Poll.getDefaultInstance();
-    private long cluster;
     private long view;
     /** The snapshot time less this process's monotonic time, once a leader has told it. */
     private long timeOffsetMicros;
@@ -51,12 +52,13 @@ public final class Agent implements Actor {
     private long lateNanos;
     private long keepAliveNanos;
     private boolean urgent;
-    private boolean turnedAway;
+    private boolean warned;
 
-    public Agent(Env env, NodeSettings settings, Platform platform) {
+    public Agent(Env env, NodeSettings settings, Platform platform, Border border) {
         this.env = env;
         this.settings = settings;
         this.platform = platform;
+        this.border = border;
         record = NodeRecord.newBuilder()
                 .setPeer(Peer.newBuilder().setNode(settings.name()).setIncarnation(env.incarnation()))
                 .setApi(settings.api())
@@ -69,7 +71,7 @@ public final class Agent implements Actor {
                 .build();
         leadership = new Leadership(env, settings.seeds());
         admin = new AdminCalls(env, leadership, reports::describe);
-        cluster = ClusterIdFile.read(env.disk());
+        border.open(ClusterIdFile.read(env.disk()));
         keepAliveNanos = env.nanos() + env.random().nextLong(KEEP_ALIVE_NANOS / 4);
         env.execute(() -> tick(env.nanos()));
     }
@@ -91,10 +93,20 @@ public final class Agent implements Actor {
         switch (body.getBodyCase()) {
             case POLL -> onPoll(from.node(), body.getPoll());
             case ANSWER -> admin.onAnswer(body.getAnswer());
-            case SEEK -> leadership.onSeek(from, body.getSeek());
+            case SEEK -> leadership.onSeek(from);
             case LEADER -> urgent |= leadership.onHint(from.node(), body.getLeader());
-            case FOREIGN -> onForeign(from.node(), body.getForeign());
+            case FOREIGN -> warnOf(from.node(), body.getForeign());
             case HEARTBEAT, CALL, BODY_NOT_SET -> {}
+        }
+    }
+
+    @Override
+    public void onForeign(Address from, Envelope message) {
+        if (message.getMember().hasSeek()) {
+            var answer = MemberMessage.newBuilder().setForeign(border.cluster());
+            env.send(from, Envelope.newBuilder().setMember(answer).build());
+        } else {
+            warnOf(from.node(), message.getCluster());
         }
     }
 
@@ -107,8 +119,8 @@ public final class Agent implements Actor {
     }
 
     private void onPoll(String from, Poll next) {
-        if (cluster != 0 && next.getCluster() != cluster) {
-            onForeign(from, next.getCluster());
+        if (border.cluster() != 0 && next.getCluster() != border.cluster()) {
+            warnOf(from, next.getCluster());
             return;
         } else if (!leadership.onPoll(from, next)) {
             return;
@@ -120,9 +132,9 @@ public final class Agent implements Actor {
             timeOffsetMicros = next.getTime() - NANOSECONDS.toMicros(env.nanos());
         }
         if (next.getIncarnation() == env.incarnation() && next.getView().getVersion() > view) {
-            if (cluster == 0) {
-                cluster = next.getCluster();
-                ClusterIdFile.write(env.disk(), cluster);
+            if (border.cluster() == 0) {
+                ClusterIdFile.write(env.disk(), next.getCluster());
+                border.open(next.getCluster());
             }
             view = next.getView().getVersion();
             admin.onView(next.getView());
@@ -133,12 +145,12 @@ public final class Agent implements Actor {
         }
     }
 
-    private void onForeign(String from, long other) {
-        if (!turnedAway && other != 0) {
-            turnedAway = true;
+    private void warnOf(String from, long other) {
+        if (!warned && other != 0) {
+            warned = true;
             LOG.error(
-                    "This node's data belongs to cluster {}, but {} leads cluster {}. Give it that cluster's seeds, or an empty folder.",
-                    Long.toHexString(cluster),
+                    "This node's data belongs to cluster {}, but {} belongs to cluster {}, and is ignored. If this node is the stray one, give it its own cluster's seeds, or an empty folder.",
+                    Long.toHexString(border.cluster()),
                     from,
                     Long.toHexString(other));
         }
@@ -148,7 +160,7 @@ public final class Agent implements Actor {
         long now = env.nanos();
         lateNanos += (Math.min(now - dueNanos, TICK_NANOS) - lateNanos) / 8;
         if (leadership.isLost() || leadership.isAmong(platform.unreachable())) {
-            leadership.seek(!turnedAway);
+            leadership.seek();
         } else if (now - keepAliveNanos >= 0) {
             keepAliveNanos = now + KEEP_ALIVE_NANOS;
             sendKeepAlives();
@@ -170,7 +182,7 @@ public final class Agent implements Actor {
         long now = env.nanos();
         Platform.Usage usage = platform.usage();
         Heartbeat.Builder beat = Heartbeat.newBuilder()
-                .setCluster(cluster)
+                .setCluster(border.cluster())
                 .setNode(record)
                 .setTerm(poll.getTerm())
                 .setPolledNanos(poll.getSentNanos())

@@ -67,10 +67,9 @@ final class Leadership {
         return leader != null && unreachable.contains(leader);
     }
 
-    /** Takes whether the others should tell the leader of this node. */
-    void seek(boolean welcome) {
+    void seek() {
         known().forEach(node -> send(
-                new Address(node, Address.AGENT), MemberMessage.newBuilder().setSeek(welcome)));
+                new Address(node, Address.AGENT), MemberMessage.newBuilder().setSeek(true)));
     }
 
     /** The nodes that have lately sought the leader here. */
@@ -79,10 +78,8 @@ final class Leadership {
         return List.copyOf(seekerNanos.keySet());
     }
 
-    void onSeek(Address from, boolean welcome) {
-        if (welcome) {
-            seekerNanos.put(from.node(), env.nanos());
-        }
+    void onSeek(Address from) {
+        seekerNanos.put(from.node(), env.nanos());
         send(from, MemberMessage.newBuilder().setLeader(leader == null || isLost() ? "" : leader));
     }
 

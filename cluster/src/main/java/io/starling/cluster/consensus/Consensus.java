@@ -2,12 +2,16 @@ package io.starling.cluster.consensus;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.wire.ConsensusMessage;
+import io.starling.cluster.wire.Standing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in the Raft group. It runs on the sequencer's actor, and calls its {@link Machine} there. */
 public interface Consensus {
     void onMessage(String fromNode, ConsensusMessage message);
+
+    /** Hears of a node whose data belongs to another cluster. Its group is never joined. */
+    void onForeign(String fromNode, Standing heard);
 
     /** Appends an entry if this node leads. The entry may be lost: only {@link Machine#apply} tells that it was not. */
     void propose(ByteString entry);

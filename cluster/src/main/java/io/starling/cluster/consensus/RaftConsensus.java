@@ -106,6 +106,17 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public void onForeign(String fromNode, Standing heard) {
+        if (group() == 0 || heard.getGroup() == 0) {
+            return;
+        } else if (heard.getGroup() == group()) {
+            onStanding(fromNode, heard); // One of the two has led from a disk older than its cluster's id.
+        } else {
+            onOtherGroup(fromNode, heard);
+        }
+    }
+
+    @Override
     public void propose(ByteString entry) {
         if (member != null) {
             member.propose(entry);
@@ -157,14 +168,8 @@ public final class RaftConsensus implements Consensus {
 
     private void onStanding(String from, Standing heard) {
         if (heard.getGroup() != 0 && group() != 0 && heard.getGroup() != group()) {
-            check(
-                    !Forks.foundedTwice(self, claim(), heard),
-                    "This node has founded a second cluster: %s belongs to one that this node founded with another disk."
-                            + " To rejoin that one, empty this node's data folder and list %s among its seeds.",
-                    from,
-                    from);
-            if (claim().getIndex() > 0 || !heard.hasSettled()) {
-                warnings.once("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
+            if (claim().getIndex() > 0 || !heard.hasSettled() || Forks.foundedTwice(self, claim(), heard)) {
+                onOtherGroup(from, heard);
                 return;
             }
             standBy(heard); // Our own founding came to nothing.
@@ -177,6 +182,16 @@ public final class RaftConsensus implements Consensus {
         }
         takeNote(from, heard);
         answer(from, heard);
+    }
+
+    private void onOtherGroup(String from, Standing heard) {
+        check(
+                !Forks.foundedTwice(self, claim(), heard),
+                "This node has founded a second cluster: %s belongs to one that this node founded with another disk."
+                        + " To rejoin that one, empty this node's data folder and list %s among its seeds.",
+                from,
+                from);
+        warnings.once("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
     }
 
     private void takeNote(String from, Standing heard) {

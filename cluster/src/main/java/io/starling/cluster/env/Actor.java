@@ -9,6 +9,9 @@ import io.starling.cluster.wire.Envelope;
 public interface Actor {
     void onMessage(Address from, Envelope message);
 
+    /** Takes a message of another cluster, in place of {@link #onMessage}. Nothing in it holds for this one. */
+    default void onForeign(Address from, Envelope message) {}
+
     /** Follows each burst of messages and tasks, so that work can be batched without waiting for a timer. */
     default void onIdle() {}
 }

@@ -1,16 +1,9 @@
 package io.starling.cluster.env;
 
 import java.util.List;
-import java.util.function.Function;
 
 /** What a node's actors run on. */
-public interface Platform {
-    /**
-     * Constructs the actor for a slot and returns it. Messages that reach the slot before this call are dropped, and
-     * those that reach it during the call wait.
-     */
-    <A extends Actor> A spawn(int slot, Function<Env, A> constructor);
-
+public interface Platform extends Spawner {
     /** The most that the process's heap can hold. */
     long heapBytes();
 

@@ -2,6 +2,7 @@ package io.starling.cluster.node;
 
 import io.starling.cluster.agent.Agent;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Border;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.ledger.Ledger;
@@ -24,30 +25,31 @@ import java.util.Optional;
 public record Node(AdminPort admin, Optional<Ports> ports) {
     /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view. */
     public static Node start(NodeSettings settings, Platform platform) {
+        var border = new Border(platform);
         if (settings.roles().contains(NodeSettings.Role.VOTER)) {
-            platform.spawn(Address.MANAGER, env -> new Manager(env, settings));
+            border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         }
-        platform.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
+        border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
         if (settings.roles().contains(NodeSettings.Role.LEDGER)) {
-            Relayed.spawn(platform, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
+            Relayed.spawn(border, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
         }
         if (settings.regionHosts() > 0) {
             Relayed.spawn(
-                    platform, Address.FIRST_HOST, env -> new RegionHost(env, settings.hosts(), platform.heapBytes()));
-            platform.spawn(Address.RELAY, Forwarder::new);
+                    border, Address.FIRST_HOST, env -> new RegionHost(env, settings.hosts(), platform.heapBytes()));
+            border.spawn(Address.RELAY, Forwarder::new);
         }
         if (!settings.gateway()) {
-            return new Node(startAgent(settings, platform), Optional.empty());
+            return new Node(startAgent(settings, platform, border), Optional.empty());
         }
-        WriteRouter writes = platform.spawn(Address.WRITES, WriteRouter::new);
+        WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
         QueryGateway queries =
-                Relayed.spawn(platform, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes()));
-        AdminPort admin = startAgent(settings, platform);
+                Relayed.spawn(border, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes()));
+        AdminPort admin = startAgent(settings, platform, border);
         return new Node(admin, Optional.of(new Ports(writes, queries, admin)));
     }
 
-    private static AdminPort startAgent(NodeSettings settings, Platform platform) {
-        return platform.spawn(Address.AGENT, env -> new Agent(env, settings, platform))
+    private static AdminPort startAgent(NodeSettings settings, Platform platform, Border border) {
+        return border.spawn(Address.AGENT, env -> new Agent(env, settings, platform, border))
                 .admin();
     }
 }

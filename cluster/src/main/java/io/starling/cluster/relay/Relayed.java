@@ -7,7 +7,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.ForwardingEnv;
-import io.starling.cluster.env.Platform;
+import io.starling.cluster.env.Spawner;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.Relay;
@@ -46,7 +46,7 @@ public final class Relayed<A extends Actor> implements Actor {
         actor = constructor.apply(new Diverted());
     }
 
-    public static <A extends Actor> A spawn(Platform platform, int slot, Function<Env, A> constructor) {
+    public static <A extends Actor> A spawn(Spawner platform, int slot, Function<Env, A> constructor) {
         return platform.spawn(slot, env -> new Relayed<>(env, constructor)).actor;
     }
 

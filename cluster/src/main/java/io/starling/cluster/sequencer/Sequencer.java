@@ -51,6 +51,13 @@ public final class Sequencer implements Actor {
     }
 
     @Override
+    public void onForeign(Address from, Envelope message) {
+        if (message.getConsensus().hasStanding()) {
+            consensus.onForeign(from.node(), message.getConsensus().getStanding());
+        }
+    }
+
+    @Override
     public void onIdle() {
         if (cutter != null) {
             cutter.advance();

@@ -12,6 +12,7 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.agent.Agent;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Border;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.feed.ShardWatcher;
@@ -88,10 +89,11 @@ final class LedgerCluster {
     void boot(String name) {
         SimNode node = world.node(name).boot();
         NodeSettings settings = settings(name, "", EnumSet.of(Role.LEDGER, Role.VOTER));
-        node.spawn(Address.MANAGER, env -> new Manager(env, settings));
-        node.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
-        node.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), Recorder::new));
-        node.spawn(Address.AGENT, env -> new Agent(env, settings, node));
+        var border = new Border(node);
+        border.spawn(Address.MANAGER, env -> new Manager(env, settings));
+        border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
+        border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), Recorder::new));
+        border.spawn(Address.AGENT, env -> new Agent(env, settings, node, border));
     }
 
     private static NodeSettings settings(String name, String api, Set<Role> roles) {

@@ -1,0 +1,96 @@
+package io.starling.cluster.env;
+
+import io.starling.cluster.wire.Envelope;
+import java.util.function.Function;
+
+/**
+ * Keeps clusters apart. Whatever a node's actors send to another node names their cluster, and they get only what
+ * names the same one. An address proves nothing, since another cluster may run where a member once did.
+ */
+public final class Border implements Spawner {
+    private final Spawner platform;
+
+    /** Nothing crosses until the node has looked for its cluster's id on its disk. */
+    private volatile boolean open;
+
+    private volatile long cluster;
+
+    public Border(Spawner platform) {
+        this.platform = platform;
+    }
+
+    /** Takes the id of the node's cluster, or 0 while it has never been a member. */
+    public void open(long id) {
+        cluster = id;
+        open = true;
+    }
+
+    public long cluster() {
+        return cluster;
+    }
+
+    @Override
+    public <A extends Actor> A spawn(int slot, Function<Env, A> constructor) {
+        return platform.spawn(slot, env -> new Checked<>(env, constructor)).actor;
+    }
+
+    /** Founding and joining need these before both nodes know the id. Raft and the cuts name their own group. */
+    private static boolean needsNoId(Envelope message) {
+        return switch (message.getBodyCase()) {
+            case CONSENSUS, CUTS, KEEP_ALIVE -> true;
+            case MEMBER -> !message.getMember().hasCall() || message.getCluster() == 0;
+            default -> false;
+        };
+    }
+
+    private final class Checked<A extends Actor> implements Actor {
+        private final String self;
+        private final A actor;
+
+        Checked(Env env, Function<Env, A> constructor) {
+            self = env.self().node();
+            actor = constructor.apply(new Stamping(env));
+        }
+
+        @Override
+        public void onMessage(Address from, Envelope message) {
+            if (from.node().equals(self)) {
+                actor.onMessage(from, message);
+            } else if (open) {
+                onRemote(from, message, cluster);
+            }
+        }
+
+        private void onRemote(Address from, Envelope message, long own) {
+            if (own == 0 || message.getCluster() == 0) {
+                if (needsNoId(message)) {
+                    actor.onMessage(from, message);
+                }
+            } else if (message.getCluster() == own) {
+                actor.onMessage(from, message);
+            } else {
+                actor.onForeign(from, message);
+            }
+        }
+
+        @Override
+        public void onIdle() {
+            actor.onIdle();
+        }
+    }
+
+    private final class Stamping extends ForwardingEnv {
+        Stamping(Env env) {
+            super(env);
+        }
+
+        @Override
+        public void send(Address to, Envelope message) {
+            if (to.node().equals(self().node())) {
+                super.send(to, message);
+            } else if (open) {
+                super.send(to, message.toBuilder().setCluster(cluster).build());
+            }
+        }
+    }
+}
