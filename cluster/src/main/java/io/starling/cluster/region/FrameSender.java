@@ -3,6 +3,7 @@ package io.starling.cluster.region;
 import io.starling.cluster.wire.EntryBatch;
 import io.starling.cluster.wire.PartialFrame;
 import io.starling.cluster.wire.RegionMessage;
+import java.util.function.BooleanSupplier;
 
 /** The frame that a host is filling for one gateway. */
 final class FrameSender {
@@ -12,12 +13,14 @@ final class FrameSender {
     final PartialEntries.Writer entries = new PartialEntries.Writer();
 
     private final Session session;
+    private final BooleanSupplier partsDiffer;
     private PartialFrame.Builder frame = PartialFrame.newBuilder();
     private long snapshot;
     private boolean begun;
 
-    FrameSender(Session session, long snapshot) {
+    FrameSender(Session session, BooleanSupplier partsDiffer, long snapshot) {
         this.session = session;
+        this.partsDiffer = partsDiffer;
         this.snapshot = snapshot;
     }
 
@@ -61,7 +64,8 @@ final class FrameSender {
 
     private void post() {
         endBatch();
-        session.send(RegionMessage.newBuilder().setFrame(frame.setSnapshot(snapshot)));
+        frame.setSnapshot(snapshot).setPartsDiffer(partsDiffer.getAsBoolean());
+        session.send(RegionMessage.newBuilder().setFrame(frame));
         frame = PartialFrame.newBuilder();
     }
 

@@ -7,10 +7,14 @@ import io.starling.cluster.wire.RegionMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One gateway's parts at a host, and its orders that wait for their turn. */
+/**
+ * One gateway's parts at a host, and its orders that wait for their turn. A part that the host ends keeps its slot
+ * until the gateway drops it, so both have the same parts after each order.
+ */
 final class GatewaySession {
     /** An index's tag holds the session's number at the host, whether the part is wanted once, and the part's id. */
     private static final long ONCE = 1L << PartIds.BITS;
@@ -19,6 +23,9 @@ final class GatewaySession {
 
     /** A long query takes as long to start as one short one for each of these that it is charged. */
     private static final int BYTES_PER_START = 6000;
+
+    /** If the gateway goes on giving orders for this long and does not drop an ended part, it still relies on it. */
+    private static final long LONGEST_ENDED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     final Peer gateway;
     final Session session;
@@ -33,15 +40,24 @@ final class GatewaySession {
     private final WaitingInstalls patient = new WaitingInstalls();
     private final Install install = new Install();
     private final LongArrayList answeredOnce = new LongArrayList();
+    private final PartCensus census = new PartCensus();
+    private long orderedCensus;
+
+    /** The parts that the host has ended since {@link #sweptNanos}, and in the period before. */
+    private LongArrayList ended = new LongArrayList();
+
+    private LongArrayList endedBefore = new LongArrayList();
+    private long sweptNanos;
     private boolean owesFrame;
     private boolean owesFrameNow;
 
-    GatewaySession(Peer gateway, Session session, int number, QueryRoom room, long snapshot) {
+    GatewaySession(Peer gateway, Session session, int number, QueryRoom room, long snapshot, long nowNanos) {
         this.gateway = gateway;
         this.session = session;
         this.number = number;
         this.room = room;
-        frame = new FrameSender(session, snapshot);
+        frame = new FrameSender(session, () -> census.digest() != orderedCensus, snapshot);
+        sweptNanos = nowNanos;
     }
 
     static int numberOf(long tag) {
@@ -68,6 +84,13 @@ final class GatewaySession {
                 part.pull();
             }
         }
+        orderedCensus = orders.getCensus();
+        if (nowNanos - sweptNanos >= LONGEST_ENDED_NANOS) {
+            sweptNanos = nowNanos;
+            endedBefore.forEach(this::drop);
+            endedBefore = ended;
+            ended = new LongArrayList();
+        }
     }
 
     boolean hasDueParts(long snapshot) {
@@ -80,7 +103,7 @@ final class GatewaySession {
             boolean urgently = urgent.isDue(snapshot);
             byte[] bytes = (urgently ? urgent : patient).take(install);
             HostedPart part = install.urgent == urgently ? find(install.part) : null;
-            if (part != null) {
+            if (part != null && part.waiting) {
                 start(part, bytes, regions.apply(install.region));
                 left -= 1 + part.bytes / BYTES_PER_START;
             }
@@ -101,7 +124,7 @@ final class GatewaySession {
     }
 
     void evict(long tag, double load) {
-        if (drop(tag & PartIds.MASK)) {
+        if (end(tag & PartIds.MASK)) {
             note(tag, Kind.EVICTED, load);
         }
     }
@@ -109,7 +132,7 @@ final class GatewaySession {
     /** The index may not be called while it settles. */
     void afterSettling() {
         for (int i = 0; i < answeredOnce.size(); i++) {
-            drop(answeredOnce.getLong(i));
+            end(answeredOnce.getLong(i));
         }
         answeredOnce.clear();
     }
@@ -132,11 +155,11 @@ final class GatewaySession {
     }
 
     void onRegionClosed(HostedRegion region) {
-        List<HostedPart> ended = parts.values().stream()
+        List<HostedPart> lost = parts.values().stream()
                 .filter(part -> region.equals(part.region))
                 .toList();
-        if (!ended.isEmpty()) {
-            ended.forEach(part -> drop(part.id));
+        if (!lost.isEmpty()) {
+            lost.forEach(part -> end(part.id));
             frame.onRegionClosed(region.id);
         }
     }
@@ -164,10 +187,17 @@ final class GatewaySession {
     }
 
     private void accept() {
-        HostedPart part = parts.computeIfAbsent(PartIds.slot(install.part), slot -> new HostedPart());
+        HostedPart part = parts.get(PartIds.slot(install.part));
+        if (part == null) {
+            part = new HostedPart();
+            parts.put(PartIds.slot(install.part), part);
+        } else {
+            census.remove(part.id);
+        }
         part.id = install.part;
+        census.add(part.id);
         if (!room.fits(install.chargedBytes - part.bytes)) {
-            drop(part.id);
+            end(part.id);
             note(part.id, Kind.REFUSED, 0);
             return;
         }
@@ -184,7 +214,7 @@ final class GatewaySession {
         if (region == null || !region.isReady()) {
             // A gateway learns of a region only after it was ready, so this one is gone and will not be back.
             frame.onRegionClosed(install.region);
-            drop(part.id);
+            end(part.id);
             return;
         }
         region.begin();
@@ -192,19 +222,30 @@ final class GatewaySession {
         region.endQueryWork();
     }
 
-    /** Returns whether there was such a part. */
-    private boolean drop(long id) {
+    /** The gateway must be told. Returns whether there was such a part. */
+    private boolean end(long id) {
+        HostedPart part = find(id);
+        if (part != null) {
+            release(part);
+            ended.add(id);
+        }
+        return part != null;
+    }
+
+    private void drop(long id) {
         HostedPart part = find(id);
         if (part != null) {
             parts.remove(PartIds.slot(id));
+            census.remove(id);
             release(part);
         }
-        return part != null;
     }
 
     private void release(HostedPart part) {
         part.stop();
         room.charge(-part.bytes);
+        part.bytes = 0;
+        part.waiting = false;
     }
 
     private @Nullable HostedPart find(long id) {

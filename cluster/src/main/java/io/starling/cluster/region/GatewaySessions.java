@@ -100,7 +100,7 @@ final class GatewaySessions implements PartialSink {
             byNumber.add(null);
         }
         var session = new Session(env, from, gateway.getIncarnation(), message.getSession());
-        var fresh = new GatewaySession(gateway, session, byNumber.indexOf(null), room, snapshot);
+        var fresh = new GatewaySession(gateway, session, byNumber.indexOf(null), room, snapshot, env.nanos());
         byNumber.set(fresh.number, fresh);
         byNode.put(from.node(), fresh);
         return fresh;

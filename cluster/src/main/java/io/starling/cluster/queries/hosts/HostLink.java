@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.region.Install;
+import io.starling.cluster.region.PartCensus;
 import io.starling.cluster.region.Session;
 import io.starling.cluster.region.SessionBuffer;
 import io.starling.cluster.region.Strain;
@@ -51,6 +52,9 @@ public final class HostLink {
     /** How many installs the host has not answered yet. */
     public int starting;
 
+    /** Follows the table of parts, which must change before the order that goes with the change is given here. */
+    public final PartCensus installed = new PartCensus();
+
     final Address address;
     final long incarnation;
     final List<Route> routes = new ArrayList<>();
@@ -62,7 +66,6 @@ public final class HostLink {
     private Session session;
     private SessionBuffer installs = new SessionBuffer();
     private Orders.Builder orders = Orders.newBuilder();
-    private int parts;
     private long unconfirmedBytes;
     private long sessionSnapshot;
     private long sentNanos;
@@ -88,22 +91,14 @@ public final class HostLink {
         delay = new HostDelay(timeline, reported, now -> session.unheardNanos(now), sentNanos);
     }
 
-    /** If it is {@code replacing}, the part has another install here, which this one takes the place of. */
-    public void install(Install install, ByteString query, ByteString polygons, boolean replacing) {
-        parts += replacing ? 0 : 1;
+    public void install(Install install, ByteString query, ByteString polygons) {
         install.write(installs, query, polygons);
         sendIfFull();
     }
 
     public void drop(long part) {
-        parts--;
         orders.addDrops(part);
         sendIfFull();
-    }
-
-    /** The host has ended a part by itself. */
-    public void onPartEnded() {
-        parts--;
     }
 
     public void pull(long part) {
@@ -170,7 +165,7 @@ public final class HostLink {
     }
 
     boolean hasParts() {
-        return parts > 0;
+        return !installed.isEmpty();
     }
 
     boolean hasSession() {
@@ -201,12 +196,14 @@ public final class HostLink {
                 || (hasParts() && sinceSentNanos >= KEEP_ALIVE_NANOS)) {
             orders.setOverdue(overdue);
             send();
-        } else if (!hasParts()
-                && unansweredNanos < 0
-                && !session.isUnused()
-                && sinceSentNanos >= 2 * KEEP_ALIVE_NANOS) {
-            startSession();
         }
+    }
+
+    /** Whether the session has not been kept alive, so that the host is about to forget it. */
+    boolean hasLapsed(long nowNanos) {
+        return !session.isUnused()
+                && session.unheardNanos(nowNanos) < 0
+                && nowNanos - sentNanos >= 2 * KEEP_ALIVE_NANOS;
     }
 
     boolean owns(RegionMessage message) {
@@ -267,6 +264,7 @@ public final class HostLink {
     private void send() {
         saidOverdue = orders.getOverdue();
         orders.setInstalls(installs.take()).setHostIncarnation(incarnation).setNotBefore(timeline.newest());
+        orders.setCensus(installed.digest());
         session.send(RegionMessage.newBuilder().setOrders(orders));
         orders = Orders.newBuilder();
         unconfirmedBytes = 0;

@@ -38,6 +38,9 @@ public final class Hosts {
         /** The parts in these regions have ended. They were exact at the snapshots that their hosts have reported. */
         void onPartsLost(Predicate<Route> lost);
 
+        /** The same for the parts that are installed at this host. */
+        void onSessionEnded(HostLink link);
+
         /** Some parts may now belong elsewhere, and a hole in the map may have closed. */
         void onMapChanged();
     }
@@ -119,6 +122,11 @@ public final class Hosts {
             return 0;
         }
         PartialFrame frame = message.getFrame();
+        if (frame.getPartsDiffer()) {
+            LOG.warn("The {} does not have the queries that this gateway has given it", link);
+            endSession(link, "the two disagree", listener);
+            return 0;
+        }
         close(frame.getClosedRegionsList(), listener);
         if (frame.getContinued()) {
             return 0;
@@ -153,6 +161,9 @@ public final class Hosts {
                 endSession(link, "messages do not get through", listener);
             }
             link.sendIfDue(now);
+            if (link.hasLapsed(now)) {
+                renewSession(link, listener);
+            }
         }
     }
 
@@ -239,10 +250,15 @@ public final class Hosts {
         if (link.hasParts()) {
             LOG.info("Installing the queries at {} again, because {}", link, reason);
             sessionResets.accept(1);
-            listener.onPartsLost(route -> route.link.equals(link));
         }
-        link.startSession();
+        renewSession(link, listener);
         link.compare(); // The host keeps the old session's parts until it hears of a new one.
+    }
+
+    /** The listener is told even if the link knows of no parts, since none may outlive its session. */
+    private static void renewSession(HostLink link, Listener listener) {
+        listener.onSessionEnded(link);
+        link.startSession();
     }
 
     private Route newRoute(Region region, Map<Address, HostLink> linksBefore) {

@@ -104,7 +104,12 @@ final class PartTable {
         plan(part).unbegunParts += hasBegun(part) ? 1 : 0;
         enter(part, State.UNSENT);
         rows[at(part, SHORTCUT)] = CLOSED;
-        rows[at(part, USE)] = PartIds.use(PartIds.next(id(part)));
+        long next = PartIds.next(id(part));
+        if (isInstalled(part)) {
+            route(part).link.installed.remove(id(part));
+            route(part).link.installed.add(next);
+        }
+        rows[at(part, USE)] = PartIds.use(next);
         rows[at(part, FLAGS)] &= INSTALLED;
         rows[at(part, COUNT)] = 0;
         rows[at(part, EXPECTED_BYTES)] = 0;
@@ -173,14 +178,22 @@ final class PartTable {
         rows[at(part, FLAGS)] = (rows[at(part, FLAGS)] & ~STATE_MASK) | next.ordinal();
     }
 
-    /** Whether its host has something in its slot. */
+    /** Whether its host has something in its slot. That is so until the gateway drops it, even if it has ended there. */
     boolean isInstalled(int part) {
         return has(part, INSTALLED);
     }
 
     void setInstalled(int part, boolean installed) {
-        plan(part).hostsChanged |= installed != isInstalled(part);
+        if (installed == isInstalled(part)) {
+            return;
+        }
+        plan(part).hostsChanged = true;
         set(part, INSTALLED, installed);
+        if (installed) {
+            route(part).link.installed.add(id(part));
+        } else {
+            route(part).link.installed.remove(id(part));
+        }
     }
 
     /** Whether it has had an entry. */

@@ -82,8 +82,8 @@ final class Parts {
     /** Ends it at its host, and makes it unsent. */
     void withdraw(int part) {
         if (table.isInstalled(part)) {
-            table.route(part).link.drop(table.id(part));
             table.setInstalled(part, false);
+            table.route(part).link.drop(table.id(part));
         }
         renew(part);
     }
@@ -95,11 +95,6 @@ final class Parts {
             merge.removePart(part);
         }
         table.renew(part);
-    }
-
-    void onEndedByHost(int part) {
-        table.setInstalled(part, false);
-        table.route(part).link.onPartEnded();
     }
 
     void send(int part) {
@@ -131,8 +126,8 @@ final class Parts {
         install.reachMeters = table.reachMeters(part);
         install.moves = search.moves;
         install.since = plan.exactAt;
-        table.route(part).link.install(install, search.encoded, area, table.isInstalled(part));
         table.setInstalled(part, true);
+        table.route(part).link.install(install, search.encoded, area);
         table.enter(part, PartTable.State.SENT);
         if (!area.isEmpty()) {
             table.setAreaBytes(part, area.size());

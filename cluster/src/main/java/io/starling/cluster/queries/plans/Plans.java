@@ -15,6 +15,7 @@ import io.starling.cluster.region.PartialEntries;
 import io.starling.cluster.region.Strain;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -164,12 +165,12 @@ public final class Plans implements Hosts.Listener {
 
     @Override
     public void onPartsLost(Predicate<Route> lost) {
-        for (int slot = 0; slot < table.slots(); slot++) {
-            Route route = table.routeAt(slot);
-            if (route != null && lost.test(route) && publisher.interrupt(table.plan(slot), Upset.LOST)) {
-                placer.parts.end(slot);
-            }
-        }
+        loseParts(part -> lost.test(table.route(part)));
+    }
+
+    @Override
+    public void onSessionEnded(HostLink link) {
+        loseParts(part -> table.route(part).link.equals(link) && table.isInstalled(part));
     }
 
     @Override
@@ -248,6 +249,14 @@ public final class Plans implements Hosts.Listener {
         plan.floor = timeline.newest();
         if (plan.state() != Plan.State.RESTING) {
             placer.enqueue(plan);
+        }
+    }
+
+    private void loseParts(IntPredicate lost) {
+        for (int slot = 0; slot < table.slots(); slot++) {
+            if (table.routeAt(slot) != null && lost.test(slot) && publisher.interrupt(table.plan(slot), Upset.LOST)) {
+                placer.parts.end(slot);
+            }
         }
     }
 

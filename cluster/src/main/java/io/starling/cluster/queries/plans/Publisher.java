@@ -70,9 +70,6 @@ final class Publisher {
         if (!begun) {
             table.begin(part, snapshot);
         }
-        if (plan.once && plan.parts == 1 && entry.kind() == PartialEntries.Kind.WHOLE) {
-            placer.parts.onEndedByHost(part);
-        }
         if (plan.isLive()) {
             table.addTraffic(part, entry.changeLength(), 2);
         }
