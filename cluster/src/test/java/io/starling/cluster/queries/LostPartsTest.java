@@ -101,7 +101,10 @@ final class LostPartsTest {
     private void editNext(String fromNode, String toNode, Consumer<RegionMessage.Builder> edit) {
         boolean[] done = {false};
         rig.world.network().tap((from, to, message) -> {
-            if (done[0] || !message.hasRegion() || !from.node().equals(fromNode) || !to.node().equals(toNode)) {
+            if (done[0]
+                    || !message.hasRegion()
+                    || !from.node().equals(fromNode)
+                    || !to.node().equals(toNode)) {
                 return message;
             }
             done[0] = true;

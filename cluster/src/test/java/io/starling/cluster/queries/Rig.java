@@ -47,6 +47,7 @@ final class Rig {
     boolean cutsReachGateway = true;
     boolean cutsCoverWrites = true;
     boolean shedding;
+    int changesPerCut = 12;
     /** Lets the hosts' frames overtake the cuts. */
     long cutDelayNanos;
 
@@ -305,7 +306,7 @@ final class Rig {
 
     private void cut(FeedPublisher publisher) {
         snapshot = Snapshots.next(snapshot, SimNode.EPOCH_MICROS + world.nanos() / 1000);
-        town.cut(snapshot, 12, publisher);
+        town.cut(snapshot, changesPerCut, publisher);
         if (cutsReachGateway) {
             Env agent = agent(GATEWAY);
             coveredNanos = cutsCoverWrites ? agent.nanos() : coveredNanos;

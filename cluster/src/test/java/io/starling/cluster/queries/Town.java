@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Objects on a coarse lattice, so that ties and borders are common, and their answers by full scan. */
 final class Town {
@@ -33,9 +34,13 @@ final class Town {
     private record Row(int key, int lon, int lat, long seq, long reported, String tag, int headingE7) {}
 
     private static final int SPEED = 10;
+    private static final List<String> LONGEST_TAGS =
+            IntStream.range(1, 64).mapToObj("%0128d"::formatted).toList();
 
     private final SplittableRandom random;
     private final Row[] rows;
+    private final Map<Integer, List<String>> moreTags = new HashMap<>();
+    private final List<Row> relabeled = new ArrayList<>();
     private final Map<Long, Row[]> history = new HashMap<>();
 
     Town(SplittableRandom random, int objects, long snapshot) {
@@ -54,7 +59,14 @@ final class Town {
     }
 
     void cut(long snapshot, int changes, ShardWatcher watcher) {
-        for (int i = 0; i < changes; i++) {
+        for (Row row : relabeled) {
+            moreTags.put(row.key, LONGEST_TAGS);
+            rows[row.key] = new Row(row.key, row.lon, row.lat, row.seq + 1, snapshot, row.tag, row.headingE7);
+            watcher.placed(row.key, true, true, row.lon, row.lat);
+        }
+        int moves = relabeled.isEmpty() ? changes : 0;
+        relabeled.clear();
+        for (int i = 0; i < moves; i++) {
             Row old = rows[random.nextInt(rows.length)];
             boolean jump = random.nextInt(10) == 0;
             Row row = new Row(
@@ -73,6 +85,11 @@ final class Town {
             watcher.reached(shard, snapshot);
         }
         watcher.flush();
+    }
+
+    /** With the next cut, these objects report as many long tags as they may have. */
+    void lengthenTags(int objects) {
+        relabeled.addAll(List.of(rows).subList(0, objects));
     }
 
     int place() {
@@ -211,7 +228,7 @@ final class Town {
         };
     }
 
-    private static void fill(Row row, ObjectState into) {
+    private void fill(Row row, ObjectState into) {
         into.key = row.key;
         into.idBytes = ByteString.copyFromUtf8("id-" + row.key).toByteArray();
         into.idOffset = 0;
@@ -223,6 +240,10 @@ final class Town {
         into.seq = row.seq;
         into.reported = row.reported;
         into.expires = ObjectState.NEVER;
-        into.labels = Member.newBuilder().addTags(row.tag).build().toByteString();
+        into.labels = Member.newBuilder()
+                .addTags(row.tag)
+                .addAllTags(moreTags.getOrDefault(row.key, List.of()))
+                .build()
+                .toByteString();
     }
 }

@@ -36,7 +36,20 @@ public final class FirstResultPace {
     }
 
     void start(Plan plan) {
-        starting.add(plan);
+        if (!plan.queuedToStart) {
+            plan.queuedToStart = true;
+            starting.add(plan);
+        }
+    }
+
+    /** Forgets the plans that wait no longer, which takes no credit. Returns whether any others do. */
+    boolean tidy() {
+        starting.removeIf(plan -> {
+            plan.queuedToStart = plan.isPlaced();
+            return !plan.queuedToStart;
+        });
+        forgetFinished();
+        return isWaiting();
     }
 
     void keepOn(Plan plan) {
@@ -81,14 +94,22 @@ public final class FirstResultPace {
         for (boolean first = creditBytes > 0; !starting.isEmpty() && (first || creditBytes >= usualBytes); ) {
             first &= !startFirstParts(starting.remove(), table, parts);
         }
+        forgetFinished();
+        for (Plan plan : continuing) {
+            owed &= !requestMore(plan, owed, table, parts);
+        }
+        return isWaiting();
+    }
+
+    private boolean isWaiting() {
+        return !starting.isEmpty() || !continuing.isEmpty();
+    }
+
+    private void forgetFinished() {
         continuing.removeIf(plan -> {
             plan.queuedForPace = plan.isPlaced() && !plan.isLive();
             return !plan.queuedForPace;
         });
-        for (Plan plan : continuing) {
-            owed &= !requestMore(plan, owed, table, parts);
-        }
-        return !starting.isEmpty() || !continuing.isEmpty();
     }
 
     /** Pieces that are still on their way may come with these, so there must be credit for them too. */
@@ -111,6 +132,7 @@ public final class FirstResultPace {
     }
 
     private boolean startFirstParts(Plan plan, PartTable table, Parts parts) {
+        plan.queuedToStart = false;
         int started = 0;
         for (int part = plan.isPlaced() ? plan.firstPart : NONE; part != NONE; part = table.next(part)) {
             boolean unsent = table.state(part) == PartTable.State.UNSENT;

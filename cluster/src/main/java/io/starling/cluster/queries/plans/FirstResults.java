@@ -47,6 +47,11 @@ final class FirstResults {
         creditBytes -= requested ? excessBytes : 0;
     }
 
+    /** An audience that has closed, or does not read, earns no credit and would keep its ended plans for ever. */
+    void tidy() {
+        waiting.removeIf(audience -> !audience.pace().tidy());
+    }
+
     /** Asks for as much as is due at this cut. */
     void serve(long nowNanos) {
         if (waiting.isEmpty()) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * The nearest members of all the parts of one query, in rank order, and which of them its reader holds. It keeps only
  * a few times k, however many parts there are.
  *
- * <p>Members stay encoded, in slots of one array: the id field, then the other fields. All else that a change needs is
+ * <p>Members stay encoded in one array, each at its own length: the id field, then the other fields. All else that a change needs is
  * in one short row for each member, since each array and each line is a cache miss.
  */
 final class NearestMerge {
@@ -23,17 +23,22 @@ final class NearestMerge {
     private static final int STORED = 2;
     private static final int COLUMNS = 3;
 
-    /** {@link #STORED} holds the slot, the encoded length, that of the id's field, and these flags. */
-    private static final int SLOT_SHIFT = 32;
+    /** {@link #STORED} holds the offset, the encoded length, that of the id's field, and these flags. */
+    private static final int OFFSET_SHIFT = 32;
 
-    private static final long SLOT_MASK = -1L << SLOT_SHIFT;
+    private static final long OFFSET_MASK = -1L << OFFSET_SHIFT;
     private static final int BYTES_SHIFT = 10;
     private static final int ID_SHIFT = 2;
     private static final long ID_MASK = 0xFFL << ID_SHIFT;
     private static final long SENT = 1;
     private static final long CHANGED = 2;
 
-    /** The members' rows by rank. The rows after them hold the free slots. */
+    /** A member's room is a multiple of this, so that most of its reports fit where the last one was. */
+    private static final int GRAIN_BYTES = 16;
+
+    private static final int LEAST_SPARE_BYTES = 512;
+
+    /** The members' rows by rank. */
     private long[] rows = new long[0];
 
     private byte[] encoded = new byte[0];
@@ -41,7 +46,11 @@ final class NearestMerge {
     private int[] departed = new int[USUAL_SLOTS];
 
     private int departures;
-    private int slotBytes;
+
+    /** Where the next member goes in {@link #encoded}, and how much of what lies before is in use. */
+    private int end;
+
+    private int usedBytes;
     private int size;
 
     /** Members at this distance or beyond may be missing. */
@@ -135,10 +144,13 @@ final class NearestMerge {
             change.varintField(Change.LEFT_FIELD_NUMBER, departed[i]);
         }
         departures = 0;
+        if (encoded.length / 4 > usedBytes + LEAST_SPARE_BYTES) {
+            compact(0);
+        }
     }
 
     private void write(int field, int row, int skippedBytes, ProtoBuffer change) {
-        int length = ((int) rows[row + STORED] >>> BYTES_SHIFT) - skippedBytes;
+        int length = length(row) - skippedBytes;
         change.beginField(field, length);
         change.append(encoded, offset(row) + skippedBytes, length);
     }
@@ -169,17 +181,23 @@ final class NearestMerge {
     }
 
     private void enter(long name, ChangeReader member) {
-        int slots = rows.length / COLUMNS;
-        reserve(size == slots ? Math.max(USUAL_SLOTS, 2 * size) : slots, member.end() - member.start());
+        if (size * COLUMNS == rows.length) {
+            rows = Arrays.copyOf(rows, Math.max(USUAL_SLOTS, 2 * size) * COLUMNS);
+        }
+        int length = member.end() - member.start();
+        long offset = allocate(length);
         int row = size++ * COLUMNS;
         rows[row + NAME] = name;
-        rows[row + STORED] = (rows[row + STORED] & SLOT_MASK) | (long) (member.idEnd() - member.idStart()) << ID_SHIFT;
+        rows[row + STORED] = offset << OFFSET_SHIFT
+                | (long) length << BYTES_SHIFT
+                | (long) (member.idEnd() - member.idStart()) << ID_SHIFT;
         System.arraycopy(member.bytes(), member.idStart(), encoded, offset(row), idBytes(row));
         store(size - 1, member);
     }
 
     private void leave(int rank) {
         unsend(rank * COLUMNS);
+        usedBytes -= room(length(rank * COLUMNS));
         moveRow(rank, --size);
     }
 
@@ -189,10 +207,15 @@ final class NearestMerge {
         int id = idBytes(row);
         int head = member.idStart() - member.start();
         int tail = member.end() - member.idEnd();
-        reserve(rows.length / COLUMNS, id + head + tail);
+        if (room(id + head + tail) != room(length(row))) {
+            int offset = allocate(id + head + tail);
+            System.arraycopy(encoded, offset(row), encoded, offset, id);
+            usedBytes -= room(length(row));
+            setOffset(row, offset);
+        }
         System.arraycopy(member.bytes(), member.start(), encoded, offset(row) + id, head);
         System.arraycopy(member.bytes(), member.idEnd(), encoded, offset(row) + id + head, tail);
-        long kept = rows[row + STORED] & (SLOT_MASK | ID_MASK | SENT);
+        long kept = rows[row + STORED] & (OFFSET_MASK | ID_MASK | SENT);
         rows[row + STORED] = kept | (long) (id + head + tail) << BYTES_SHIFT | CHANGED;
         rows[row + METERS] = Double.doubleToRawLongBits(Math.abs(member.meters()));
         int to = rank;
@@ -265,30 +288,45 @@ final class NearestMerge {
     }
 
     private int offset(int row) {
-        return (int) (rows[row + STORED] >>> SLOT_SHIFT) * slotBytes;
+        return (int) (rows[row + STORED] >>> OFFSET_SHIFT);
+    }
+
+    private void setOffset(int row, int offset) {
+        rows[row + STORED] = (rows[row + STORED] & ~OFFSET_MASK) | (long) offset << OFFSET_SHIFT;
+    }
+
+    private int length(int row) {
+        return (int) rows[row + STORED] >>> BYTES_SHIFT;
     }
 
     private int idBytes(int row) {
         return (int) (rows[row + STORED] & ID_MASK) >>> ID_SHIFT;
     }
 
-    private void reserve(int slots, int memberBytes) {
-        int before = rows.length / COLUMNS;
-        if (slots == before && memberBytes <= slotBytes) {
-            return;
+    private static int room(int length) {
+        return (length + GRAIN_BYTES - 1) & -GRAIN_BYTES;
+    }
+
+    /** Returns the offset of room for a member. It may move all others. */
+    private int allocate(int length) {
+        int bytes = room(length);
+        if (bytes > encoded.length - end) {
+            compact(bytes);
         }
-        int wider = memberBytes <= slotBytes ? slotBytes : memberBytes + 16;
-        byte[] moved = new byte[slots * wider];
-        for (int slot = 0; slot < before; slot++) {
-            System.arraycopy(encoded, slot * slotBytes, moved, slot * wider, slotBytes);
+        usedBytes += bytes;
+        end += bytes;
+        return end - bytes;
+    }
+
+    private void compact(int moreBytes) {
+        int neededBytes = Math.addExact(usedBytes, moreBytes);
+        byte[] moved = new byte[Math.addExact(neededBytes, Math.max(LEAST_SPARE_BYTES, neededBytes / 2))];
+        end = 0;
+        for (int row = 0; row < size * COLUMNS; row += COLUMNS) {
+            System.arraycopy(encoded, offset(row), moved, end, length(row));
+            setOffset(row, end);
+            end += room(length(row));
         }
         encoded = moved;
-        slotBytes = wider;
-        if (slots > before) {
-            rows = Arrays.copyOf(rows, slots * COLUMNS);
-            for (int slot = before; slot < slots; slot++) {
-                rows[slot * COLUMNS + STORED] = (long) slot << SLOT_SHIFT;
-            }
-        }
     }
 }

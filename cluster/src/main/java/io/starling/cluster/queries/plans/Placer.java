@@ -113,6 +113,7 @@ final class Placer {
     /** Forgets plans that have ended while a hole in the map stayed open, and frees idle memory. */
     void tidy() {
         backlogs.tidy();
+        firstResults.tidy();
         awaitingMap.removeIf(plan -> plan.state() != Plan.State.WAITING);
     }
 

@@ -112,6 +112,7 @@ public abstract class Plan {
     // Whether it is in each of the queues, which may also hold it after it has left the state that it waited in.
     boolean queuedToPlace;
     boolean queuedToPublish;
+    boolean queuedToStart;
     boolean queuedForPace;
 
     /** For an area that counts: what its reader was last told, or -1. */

@@ -19,11 +19,21 @@ final class HeldResults {
     /** A frame is about this large at most, and so is a piece of a larger change. */
     private static final int FRAME_BYTES = 512 << 10;
 
-    /** Buffers that a gateway's streams share, so that thousands of quiet ones keep none. */
+    /** Buffers that a gateway's streams share, so that thousands of quiet ones keep none, and a limit on those in use. */
     static final class Spares {
         private static final int MOST = 64;
 
         private final ArrayDeque<ProtoBuffer> buffers = new ArrayDeque<>();
+
+        private final long mostHeldBytes;
+        private long heldBytes;
+
+        /** The streams that hold any results. */
+        private int holders;
+
+        Spares(long mostHeldBytes) {
+            this.mostHeldBytes = mostHeldBytes;
+        }
 
         ProtoBuffer take() {
             return buffers.isEmpty() ? new ProtoBuffer() : buffers.removeLast();
@@ -54,6 +64,8 @@ final class HeldResults {
     private final Spares spares;
     private final List<Batch> batches = new ArrayList<>(2);
 
+    private long heldBytes;
+
     HeldResults(Spares spares) {
         this.spares = spares;
     }
@@ -68,11 +80,21 @@ final class HeldResults {
     }
 
     long bytes() {
-        long bytes = 0;
-        for (Batch batch : batches) {
-            bytes += batch.results.size();
-        }
-        return bytes;
+        return heldBytes;
+    }
+
+    /** Whether all streams together hold their limit, and this one at least its share of that. */
+    boolean isFull() {
+        return holdsShareOf(spares.mostHeldBytes);
+    }
+
+    boolean isHalfFull() {
+        return holdsShareOf(spares.mostHeldBytes / 2);
+    }
+
+    void clear() {
+        batches.clear();
+        count(-heldBytes);
     }
 
     void forEachSnapshot(LongConsumer action) {
@@ -85,12 +107,12 @@ final class HeldResults {
             // A key occurs once at most and a reset comes first, so a change can be cut between any two fields.
             for (Fields field = new Fields(change, offset, offset + length); field.next(); ) {
                 if (field.end() - from >= FRAME_BYTES && field.end() < offset + length) {
-                    write(bufferFor(snapshot), number, change, from, field.end() - from, true);
+                    write(snapshot, number, change, from, field.end() - from, true);
                     from = field.end();
                 }
             }
         }
-        write(bufferFor(snapshot), number, change, from, offset + length - from, more);
+        write(snapshot, number, change, from, offset + length - from, more);
     }
 
     /** Nothing more may be said of the query that has had this number. */
@@ -109,7 +131,18 @@ final class HeldResults {
             return spares.take();
         }
         Batch batch = batches.remove(0);
+        count(-batch.results.size());
         return batch.voidBefore == null ? batch.results : without(batch.results, batch.voidBefore);
+    }
+
+    private boolean holdsShareOf(long limitBytes) {
+        return spares.heldBytes > limitBytes && heldBytes * spares.holders > limitBytes;
+    }
+
+    private void count(long moreBytes) {
+        spares.holders += Long.signum(heldBytes + moreBytes) - Long.signum(heldBytes);
+        spares.heldBytes += moreBytes;
+        heldBytes += moreBytes;
     }
 
     private ProtoBuffer without(ProtoBuffer all, Int2IntOpenHashMap voidBefore) {
@@ -138,10 +171,12 @@ final class HeldResults {
         return last.results;
     }
 
-    private static void write(ProtoBuffer buffer, int number, byte[] change, int offset, int length, boolean more) {
+    private void write(long snapshot, int number, byte[] change, int offset, int length, boolean more) {
         int numberBytes = CodedOutputStream.computeUInt32Size(Result.NUMBER_FIELD_NUMBER, number);
         int moreBytes = more ? CodedOutputStream.computeBoolSize(Result.MORE_FIELD_NUMBER, true) : 0;
         int resultBytes = numberBytes + ProtoBuffer.fieldBytes(length) + moreBytes;
+        ProtoBuffer buffer = bufferFor(snapshot);
+        count(ProtoBuffer.fieldBytes(resultBytes));
         int at = buffer.extend(ProtoBuffer.fieldBytes(resultBytes));
         byte[] bytes = buffer.array();
         bytes[at] = WatchFrame.RESULTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;

@@ -46,11 +46,11 @@ final class Outlet {
     }
 
     boolean hasRoomForFirstResults() {
-        return !slow && subscriber.backlogBytes() < limitBytes / 4;
+        return !slow && !results.isHalfFull() && subscriber.backlogBytes() < limitBytes / 4;
     }
 
     boolean hasRoomForWatches() {
-        return !slow && subscriber.backlogBytes() < limitBytes / 2 + allowanceBytes;
+        return !slow && !results.isHalfFull() && subscriber.backlogBytes() < limitBytes / 2 + allowanceBytes;
     }
 
     boolean hasNews() {

@@ -45,6 +45,7 @@ public final class Streams {
 
     private static final int HEAP_PARTS_FOR_QUERIES = 4;
     private static final int HEAP_PARTS_FOR_OPERATIONS = 8;
+    private static final int HEAP_PARTS_FOR_HELD_RESULTS = 16;
 
     final Mailbox mailbox;
     final Searches searches;
@@ -54,7 +55,7 @@ public final class Streams {
     private final ReadBarrier barrier;
     private final Plans plans;
     private final Watches watches;
-    private final HeldResults.Spares spares = new HeldResults.Spares();
+    private final HeldResults.Spares spares;
 
     /** In the order of their last progress. */
     private final ObjectLinkedOpenHashSet<WatchStream> open = new ObjectLinkedOpenHashSet<>();
@@ -79,6 +80,7 @@ public final class Streams {
         this.timeline = timeline;
         this.barrier = barrier;
         watches = new Watches(plans, new QueryRoom(heapBytes / HEAP_PARTS_FOR_QUERIES));
+        spares = new HeldResults.Spares(heapBytes / HEAP_PARTS_FOR_HELD_RESULTS);
         mostOperationBytes = heapBytes / HEAP_PARTS_FOR_OPERATIONS;
         freshnessSeconds = env.meters()
                 .histogram(
@@ -245,6 +247,7 @@ public final class Streams {
             stream.inbox.hold(
                     -stream.operations.stream().mapToLong(CheckedOp::heapBytes).sum());
             stream.operations.clear();
+            stream.outlet.results.clear();
             open.remove(stream);
             waiting.remove(stream);
             closing.add(stream);

@@ -123,6 +123,7 @@ final class WatchStream implements Audience {
         while (!byNumber.isEmpty()) {
             StandingQuery query = byNumber.remove(byNumber.size() - 1);
             if (query != null) {
+                byName.remove(query.name);
                 return query;
             }
         }
@@ -145,7 +146,7 @@ final class WatchStream implements Audience {
 
     /** A stream in order may hold results back, which the next host to report can release. */
     boolean isHoldingNews() {
-        return isReading() && (outlet.hasNews() || !touched.isEmpty());
+        return !closed && !outlet.isSlow() && (outlet.hasNews() || !touched.isEmpty());
     }
 
     private void onResult() {
@@ -161,7 +162,7 @@ final class WatchStream implements Audience {
 
     @Override
     public boolean isReading() {
-        return !closed && !outlet.isSlow();
+        return !closed && !outlet.isSlow() && !outlet.results.isFull();
     }
 
     @Override

@@ -1,0 +1,73 @@
+package io.starling.cluster.queries;
+
+import static io.starling.cluster.queries.Callers.OBJECTS;
+import static io.starling.cluster.queries.Callers.nearest;
+import static io.starling.cluster.queries.Callers.square;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.ref.WeakReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class GatewayMemoryTest {
+    private static final int MIDDLE = Town.STEPS * Town.STEP_E7 / 2;
+
+    @Test
+    void aStreamThatClosesBeforeItsAreaStartsIsFreed() {
+        Rig rig = new Rig(1, OBJECTS);
+        WeakReference<CheckingSubscriber> gone = hangUpWhileAnAreaWaits(rig);
+        rig.world.runFor(millis(1000));
+
+        System.gc();
+        assertThat(gone.get()).isNull();
+        assertThat(rig.gateway.unready()).isEmpty();
+    }
+
+    @Test
+    void oneLongMemberTakesOnlyItsOwnRoomInANearestQuery() {
+        Rig rig = new Rig(2, OBJECTS, 16 << 20);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < 5; i++) {
+            subscriber.watch("q" + i, nearest(MIDDLE + i, OBJECTS), false, 0);
+        }
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(500))).isTrue();
+
+        rig.town.lengthenTags(1);
+        rig.world.runFor(millis(1000));
+        assertThat(subscriber.ending).isEmpty();
+        assertThat(subscriber.progressesWithStaleness).isZero();
+        assertThat(subscriber.behindMicros("q0")).isLessThan(25_000);
+    }
+
+    @ParameterizedTest(name = "eager {0}")
+    @ValueSource(booleans = {false, true})
+    void oneLongMemberOfManyQueriesIsNotHeldForAllAtOnce(boolean eager) {
+        Rig rig = new Rig(3, 1, 16 << 20);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, eager);
+        CheckingSubscriber bystander = new CheckingSubscriber(rig, true);
+        rig.changesPerCut = 0;
+        for (int i = 0; i < 600; i++) {
+            subscriber.watch("q" + i, square(-MIDDLE, -MIDDLE, 2 * Town.STEPS), true, 0);
+        }
+        bystander.watch("q", square(-MIDDLE, -MIDDLE, 2 * Town.STEPS), true, 0);
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(1000))).isTrue();
+
+        rig.town.lengthenTags(1);
+        rig.world.runFor(millis(2000));
+        assertThat(subscriber.bytes).isGreaterThan(600 * 8000);
+        assertThat(subscriber.mostBytesAtOneSnapshot).isLessThan(2_500_000);
+        assertThat(subscriber.allFresh()).isTrue();
+        assertThat(bystander.progressesWithStaleness).isZero();
+    }
+
+    private static WeakReference<CheckingSubscriber> hangUpWhileAnAreaWaits(Rig rig) {
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig);
+        subscriber.backlogBytes = 300_000; // Too much for first results, and not enough to be slow.
+        subscriber.watch("block", square(0, 0, 5), false, 0);
+        rig.world.runFor(millis(100));
+        subscriber.stream.close();
+        return new WeakReference<>(subscriber);
+    }
+}
