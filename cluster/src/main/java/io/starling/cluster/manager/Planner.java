@@ -43,9 +43,6 @@ final class Planner {
     private final long startNanos;
     private final boolean restarted;
     private final String self;
-    /** The last step that was committed on one disk alone. */
-    private long soloStep;
-
     private long membersChangedNanos;
     private long roundNanos;
     private boolean roundWasLast = true;
@@ -73,15 +70,6 @@ final class Planner {
         regions = new Regions(configuration, roll, nowNanos);
         gateways = new Gateways(configuration, roll, nowNanos);
         outage = new Outage(configuration, roll);
-    }
-
-    void onCommitted(CutNews news) {
-        soloStep = news.getChange().hasSolo() && !news.getChange().hasCluster() ? news.getStep() : soloStep;
-    }
-
-    /** Whether the cluster began as one node, and some write may still be on that node's disk alone. */
-    boolean restsOnOneDisk(CutNews news) {
-        return configuration.solo() || news.getStored() < soloStep;
     }
 
     /** Whether each member has been heard from, or found to be silent. */

@@ -51,7 +51,7 @@ final class Problems {
                         some(silent));
     }
 
-    List<String> of(ClusterStatusOrBuilder status, List<String> wantedVoters, boolean oneDisk, List<String> ofData) {
+    List<String> of(ClusterStatusOrBuilder status, List<String> wantedVoters, List<String> ofData) {
         if (!configuration.outage().isEmpty()) {
             found.add(configuration.outage());
         }
@@ -61,7 +61,7 @@ final class Problems {
                 .filter(shard -> shard.getCopies() < Replicas.COPIES)
                 .count();
         boolean alone = configuration.solo() && configuration.recentMembers().size() == 1;
-        if (oneDisk && !alone) {
+        if (configuration.solo() && !alone) {
             found.add("The cluster began as one node, and some writes are still on that node's disk alone.");
         }
         if (thin > 0 && !alone) {
@@ -86,7 +86,7 @@ final class Problems {
     /** While a shard's copies on other machines are away, two on one machine commit its writes. */
     private void addSharedMachine() {
         long shards = configuration.shards().stream()
-                .map(shard -> configuration.membersAmong(shard.getReplicasList()).stream()
+                .map(shard -> configuration.membersAmong(Configuration.wholeCopies(shard)).stream()
                         .filter(node -> isAnswering(Configuration.name(node))
                                 && !shard.getLeavingList().contains(Configuration.name(node)))
                         .toList())

@@ -65,7 +65,6 @@ final class StatusReport {
                 .of(
                         status,
                         wantedVoters,
-                        planner.restsOnOneDisk(news),
                         Stream.concat(planner.fullness.problems().stream(), planner.regions.round.problems().stream())
                                 .toList());
         return status.addAllProblems(problems).build();

@@ -89,7 +89,7 @@ final class Term {
             changing = false;
             hurried = true;
             statusDueNanos = env.nanos();
-            planner.onCommitted(next);
+
             drainsProposed.forEach(this::answerWithStatus);
             drainsProposed.clear();
         }

@@ -12,7 +12,9 @@ import java.util.function.Function;
 /**
  * Which of a shard's copies make something durable: two that do not fail together. Those are copies in two zones if the
  * shard has three, else on two machines if it has two, else any two. Nodes that have fallen silent do not count as had.
- * A cluster of one has only one copy, which pairs with itself.
+ * Nor do new copies that are still empty, while two others are whole: they could store nothing for a long time.
+ *
+ * <p>A cluster that began as one node has a first copy of each shard, which pairs with itself until a second is whole.
  */
 final class Quorums {
     private Quorums() {}
@@ -27,15 +29,14 @@ final class Quorums {
             List<NodeRecord> copies = configuration.membersAmong(shard.getReplicasList()).stream()
                     .filter(node -> !shard.getLeavingList().contains(Configuration.name(node)))
                     .toList();
-            Function<NodeRecord, String> domain = spread(copies, NodeRecord::getZone) >= 3
-                    ? NodeRecord::getZone
-                    : spread(copies, NodeRecord::getMachine) >= 2 ? NodeRecord::getMachine : Configuration::name;
+            Function<NodeRecord, String> domain = domainOf(shard, copies);
+            List<String> whole = Configuration.wholeCopies(shard);
             for (NodeRecord one : copies) {
                 for (NodeRecord other : copies) {
                     List<String> names = List.of(Configuration.name(one), Configuration.name(other));
                     int order = names.get(0).compareTo(names.get(1));
                     if (order == 0
-                            ? configuration.solo()
+                            ? configuration.solo() && whole.equals(names.subList(0, 1))
                             : order < 0 && !domain.apply(one).equals(domain.apply(other))) {
                         shardsByNodes.merge(names, Masks.of(number), Masks::or);
                     }
@@ -47,11 +48,20 @@ final class Quorums {
                 .toList();
     }
 
-    private static long spread(List<NodeRecord> copies, Function<NodeRecord, String> domain) {
-        return copies.stream()
+    private static Function<NodeRecord, String> domainOf(Shard shard, List<NodeRecord> copies) {
+        List<NodeRecord> answering = copies.stream()
                 .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
-                .map(domain)
-                .distinct()
-                .count();
+                .toList();
+        List<NodeRecord> whole = answering.stream()
+                .filter(node -> !shard.getJoiningList().contains(Configuration.name(node)))
+                .toList();
+        List<NodeRecord> had = whole.size() >= 2 ? whole : answering;
+        return spread(had, NodeRecord::getZone) >= 3
+                ? NodeRecord::getZone
+                : spread(had, NodeRecord::getMachine) >= 2 ? NodeRecord::getMachine : Configuration::name;
+    }
+
+    private static long spread(List<NodeRecord> copies, Function<NodeRecord, String> domain) {
+        return copies.stream().map(domain).distinct().count();
     }
 }

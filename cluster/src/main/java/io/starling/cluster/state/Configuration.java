@@ -60,6 +60,13 @@ public final class Configuration {
         return !node.getApi().isEmpty() && node.getDuty() != NodeRecord.Duty.STANDBY;
     }
 
+    /** The shard's keepers, but for the new ones that have yet to catch up for the first time. */
+    public static List<String> wholeCopies(Shard shard) {
+        return shard.getReplicasList().stream()
+                .filter(node -> !shard.getJoiningList().contains(node))
+                .toList();
+    }
+
     /** The change that makes this configuration from nothing. */
     public Reconfiguration whole() {
         Reconfiguration.Builder all = Reconfiguration.newBuilder()

@@ -48,6 +48,8 @@ public final class Replicas {
     private final Map<Integer, Long> leftByStep = new HashMap<>();
     /** The draining nodes whose copies no other node can take. */
     private final Set<String> irreplaceable = new HashSet<>();
+    /** A step by which no copy committed alone any more, or 0. */
+    private long pairedByStep;
     /** The shards that are taking a new copy. */
     private int copying;
 
@@ -83,7 +85,7 @@ public final class Replicas {
         List<Shard> next = new ArrayList<>();
         for (int number = 0; number < Shards.COUNT; number++) {
             Shard before = configuration.shards().get(number);
-            next.add(step(number, before, able, news));
+            next.add(withJoining(number, before, step(number, before, able, news)));
             count(before, -1);
             count(next.get(number), 1);
         }
@@ -93,7 +95,7 @@ public final class Replicas {
                 change.addShards(ShardRecord.newBuilder().setNumber(number).setShard(next.get(number)));
             }
         }
-        if (configuration.solo() && hasSecondCopies(news)) {
+        if (configuration.solo() && isStoredTwice(news)) {
             change.setSolo(false);
         }
         if (configuration.format1().getStep() != 0
@@ -166,13 +168,27 @@ public final class Replicas {
                         .isPresent();
     }
 
-    private boolean hasSecondCopies(CutNews news) {
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            if (upToDate(shard).size() < 2) {
-                return false;
-            }
+    /** A shard's first copies are whole from the start, since it is empty. */
+    private Shard withJoining(int number, Shard before, Shard next) {
+        List<String> joining = before.getReplicasCount() == 0
+                ? List.of()
+                : without(next.getReplicasList(), Configuration.wholeCopies(before));
+        return next.toBuilder()
+                .clearJoining()
+                .addAllJoining(without(joining, Spread.names(upToDate(number))).stream()
+                        .sorted()
+                        .toList())
+                .build();
+    }
+
+    private boolean isStoredTwice(CutNews news) {
+        if (configuration.shards().stream()
+                .anyMatch(shard -> Configuration.wholeCopies(shard).size() < 2)) {
+            return false;
         }
-        return news.getStored() > 0;
+        // Until this step, `stored` may have rested on the first copy alone.
+        pairedByStep = pairedByStep == 0 ? news.getStep() + 1 : pairedByStep;
+        return news.getStored() >= pairedByStep;
     }
 
     /** Nodes get equal shares, but less in proportion if that would take too much of their memory. */
