@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.rows;
 
 import io.starling.api.Cursor;
+import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
@@ -65,6 +66,21 @@ public final class EarlierRows {
         long length = row.hasPayload ? in.varint() : 0;
         row.payloadOffset = in.skip(length);
         row.payloadLength = (int) length;
+    }
+
+    /** A restore's payload, without what its release did not know. That kept such fields in its log, and ignored them. */
+    public static StoredObject stored(Row row, byte[] bytes) {
+        StoredObject stored = row.payload(bytes, StoredObject.parser());
+        if (row.format >= Row.FIRST_FORMAT) {
+            return stored;
+        }
+        var known = stored.toBuilder().clearMarkHolders();
+        var key = stored.getKey().toBuilder().clearReason();
+        if (row.format == 1) {
+            known.clearDerivedSpeedMicros().clearFixTime().clearMarkExpires();
+            key.clearOperation();
+        }
+        return (stored.hasKey() ? known.setKey(key) : known).build();
     }
 
     /** The code is a floating-point number of KiB with a fraction of eight bits, or 0 for no ceiling. */

@@ -27,6 +27,7 @@ public final class Format1Table {
     private final Row row = new Row();
     private final Exceptions unheard = new Exceptions();
     private final ReportEffects reports = new ReportEffects(unheard, null);
+    private final RestoreEffects restores = new RestoreEffects(unheard, reports, null);
 
     public Format1Table(Table table) {
         this.table = table;
@@ -79,7 +80,7 @@ public final class Format1Table {
         if (row.op == Write.Op.MARK_VALUE) {
             mark(found, bytes, row.payload(bytes, Mark.parser()));
         } else if (row.op == Write.Op.RESTORE_VALUE) {
-            restore(found, bytes, row.payload(bytes, StoredObject.parser()));
+            restore(found, bytes, EarlierRows.stored(row, bytes));
         } else if (isNewer(found, row.epoch, row.seq)) {
             report(table.slotFor(found, row, bytes), bytes);
         }
@@ -121,13 +122,14 @@ public final class Format1Table {
 
     /** The newer of the two objects stays whole, with its marks. */
     private void restore(int found, byte[] bytes, StoredObject stored) {
-        if (isNewer(found, stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq())) {
+        if (stored.hasKey()) {
+            restores.restoreKey(table, row, bytes, stored.getKey());
+        } else if (isNewer(found, stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq())) {
             var labels = new LabelDraft(LabelSet.EMPTY);
             labels.addMarksOf(stored, table.snapshot);
             labels.setTags(stored.getTagsList());
             int slot = table.slotFor(found, row, bytes);
-            new RestoreEffects(unheard, reports, null)
-                    .restoreReport(table, slot, row, stored, table.setLabels(slot, labels.build()));
+            restores.restoreReport(table, slot, row, stored, table.setLabels(slot, labels.build()));
         }
     }
 

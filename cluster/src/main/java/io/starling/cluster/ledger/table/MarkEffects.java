@@ -46,7 +46,8 @@ final class MarkEffects {
         if (first == null) {
             Verdict verdict = markOnce(table, found, row, bytes, mark, Growth.weightOfKey(name.length));
             if (verdict.outcome != Outcome.REFUSED) {
-                table.keys.add(name, new MarkKeys.FirstUse(table.snapshot, verdict.outcome, verdict.reason, operation));
+                Reason kept = row.format < 3 ? Reason.NO_REASON : verdict.reason;
+                table.keys.add(name, new MarkKeys.FirstUse(table.snapshot, verdict.outcome, kept, operation));
             }
             answer(table, mark, verdict, table.snapshot);
         } else if (first.operation() == operation || first.operation() == MarkKeys.ANY_OPERATION) {

@@ -5,6 +5,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.model.ObjectState;
@@ -24,7 +25,7 @@ final class RestoreEffects {
 
     /** Takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
     void restore(Table table, int found, Row row, byte[] bytes) {
-        StoredObject stored = row.payload(bytes, StoredObject.parser());
+        StoredObject stored = EarlierRows.stored(row, bytes);
         if (stored.hasKey()) {
             restoreKey(table, row, bytes, stored.getKey());
             return;
@@ -85,7 +86,7 @@ final class RestoreEffects {
         return stored.getExpires() == 0 ? ObjectState.NEVER : stored.getExpires();
     }
 
-    private void restoreKey(Table table, Row row, byte[] bytes, MarkKey key) {
+    void restoreKey(Table table, Row row, byte[] bytes, MarkKey key) {
         Malformed.unless(
                 key.getOutcome() != Outcome.UNRECOGNIZED && key.getReason() != WriteDetail.Reason.UNRECOGNIZED,
                 "a key's outcome is out of range");

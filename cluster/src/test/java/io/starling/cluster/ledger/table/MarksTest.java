@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MarksTest {
@@ -114,9 +113,7 @@ class MarksTest {
         var source = new TestTable();
         source.write(HOLD.formatted("1"), RELEASE.formatted("2"), HOLD.formatted("3"));
         table.snapshot = source.snapshot;
-        table.apply(Stream.concat(source.objects().stream(), source.table.image().keys(0, source.snapshot).stream())
-                .map(TestTable::restoring)
-                .toList());
+        table.apply(source.backup().stream().map(TestTable::restoring).toList());
 
         table.write(RELEASE.formatted("2"));
         assertThat(marks()).containsExactly("claimed");

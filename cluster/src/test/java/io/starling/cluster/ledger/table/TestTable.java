@@ -1,7 +1,5 @@
 package io.starling.cluster.ledger.table;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.starling.api.Cursor;
@@ -12,6 +10,7 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.model.Invariant;
 import io.starling.model.WriteRules;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,7 +69,7 @@ final class TestTable implements ShardWatcher {
                     result.row,
                     new Result(result.outcome, result.snapshot, result.detail().build()));
         }
-        assertThat(rows).isEqualTo(writes.size());
+        Invariant.check(rows == writes.size(), "%d of %d rows were applied", rows, writes.size());
         return results;
     }
 
@@ -101,6 +100,20 @@ final class TestTable implements ShardWatcher {
         return slots().stream()
                 .flatMap(Optional::stream)
                 .filter(object -> object.hasSeq() || object.getMarksCount() > 0)
+                .toList();
+    }
+
+    List<StoredObject> keys() {
+        try (TableImage image = table.image()) {
+            return IntStream.range(0, image.keyRuns())
+                    .mapToObj(run -> image.keys(run, snapshot))
+                    .flatMap(List::stream)
+                    .toList();
+        }
+    }
+
+    List<StoredObject> backup() {
+        return Stream.concat(slots().stream().flatMap(Optional::stream), keys().stream())
                 .toList();
     }
 
