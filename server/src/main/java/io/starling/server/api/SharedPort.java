@@ -241,6 +241,7 @@ final class SharedPort {
             } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
                 if (standby.passes(start(in)) && way.take(connection)) {
                     way = null;
+                    connection.endPacing();
                     context.pipeline().remove(this);
                 } else {
                     serve(opening == PRI);
@@ -289,6 +290,7 @@ final class SharedPort {
             }
             connection.attr(SERVED_HERE).set(true);
             connection.holdAllowance();
+            connection.endPacing();
             context.pipeline().addLast(LINK, GatewayLink.answerer(clock)).remove(this);
         }
 

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Metadata;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.MetadataUtils;
 import io.starling.api.WriteHeaders;
+import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
@@ -18,6 +20,10 @@ import io.starling.cluster.port.Arrival.Kind;
 import io.starling.server.api.intake.Loops;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,9 +36,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -170,6 +179,74 @@ class IntakeTest {
             arrivals.clear();
             call.write(request(1));
             assertThat(arrivals.take().kind()).isEqualTo(Kind.LIVE);
+        }
+    }
+
+    /** Each reply is too small to make the channel unwritable, and together they are too many for the socket. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/write", "/v1/write?misspelt"})
+    void pipelinedWritesWhoseRepliesAreNotReadHoldNothingBackAndAreRefused(String path) throws Exception {
+        try (var served = new Served(cluster.ports());
+                var socket = served.connectUnread()) {
+            fill(socket, pipelined(path, "") + pipelined("/v1/write", ""));
+
+            cluster.nowNanos.set(SECOND);
+
+            assertThat(timeAfterPolls(served)).isEqualTo(SECOND);
+            arrivals.clear();
+            while (arrivals.size() < 2) {
+                socket.read(ByteBuffer.allocate(1 << 16));
+            }
+            assertThat(List.copyOf(arrivals).get(1).kind()).isEqualTo(Kind.OBSTRUCTED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Authorization: Bearer reader-0123456789\r\n"})
+    void aCallerWhoMayNotWriteIsNoWriter(String header, @TempDir Path folder) throws Exception {
+        var access = Access.fromFile(Files.writeString(folder.resolve("tokens"), "read reader-0123456789"));
+        try (var served = new Served(cluster.ports(), access, null, 64 << 20, 100);
+                var socket = served.connectUnread()) {
+            fill(socket, pipelined("/v1/write", header));
+
+            cluster.nowNanos.set(SECOND);
+
+            assertThat(timeAfterPolls(served)).isEqualTo(SECOND);
+        }
+    }
+
+    /** Each lookup takes the loop a millisecond, and they all wait in the socket when the write comes. */
+    @Test
+    void aFloodOfOtherCallsGivesWayToWrites() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var flooder = StarlingGrpc.newFutureStub(served.grpc());
+            var lookup = GetRequest.newBuilder().setId("x".repeat(64)).build();
+            flooder.get(lookup).get();
+            var stopper = call(served, "false", null);
+            CountDownLatch resume = stopLoop(stopper);
+            var longestLag = new AtomicLong();
+            cluster.onGet = () -> longestLag.accumulateAndGet(
+                    cluster.nowNanos.addAndGet(SECOND / 1000) - cluster.intake.handedNanos(), Math::max);
+            var answers = Stream.generate(() -> flooder.get(lookup)).limit(5000).toList();
+            Thread.sleep(500);
+
+            resume.countDown();
+
+            Futures.allAsList(answers).get();
+            assertThat(longestLag).hasValueLessThan(SECOND);
+        }
+    }
+
+    private static String pipelined(String path, String header) {
+        return "POST " + path + " HTTP/1.1\r\n" + header + "Content-Length: " + line(1).length() + "\r\n\r\n" + line(1);
+    }
+
+    /** Sends the text over and over, until the node has taken nothing for a while. */
+    private static void fill(SocketChannel socket, String text) throws Exception {
+        var bytes = ByteBuffer.wrap(text.repeat(100).getBytes(UTF_8));
+        for (int idle = 0; idle < 100; ) {
+            idle = socket.write(bytes.hasRemaining() ? bytes : bytes.rewind()) > 0 ? 0 : idle + 1;
+            Thread.sleep(idle > 0 ? 10 : 0);
         }
     }
 

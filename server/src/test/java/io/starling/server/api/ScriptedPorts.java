@@ -48,6 +48,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Executor acknowledger = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
     volatile long answerHeldBytes;
+    volatile Runnable onGet = () -> {};
     volatile Runnable onWatch = () -> {};
     volatile Duty duty = Duty.SERVING;
     volatile String nodeName = "n:1";
@@ -100,6 +101,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public void get(String id, Reply<GetReply> reply) {
+        onGet.run();
         outage.ifPresentOrElse(reply::unavailable, () -> reply.done(GetReply.getDefaultInstance()));
     }
 

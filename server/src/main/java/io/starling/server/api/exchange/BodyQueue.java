@@ -4,7 +4,6 @@ import io.starling.cluster.port.Arrival;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.intake.Backlog;
 import io.starling.server.api.intake.Connection;
-import io.starling.server.api.intake.Writer;
 import io.starling.server.api.json.ByteBuilder;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
@@ -28,7 +27,6 @@ final class BodyQueue implements Backlog {
     record Chunk(byte[] bytes, @Nullable Arrival arrival, int weight) {}
 
     private final Connection connection;
-    private final @Nullable Writer writer;
     private final Budget.Account memory;
     private final Runnable onRoom;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
@@ -46,16 +44,14 @@ final class BodyQueue implements Backlog {
     private @Nullable Arrival heldBack;
 
     /** @param onRoom runs on the event loop when a queue that was full has room again */
-    BodyQueue(Connection connection, @Nullable Writer writer, Budget.Account memory, Runnable onRoom) {
+    BodyQueue(Connection connection, Budget.Account memory, Runnable onRoom) {
         this.connection = connection;
-        this.writer = writer;
         this.memory = memory;
         this.onRoom = onRoom;
     }
 
     /** For the event loop, as the bytes are read. */
-    synchronized void add(byte[] piece) {
-        Arrival arrival = writer == null ? null : writer.arrival();
+    synchronized void add(byte[] piece, @Nullable Arrival arrival) {
         bytes += piece.length + OVERHEAD_BYTES;
         boolean fits = memory.add((long) piece.length + OVERHEAD_BYTES);
         roomBytes = isLive(arrival) && fits ? LIVE_ROOM_BYTES : ROOM_BYTES;
@@ -138,6 +134,10 @@ final class BodyQueue implements Backlog {
     synchronized void abandon() {
         chunks.clear();
         unhanded.clear();
+        if (full) {
+            full = false;
+            connection.post(onRoom);
+        }
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
@@ -45,7 +46,7 @@ public final class Exchange implements Budget.Holder {
     public final Workers workers;
 
     private final Lane lane;
-    private final @Nullable Writer writer;
+    private volatile @Nullable Writer writer;
     private final BodyQueue chunks;
     private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
     private volatile Runnable onRoom = () -> run(NOTHING);
@@ -57,19 +58,12 @@ public final class Exchange implements Budget.Holder {
     private boolean received;
 
     /** @param changed runs on the event loop when the response has left, or there is room for more of the body */
-    public Exchange(
-            Connection channel,
-            HttpRequest request,
-            @Nullable Writer writer,
-            Budget budget,
-            Workers workers,
-            Runnable changed) {
+    public Exchange(Connection channel, HttpRequest request, Budget budget, Workers workers, Runnable changed) {
         this.channel = channel;
         this.request = request;
         this.workers = workers;
         memory = budget.open(this);
-        this.writer = writer;
-        chunks = new BodyQueue(channel, writer, memory, changed);
+        chunks = new BodyQueue(channel, memory, changed);
         lane = new Lane(channel, workers, this::isHeavy);
         response = new Response(channel, request, memory, () -> onRoom.run(), () -> {
             sent = true;
@@ -82,6 +76,9 @@ public final class Exchange implements Budget.Holder {
         lane.execute(() -> {
             guarded(task);
             guarded(this::feed);
+            if (response.isEnded()) {
+                chunks.abandon(); // Or they would hold the time back until the caller has read the response.
+            }
         });
     }
 
@@ -101,8 +98,9 @@ public final class Exchange implements Budget.Holder {
      */
     public boolean passOver(long beforeNanos) {
         boolean passed = chunks.passOver(beforeNanos);
-        if (passed && writer != null) {
-            channel.post(writer::close);
+        Writer closing = writer;
+        if (passed && closing != null) {
+            channel.post(closing::close);
         }
         return passed;
     }
@@ -259,25 +257,30 @@ public final class Exchange implements Budget.Holder {
 
     // The rest is for the event loop.
 
+    /** Call it before any of the body has come, and only for a caller who may write. */
+    public void expectWrites(boolean live) {
+        writer = new Writer(channel, live, Writer.ENDLESS_PATIENCE);
+    }
+
     public void onContent(ByteBuf bytes, boolean last) {
         received = last;
+        if (last && writer != null) {
+            writer.onWhole();
+        }
         if (response.isEnded()) {
             return;
         }
         if (bytes.isReadable()) {
-            chunks.add(ByteBufUtil.getBytes(bytes));
+            chunks.add(ByteBufUtil.getBytes(bytes), arrival());
         }
         if (last) {
-            chunks.add(END);
+            chunks.add(END, arrival());
         }
         run(NOTHING);
     }
 
-    /** What waits behind a response that its client does not read is late by the client's own doing. */
-    public void onUnwritable() {
-        if (writer != null && received) {
-            writer.close();
-        }
+    private @Nullable Arrival arrival() {
+        return writer == null ? null : writer.arrival();
     }
 
     public boolean hasRoomForContent() {

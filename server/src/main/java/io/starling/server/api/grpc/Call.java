@@ -12,7 +12,6 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +65,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     void release() {}
 
     final Connection connection() {
-        return Objects.requireNonNull(call.getAttributes().get(GrpcService.CONNECTION));
+        return GrpcService.connectionOf(call);
     }
 
     final void requestNext() {

@@ -200,6 +200,7 @@ public final class GrpcService {
                 Status status = roles.isEmpty() ? Status.UNAUTHENTICATED : Status.PERMISSION_DENIED;
                 return refuse(call, status.withDescription(Authority.denial(roles, role)));
             }
+            connectionOf(call).onAdmitted();
             Call<T> started;
             try {
                 started = maker.apply(new Call.Start(call, headers, memory, workers));
@@ -213,9 +214,11 @@ public final class GrpcService {
     }
 
     private Set<Role> rolesOf(ServerCall<?, ?> call, Metadata headers) {
-        return authority.rolesOf(
-                headers.get(AUTHORIZATION),
-                Objects.requireNonNull(call.getAttributes().get(CONNECTION)));
+        return authority.rolesOf(headers.get(AUTHORIZATION), connectionOf(call));
+    }
+
+    static Connection connectionOf(ServerCall<?, ?> call) {
+        return Objects.requireNonNull(call.getAttributes().get(CONNECTION));
     }
 
     private static <T> ServerCall.Listener<T> refuse(ServerCall<?, ?> call, Status status) {

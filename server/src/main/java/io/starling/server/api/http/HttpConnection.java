@@ -42,6 +42,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange exchange;
     private boolean inputEnded;
     private boolean lingering;
+    private boolean pipelines;
 
     HttpConnection(
             Connection channel,
@@ -65,17 +66,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             context.pipeline().replace(this, null, taker.get());
             context.fireChannelRead(message);
         } else if (message instanceof HttpObject part) {
+            pipelines |= exchange != null && part instanceof HttpRequest;
             ahead.add(part);
             advance(context);
         } else {
             ReferenceCountUtil.release(message);
-        }
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (exchange != null && !channel.isWritable()) {
-            exchange.onUnwritable();
         }
     }
 
@@ -120,9 +115,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(part);
             }
         }
-        if (exchange != null && !channel.isWritable()) {
-            exchange.onUnwritable();
-        }
         channel.setReading(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
         if (!inputEnded) {
             return;
@@ -161,18 +153,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void take(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest request) {
-            Exchange started = new Exchange(
-                    channel, request, WriteBody.writerOf(channel, request), budget, workers, () -> advance(context));
+            Exchange started = new Exchange(channel, request, budget, workers, () -> advance(context));
             exchange = started;
             if (WebSocket.isAskedFor(request)) {
                 started.response.closeAfterwards();
                 context.pipeline().addBefore(context.name(), null, new WebSocket(request, started.memory));
             }
-            started.setPatient(Routes.opensStream(request));
-            if (!Routes.isQuick(request)) {
-                started.leaveLoop();
-            }
-            started.run(() -> routes.serve(started));
+            Exchange.Task serving = routes.admit(started);
+            started.setPatient(
+                    Routes.opensStream(request) || (channel.isPaced() && (pipelines || !Routes.isQuick(request))));
+            started.run(serving);
         }
         if (exchange == null || !(part instanceof HttpContent content)) {
             return;

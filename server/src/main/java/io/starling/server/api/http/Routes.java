@@ -78,11 +78,26 @@ final class Routes {
         return new QueryStringDecoder(request.uri()).rawPath().equals(WatchStream.PATH);
     }
 
-    void serve(Exchange exchange) throws IOException {
+    /**
+     * Checks a request on the event loop, before any of its body is taken. Returns what serves or refuses it. Only one that
+     * has shown its role gets a worker, or counts as a writer.
+     */
+    Exchange.Task admit(Exchange exchange) {
+        try {
+            Exchange.Use<Exchange> handler = check(exchange);
+            return () -> handler.accept(exchange);
+        } catch (IOException | RuntimeException failure) {
+            return () -> {
+                throw failure;
+            };
+        }
+    }
+
+    private Exchange.Use<Exchange> check(Exchange exchange) throws IOException {
         checkFraming(exchange);
         HttpRequest request = exchange.request;
-        if (answersPage(exchange)) {
-            return;
+        if (allowsPage(exchange)) {
+            return asked -> asked.response.end(new byte[0]);
         }
         String path = new QueryStringDecoder(request.uri()).rawPath();
         Route route = WebSocket.isAskedFor(request) ? new Route(GET, Role.READ, this::watchOnWebSocket) : find(path);
@@ -98,12 +113,18 @@ final class Routes {
         if (route.role() != null) {
             checkSite(exchange);
             checkRole(exchange, route.role());
+            exchange.channel.onAdmitted();
+            if (route.role() == Role.WRITE) {
+                exchange.expectWrites(WriteBody.isLive(request));
+            } else if (!isQuick(request)) {
+                exchange.leaveLoop();
+            }
         }
-        route.handler().accept(exchange);
+        return route.handler();
     }
 
     /** Lets the page of an allowed site read the response. Returns true if the browser has only asked for leave to call. */
-    private boolean answersPage(Exchange exchange) {
+    private boolean allowsPage(Exchange exchange) {
         String origin = SiteGuard.allowedOrigin(exchange.request.headers(), authority);
         HttpHeaders headers = exchange.response.headers();
         if (origin != null) {
@@ -116,7 +137,6 @@ final class Routes {
         checkSite(exchange);
         headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, starling-may-repeat")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
-        exchange.response.end(new byte[0]);
         return true;
     }
 

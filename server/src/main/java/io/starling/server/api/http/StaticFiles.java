@@ -1,5 +1,7 @@
 package io.starling.server.api.http;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Response;
@@ -28,6 +30,10 @@ final class StaticFiles {
     private static final String POLICY = "default-src 'self'; img-src 'self' data: blob:; object-src 'none';"
             + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
+    /** To unpack the map library takes an event loop several milliseconds, and anybody may ask for it. */
+    private static final Cache<String, byte[]> READ =
+            CacheBuilder.newBuilder().softValues().build();
+
     private StaticFiles() {}
 
     /** The map library comes from its webjar, whose version is in the path that the page asks for. */
@@ -42,19 +48,30 @@ final class StaticFiles {
         if (type == null) {
             return null;
         }
-        try (InputStream in = StaticFiles.class.getResourceAsStream(resourceOf(file.group()))) {
-            if (in == null) {
-                return null;
-            }
-            byte[] content = in.readAllBytes();
-            return exchange -> {
-                exchange.response
-                        .headers()
-                        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY)
-                        .set("referrer-policy", "same-origin")
-                        .set("cross-origin-opener-policy", "same-origin");
-                exchange.response.type(type).end(content);
-            };
+        byte[] content = contentOf(file.group());
+        if (content == null) {
+            return null;
         }
+        return exchange -> {
+            exchange.response
+                    .headers()
+                    .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY)
+                    .set("referrer-policy", "same-origin")
+                    .set("cross-origin-opener-policy", "same-origin");
+            exchange.response.type(type).end(content);
+        };
+    }
+
+    private static byte @Nullable [] contentOf(String path) throws IOException {
+        byte[] content = READ.getIfPresent(path);
+        if (content == null) {
+            try (InputStream in = StaticFiles.class.getResourceAsStream(resourceOf(path))) {
+                if (in != null) {
+                    content = in.readAllBytes();
+                    READ.put(path, content);
+                }
+            }
+        }
+        return content;
     }
 }

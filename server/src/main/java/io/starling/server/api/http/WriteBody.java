@@ -1,6 +1,5 @@
 package io.starling.server.api.http;
 
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -20,8 +19,6 @@ import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Repeats;
-import io.starling.server.api.intake.Connection;
-import io.starling.server.api.intake.Writer;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
@@ -96,7 +93,6 @@ final class WriteBody implements Body, Lines.Taker {
         this.exchange = exchange;
         this.writes = writes;
         this.disk = disk;
-        checkParameters(exchange.request);
         mayRepeat = Repeats.arePossible(exchange.request.headers().get(WriteHeaders.MAY_REPEAT.name()));
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
@@ -104,19 +100,13 @@ final class WriteBody implements Body, Lines.Taker {
         exchange.response.type(Response.JSON_LINES);
     }
 
-    /** Tells on the event loop, before any of its body has to wait, whether a request brings writes. */
-    static @Nullable Writer writerOf(Connection connection, HttpRequest request) {
-        var uri = new QueryStringDecoder(request.uri());
-        return request.method().equals(HttpMethod.POST) && uri.rawPath().equals(PATH)
-                ? new Writer(connection, !uri.rawQuery().equals(NOT_LIVE), Writer.ENDLESS_PATIENCE)
-                : null;
-    }
-
-    private static void checkParameters(HttpRequest request) {
+    /** Throws {@link BadInput} for any other parameter. */
+    static boolean isLive(HttpRequest request) {
         String parameters = new QueryStringDecoder(request.uri()).rawQuery();
         if (!parameters.isEmpty() && !List.of("live=true", NOT_LIVE).contains(parameters)) {
             throw BadInput.of("this path takes only ?%s, not %s", NOT_LIVE, BadInput.quote(parameters));
         }
+        return !parameters.equals(NOT_LIVE);
     }
 
     @Override

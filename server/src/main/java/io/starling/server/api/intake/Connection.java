@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A backlog in it holds the intake's time back for as long as the most patient of its live writers waits. After that
  * the connection is <i>passed over</i>, and the live writes in that backlog are refused.
+ *
+ * <p>Until it has brought writes it is <i>paced</i>: what it sends cannot make its loop's turns long.
  */
 public final class Connection extends NioSocketChannel implements Backlog {
     /** Without a live writer. One may be about to start behind a burst of other traffic. */
@@ -41,12 +43,38 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private long passedOverNanos;
     private @Nullable Stamps stamps;
     private boolean reading = true;
+    private final Pace pace;
+    private boolean paced = true;
+    private boolean stranger = true;
+    private boolean givingWay;
+    private boolean hasTurn;
+    private boolean blocked;
 
     Connection(Channel listener, SocketChannel socket, long openedNanos) {
         super(listener, socket);
         this.openedNanos = openedNanos;
         earliestNanos = openedNanos;
         passedOverNanos = openedNanos;
+        pace = new Pace(openedNanos);
+    }
+
+    /** A request on it has shown the role that it needs. */
+    public void onAdmitted() {
+        stranger = false;
+    }
+
+    /** Whether no request on it has shown a role. */
+    public boolean isStranger() {
+        return stranger;
+    }
+
+    /** For one whose bytes may be writes, or which is another node's. */
+    public void endPacing() {
+        paced = false;
+    }
+
+    public boolean isPaced() {
+        return paced;
     }
 
     /** Stop when what was read has to wait. Its time then counts until reading goes on. */
@@ -139,7 +167,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     @Override
     public OptionalLong waitingSince(long polledNanos) {
-        if (reading) {
+        if (reading && !givingWay) {
             queue.onPolled();
         }
         if (queue.isKeptEmpty() || !isOpen()) {
@@ -160,6 +188,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     @Override
     protected void doBeginRead() throws Exception {
+        if (!reading || givingWay) {
+            return; // A decoder that has handed nothing on asks for more, whatever the channel's settings.
+        }
         super.doBeginRead();
         if (firstTurn == Long.MAX_VALUE) {
             queue = new KernelQueue(loop(), openedNanos);
@@ -172,16 +203,21 @@ public final class Connection extends NioSocketChannel implements Backlog {
     @Override
     protected int doReadBytes(ByteBuf into) throws Exception {
         queue.doubt();
+        long nowNanos = loop().clock.getAsLong();
+        loop().onRead(nowNanos, paced);
+        if (paced && givesWay(nowNanos)) {
+            return 0;
+        }
         if (reading) {
             earliestNanos = queue.emptyNanos();
             if (stamps != null) {
                 stamps.onRead();
             }
         }
-        int room = into.writableBytes();
-        long nowNanos = loop().clock.getAsLong();
-        int count = super.doReadBytes(into);
-        loop().onRead();
+        int room = paced ? Math.min(Pace.READ_BYTES, into.writableBytes()) : into.writableBytes();
+        unsafe().recvBufAllocHandle().attemptedBytesRead(room);
+        int count = into.writeBytes(javaChannel(), room);
+        pace.onRead(count);
         if (count < room) {
             queue.onEmptied(nowNanos, reading);
         } else {
@@ -190,10 +226,35 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return count;
     }
 
+    /** If so, it is out of the polls, and a chore makes its next read. */
+    private boolean givesWay(long nowNanos) {
+        if (!stranger) {
+            pace.earn(nowNanos);
+        }
+        if (!givingWay && !hasTurn && pace.isAhead() && loop().isOverrun()) {
+            givingWay = true;
+            clearReadPending();
+            track(this);
+            postChore(this::takeTurn);
+        }
+        hasTurn = false;
+        return givingWay;
+    }
+
+    private void takeTurn() {
+        givingWay = false;
+        queue.doubt();
+        if (isOpen() && config().isAutoRead()) {
+            hasTurn = true;
+            unsafe().read();
+        }
+    }
+
     @Override
     protected void doWrite(ChannelOutboundBuffer unsent) throws Exception {
         super.doWrite(unsent);
-        if (!unsent.isEmpty()) {
+        blocked = !unsent.isEmpty();
+        if (blocked) {
             loop().hurry();
         }
     }
@@ -229,6 +290,11 @@ public final class Connection extends NioSocketChannel implements Backlog {
     }
 
     long patienceNanos() {
-        return liveWriters.stream().mapToLong(Writer::patienceNanos).max().orElse(LEAST_PATIENCE_NANOS);
+        // What waits behind a reply that the caller does not take is late by the caller's own doing.
+        return liveWriters.stream()
+                .filter(writer -> !(blocked && writer.isWhole()))
+                .mapToLong(Writer::patienceNanos)
+                .max()
+                .orElse(LEAST_PATIENCE_NANOS);
     }
 }

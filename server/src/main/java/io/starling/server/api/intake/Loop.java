@@ -32,6 +32,9 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Chores give way to the sockets and the tasks after this long. */
     private static final long MOST_CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** In one turn, for reading connections that have brought no writes. Those that send much then go on as chores. */
+    private static final long MOST_PACED_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     /** An answer that is younger than this is not worth a wake-up. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
@@ -51,6 +54,9 @@ final class Loop extends SingleThreadIoEventLoop {
     private int reads;
     private boolean readOften;
     private boolean hurried;
+    private long pacedNanos;
+    private long lastReadNanos;
+    private boolean lastReadPaced;
     private volatile long beatNanos;
     private volatile @Nullable Thread resting;
     private long polledNanos;
@@ -145,8 +151,17 @@ final class Loop extends SingleThreadIoEventLoop {
         beatNanos = nanos;
     }
 
-    void onRead() {
+    /** Call it before each read. What has passed since the last one was spent on that one's bytes. */
+    void onRead(long nowNanos, boolean paced) {
         reads++;
+        pacedNanos += lastReadPaced ? nowNanos - lastReadNanos : 0;
+        lastReadNanos = nowNanos;
+        lastReadPaced = paced;
+    }
+
+    /** Whether connections without writes have had their share of this turn. */
+    boolean isOverrun() {
+        return pacedNanos > MOST_PACED_NANOS;
     }
 
     /** More waits than one turn has moved, so a rest would slow the flow. None begins in this round. */
@@ -192,6 +207,8 @@ final class Loop extends SingleThreadIoEventLoop {
     protected int runIo() {
         rest();
         turn++;
+        pacedNanos = 0;
+        lastReadPaced = false;
         boolean wanted = pollWanted;
         long startNanos = clock.getAsLong();
         int events = super.runIo();

@@ -5,7 +5,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One HTTP request or gRPC call that brings writes. Only its connection's loop may call. */
+/** One HTTP request or gRPC call that brings writes, and has shown the role for them. Only its connection's loop may call. */
 public final class Writer {
     public static final long ENDLESS_PATIENCE = Long.MAX_VALUE;
 
@@ -15,12 +15,14 @@ public final class Writer {
     private final boolean live;
     private final long patienceNanos;
     private @Nullable Future<?> polling;
+    private boolean whole;
 
     /** @param patienceNanos after this long, its sender sends a live request elsewhere */
     public Writer(Connection connection, boolean live, long patienceNanos) {
         this.connection = connection;
         this.live = live;
         this.patienceNanos = patienceNanos;
+        connection.endPacing();
         if (live) {
             connection.liveWriters().add(this);
         }
@@ -40,6 +42,15 @@ public final class Writer {
 
     public boolean isLive() {
         return live;
+    }
+
+    /** Its last byte has been read, and the connection's next request waits for its reply to leave. */
+    public void onWhole() {
+        whole = true;
+    }
+
+    boolean isWhole() {
+        return whole;
     }
 
     /** The connection no longer waits for its sake. */

@@ -1,0 +1,29 @@
+# hole-1: a caller with no token makes every result stale
+
+**Found by** the independent tests of the public port and of the connectors, run by a model.
+
+**How it showed.** One connection pipelined `POST /v1/write` and read no replies, and all progress at another node was stale
+until it hung up. It needed no token. Sixteen connections that did read their 401s did the same.
+
+**Causes.**
+
+- A request became a live writer, whose backlog holds the gateway's time, before its role was checked.
+- That hold ended only when Netty called the channel unwritable, at 64 KiB. One small reply in a full socket never gets there.
+- The body of a refused request held the time until its reply had left.
+- Of the same kind, found by reading: one turn of a loop read up to 1 MiB from each socket, which is tens of thousands of
+  gRPC calls, and the loop vouches for no time until its turn is over.
+
+**Fix.** `Routes.admit` checks framing, site, role and parameters on the loop, before the body, and only then makes a writer or
+takes a worker. A whole request stops holding the time as soon as the socket has not taken all its reply, and the writes behind
+it are refused. A response that has ended drops its body. Connections that have brought no writes get 5 ms of a turn; those
+that send much then go on one read at a time, as chores (`Pace`).
+
+**Cost.** Such connections read 16 KiB at a time, and pipelined requests on them give way to other work. Not measured.
+
+**What is left.** A connection may hold the time for 50 ms before it has shown a token, since its first request may be a
+write. A flood of new connections or TLS handshakes that fills the gateway's cores cannot be told from writers who
+reconnect, so it may still make results stale. That was not run.
+
+**Tests.** In `IntakeTest`: `pipelinedWritesWhoseRepliesAreNotReadHoldNothingBackAndAreRefused`, `aCallerWhoMayNotWriteIsNoWriter`
+and `aFloodOfOtherCallsGivesWayToWrites`. On real processes the four scripts of the find show no stale line, and an overload of
+allowed writes still makes results stale.
