@@ -86,6 +86,9 @@ public interface Env {
 
     Meters meters();
 
+    /** The same for all the node's actors. */
+    NodeRoom room();
+
     interface Job {
         void run(int number, int thread);
     }

@@ -97,6 +97,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public NodeRoom room() {
+        return env.room();
+    }
+
+    @Override
     public Meters meters() {
         return env.meters();
     }

@@ -7,6 +7,8 @@ public interface Platform extends Spawner {
     /** The most that the process's heap can hold. */
     long heapBytes();
 
+    NodeRoom room();
+
     /** The cores of its machine, which other nodes may share. */
     default int machineCores() {
         return 1;

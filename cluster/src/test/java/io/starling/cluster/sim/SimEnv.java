@@ -8,6 +8,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Notes;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayDeque;
@@ -158,6 +159,11 @@ final class SimEnv extends SimThread implements Env {
     @Override
     public Notes notes() {
         return node.notes;
+    }
+
+    @Override
+    public NodeRoom room() {
+        return process.room;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.starling.cluster.sim;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Platform;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class SimNode implements Platform {
 
     /** One run of the node's program. */
     final class Incarnation {
+        final NodeRoom room = new NodeRoom(heapBytes / 5 * 4);
         final Map<Integer, SimEnv> actors = new TreeMap<>();
         final List<Runnable> deferred = new ArrayList<>();
         final Map<String, Long> failedNanos = new TreeMap<>();
@@ -155,6 +157,11 @@ public final class SimNode implements Platform {
     /** The environment of an actor that runs now. */
     public Env env(int slot) {
         return Objects.requireNonNull(running().actors.get(slot), "No actor has that slot");
+    }
+
+    @Override
+    public NodeRoom room() {
+        return running().room;
     }
 
     @Override

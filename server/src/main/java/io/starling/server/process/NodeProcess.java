@@ -7,6 +7,7 @@ import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.server.disk.DataFolder;
 import io.starling.server.net.Tls;
+import io.starling.server.runtime.HeapWatch;
 import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class NodeProcess {
         folder = DataFolder.open(config.folder(), config.cluster(), settings.name());
         var transport = new Transport(config.cluster(), settings.name(), tls);
         platform = new ThreadPlatform(transport, config.cores(), folder::diskOf, metersOf, NodeProcess::halt);
+        HeapWatch.start(platform.room());
         // The port comes first, so that a second process with a running node's name fails before it says anything.
         platform.listen(config.listeners().nodes());
         if (folder.isOfEarlierFormat()) {

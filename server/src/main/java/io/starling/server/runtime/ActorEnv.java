@@ -5,6 +5,7 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Notes;
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.disk.NoteFiles;
@@ -194,6 +195,11 @@ final class ActorEnv implements Env {
                 platform.fail(name, failure);
             }
         });
+    }
+
+    @Override
+    public NodeRoom room() {
+        return platform.room();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Platform;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
 
     final int cores;
     private final BiConsumer<String, Throwable> onFailure;
+    private final NodeRoom room = HeapWatch.newRoom();
     private final ProcessUsage process = new ProcessUsage();
     private final Map<Integer, ActorLoop> loops = new ConcurrentHashMap<>();
     private final Map<Integer, ActorRunner> actors = new ConcurrentHashMap<>();
@@ -80,6 +82,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
                 })
                 .syncUninterruptibly()
                 .getNow();
+    }
+
+    @Override
+    public NodeRoom room() {
+        return room;
     }
 
     @Override

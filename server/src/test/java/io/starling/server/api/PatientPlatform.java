@@ -3,6 +3,7 @@ package io.starling.server.api;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Platform;
 import java.util.Comparator;
 import java.util.List;
@@ -58,6 +59,11 @@ final class PatientPlatform implements Platform, AutoCloseable {
     @Override
     public Usage usage() {
         return real.usage();
+    }
+
+    @Override
+    public NodeRoom room() {
+        return real.room();
     }
 
     @Override

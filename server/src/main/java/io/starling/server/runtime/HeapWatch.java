@@ -1,0 +1,93 @@
+package io.starling.server.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.starling.cluster.env.NodeRoom;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the heap for the node's room. Old objects may be garbage, so too many count only after a collection. */
+public final class HeapWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(HeapWatch.class);
+
+    private static final long PERIOD_MILLIS = 200;
+    private static final double SHARE_OF_OLD = 0.85;
+
+    /** Above what data alone may take. */
+    private static final double LEAST_SHARE = 0.65;
+
+    /** Of the limit. Garbage that took the rest of it would keep work out. */
+    private static final double TRUSTED_SHARE = 0.9;
+
+    private static final long REST_NANOS = SECONDS.toNanos(2);
+
+    /** G1 frees most of what a marking has found in later collections, which another marking would call off. */
+    private static final long REST_WHILE_FULL_NANOS = SECONDS.toNanos(10);
+
+    private static final int REST_PER_COLLECTION = 20;
+
+    private final NodeRoom room;
+    private final LongSupplier oldBytes;
+    private final Runnable collect;
+    private final LongSupplier nanos;
+    private long restedNanos;
+
+    HeapWatch(NodeRoom room, LongSupplier oldBytes, Runnable collect, LongSupplier nanos) {
+        this.room = room;
+        this.oldBytes = oldBytes;
+        this.collect = collect;
+        this.nanos = nanos;
+        restedNanos = nanos.getAsLong();
+    }
+
+    /** A room for this JVM's heap. Until it is {@link #start}ed, it knows only of its charges. */
+    static NodeRoom newRoom() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long youngBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxNewSize")
+                .getValue());
+        return new NodeRoom((long) Math.max(LEAST_SHARE * heapBytes, SHARE_OF_OLD * (heapBytes - youngBytes)));
+    }
+
+    public static void start(NodeRoom room) {
+        // Only the pools of young objects have no threshold.
+        List<MemoryPoolMXBean> old = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+                .toList();
+        LongSupplier oldBytes =
+                () -> old.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+        var watch = new HeapWatch(room, oldBytes, System::gc, System::nanoTime);
+        var unused = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("room", true))
+                .scheduleWithFixedDelay(watch::look, 0, PERIOD_MILLIS, MILLISECONDS);
+    }
+
+    void look() {
+        long bytes = oldBytes.getAsLong();
+        long beganNanos = nanos.getAsLong();
+        long trustedBytes = (long) (TRUSTED_SHARE * room.limitBytes());
+        if (bytes <= Math.max(trustedBytes, room.usedBytes())) {
+            room.onMeasured(bytes);
+        } else if (beganNanos - restedNanos >= 0) {
+            collect.run();
+            room.onMeasured(oldBytes.getAsLong());
+            long now = nanos.getAsLong();
+            long restNanos = room.usedBytes() > trustedBytes ? REST_WHILE_FULL_NANOS : REST_NANOS;
+            restedNanos = now + Math.max(restNanos, REST_PER_COLLECTION * (now - beganNanos));
+            if (room.isShort()) {
+                LOG.warn(
+                        "The heap holds {} MiB, and should keep to {}. The node sheds its largest work. Give it more heap.",
+                        room.usedBytes() >> 20,
+                        room.limitBytes() >> 20);
+            }
+        }
+    }
+}

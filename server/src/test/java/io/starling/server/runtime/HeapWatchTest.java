@@ -1,0 +1,56 @@
+package io.starling.server.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.env.NodeRoom;
+import org.junit.jupiter.api.Test;
+
+class HeapWatchTest {
+    private final NodeRoom room = new NodeRoom(100);
+    private long liveBytes;
+    private long garbageBytes;
+    private long nanos;
+    private final HeapWatch watch =
+            new HeapWatch(room, () -> liveBytes + garbageBytes, () -> garbageBytes = 0, () -> nanos);
+
+    @Test
+    void garbageMakesNoShortage() {
+        liveBytes = 50;
+        for (int look = 0; look < 2; look++) {
+            garbageBytes = 60;
+            watch.look();
+            assertThat(room.usedBytes()).isEqualTo(50);
+        }
+        assertThat(garbageBytes).as("the second look came too soon to collect").isEqualTo(60);
+    }
+
+    @Test
+    void chargesCountUntilTheyAreMeasured() {
+        liveBytes = 50;
+        watch.look();
+        room.charge(40);
+        assertThat(room.fits(20)).isFalse();
+        liveBytes += 10;
+        watch.look();
+        assertThat(room.fits(40)).isTrue();
+    }
+
+    @Test
+    void whatIsShedEndsAShortageBeforeItIsCollected() {
+        room.charge(30);
+        liveBytes = 110;
+        watch.look();
+        assertThat(room.isShort()).isTrue();
+
+        room.charge(-30);
+        liveBytes -= 20;
+        garbageBytes += 20;
+        watch.look();
+        assertThat(room.isShort()).isFalse();
+
+        nanos += SECONDS.toNanos(10);
+        watch.look();
+        assertThat(room.usedBytes()).isEqualTo(90);
+    }
+}
