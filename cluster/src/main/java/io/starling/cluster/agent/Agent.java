@@ -42,6 +42,7 @@ public final class Agent implements Actor {
     private final Reports reports = new Reports();
     private final Leadership leadership;
     private final AdminCalls admin;
+    private final LedgerReach reach;
 
     private Poll poll = Poll.getDefaultInstance();
     private long view;
@@ -71,6 +72,10 @@ public final class Agent implements Actor {
                 .build();
         leadership = new Leadership(env, settings.seeds());
         admin = new AdminCalls(env, leadership, reports::describe);
+        reach = new LedgerReach(env);
+        if (settings.gateway()) {
+            reach.start();
+        }
         border.open(ClusterIdFile.read(env.disk()));
         keepAliveNanos = env.nanos() + env.random().nextLong(KEEP_ALIVE_NANOS / 4);
         env.execute(() -> tick(env.nanos()));
@@ -95,6 +100,8 @@ public final class Agent implements Actor {
             case ANSWER -> admin.onAnswer(body.getAnswer());
             case SEEK -> leadership.onSeek(from);
             case LEADER -> urgent |= leadership.onHint(from.node(), body.getLeader());
+            case PING -> reach.onPing(from);
+            case PONG -> reach.onPong(from.node());
             case FOREIGN -> warnOf(from.node(), body.getForeign());
             case HEARTBEAT, CALL, BODY_NOT_SET -> {}
         }
@@ -126,6 +133,7 @@ public final class Agent implements Actor {
             return;
         }
         poll = next.toBuilder().clearView().build();
+        reach.onPoll(next);
         urgent = true;
         if (next.getTime() != 0) {
             knowsTime = true;
@@ -138,6 +146,7 @@ public final class Agent implements Actor {
             }
             view = next.getView().getVersion();
             admin.onView(next.getView());
+            reach.onView(next.getView());
             Envelope message = Envelope.newBuilder().setView(next.getView()).build();
             for (int slot = Address.LEDGER; slot <= Address.FIRST_HOST; slot++) {
                 env.send(new Address(settings.name(), slot), message);

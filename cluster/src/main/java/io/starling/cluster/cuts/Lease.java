@@ -10,10 +10,21 @@ public final class Lease {
     /** Longer than an election, and short enough that a node that is cut off refuses within a second. */
     public static final long TERM_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
 
+    /** Longer than a slow election, which must end no stream. */
+    private static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** After so long without a look, a refusal may be another than the last. */
+    private static final long UNSEEN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private volatile long askedNanos;
     private volatile boolean confirmed;
     private volatile String standby = "";
     private volatile String outage = "The node has not joined its cluster yet.";
+    private volatile String cutOff = "";
+
+    private boolean refusing;
+    private long refusingNanos;
+    private long lookedNanos;
 
     public void onView(View view) {
         outage = view.getOutage();
@@ -21,6 +32,7 @@ public final class Lease {
     }
 
     public void onCut(Cut cut) {
+        cutOff = cut.getCutOff();
         if (cut.getFloor() != 0) {
             askedNanos = cut.getAskedNanos() - cut.getMajorityAgeNanos();
             confirmed = true;
@@ -32,18 +44,29 @@ public final class Lease {
         return confirmed && standby.isEmpty();
     }
 
-    /** Where clients should go, if the cluster does not use this node as a gateway. */
-    public Optional<String> standby() {
-        String notice = standby;
-        return notice.isEmpty() ? Optional.empty() : Optional.of(notice);
+    /** Whether it hears the leader, but does not reach the ledger. May be called from any thread. */
+    public boolean isCutOff() {
+        return !cutOff.isEmpty();
+    }
+
+    /**
+     * Why callers should be sent elsewhere: the node stands by, or has been refusing for a while. It knows of that only if
+     * it is asked several times a second, from any thread.
+     */
+    public synchronized Optional<String> lastingRefusal(long nowNanos) {
+        Optional<String> refusal = refusal(nowNanos);
+        if (!refusing || nowNanos - lookedNanos > UNSEEN_NANOS) {
+            refusingNanos = nowNanos;
+        }
+        refusing = refusal.isPresent();
+        lookedNanos = nowNanos;
+        return standby.isEmpty() && nowNanos - refusingNanos < LASTING_NANOS ? Optional.empty() : refusal;
     }
 
     /** Why the gateway must refuse now, or empty if it may serve. May be called from any thread. */
     public Optional<String> refusal(long nowNanos) {
-        if (!standby.isEmpty()) {
-            return standby();
-        }
-        String reason = outage;
+        String reason = standby;
+        reason = reason.isEmpty() ? outage : reason;
         if (!reason.isEmpty()) {
             return Optional.of(reason);
         }
@@ -55,6 +78,7 @@ public final class Lease {
             return Optional.of("The node has not reached a majority of its cluster for "
                     + TimeUnit.NANOSECONDS.toMillis(silentNanos) + " ms. Try another node.");
         }
-        return Optional.empty();
+        reason = cutOff;
+        return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
     }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.AdminAnswer;
@@ -17,6 +18,7 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.MemberMessage;
+import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.HashSet;
@@ -204,10 +206,22 @@ final class Term {
                     .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
                     .addAllVoters(news.getVotersList());
             roll.of(node)
-                    .ifPresent(member -> views.newerThan(node, member.beat().getView())
+                    .ifPresent(contact -> views.newerThan(node, contact.beat().getView())
                             .ifPresent(view -> poll.setView(view)
-                                    .setIncarnation(member.node().getPeer().getIncarnation())));
+                                    .setIncarnation(contact.node().getPeer().getIncarnation())));
+            NodeRecord member = configuration.member(node);
+            if (member != null && Configuration.isGateway(member)) {
+                addKeeperAges(poll);
+            }
             send(node, MemberMessage.newBuilder().setPoll(poll));
+        }
+    }
+
+    private void addKeeperAges(Poll.Builder poll) {
+        for (String keeper : configuration.keepers()) {
+            roll.of(keeper)
+                    .filter(Contact::hasAnswered)
+                    .ifPresent(contact -> poll.putKeeperAges(keeper, env.nanos() - contact.answeredNanos()));
         }
     }
 

@@ -26,6 +26,11 @@ public record Arrival(long earliestNanos, Kind kind) {
         return new Arrival(earliestNanos, Kind.LIVE);
     }
 
+    /** Whether results must be stale while such requests keep being refused. It is not its sender's own doing. */
+    public boolean isAwaited() {
+        return kind != Kind.BULK && kind != Kind.OBSTRUCTED;
+    }
+
     /** Why the request must be refused unopened, or empty. {@link Intake} has not waited for such a one. */
     public Optional<String> refusal() {
         return switch (kind) {

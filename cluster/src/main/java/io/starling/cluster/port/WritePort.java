@@ -5,6 +5,7 @@ import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A gateway's way to the ledger. */
@@ -22,6 +23,11 @@ public interface WritePort {
     /** For live writes that have not waited anywhere. */
     default void write(WriteRequest request, Consumer<WriteReply> reply) {
         write(request, Arrival.live(nanos()), reply);
+    }
+
+    /** Why callers should be hung up on, so that they go elsewhere. Ask several times a second, from any thread. */
+    default Optional<String> lastingRefusal() {
+        return Optional.empty();
     }
 
     /** The clock of arrivals. Any thread may read it. */

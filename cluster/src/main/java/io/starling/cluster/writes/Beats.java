@@ -67,10 +67,12 @@ final class Beats {
         rhythm.onCut(notice, newCutter);
     }
 
-    /** Takes what the gateway's queries need of the cuts. */
+    /** Takes what the gateway's queries need of the cuts, and what its agent knows of its links. */
     void onReport(Report report) {
         if (report.hasQueries()) {
             watched = report.getQueries().getStreams() > 0;
+        } else if (report.hasCutOff()) {
+            times.onCutOff(report.getCutOff());
         } else if (report.getBarrier()) {
             barrierWanted = true;
             rhythm.want();

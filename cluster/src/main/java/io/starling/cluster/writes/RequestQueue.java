@@ -78,7 +78,7 @@ final class RequestQueue implements PackedRequest.Listener {
                 || arrival.refusal().isPresent()
                 || !admission.admit(count, arrival.kind() == Arrival.Kind.LIVE)) {
             refused.accept(count);
-            if ((arrival.kind() == Arrival.Kind.LIVE || arrival.kind() == Arrival.Kind.OVERDUE) && lease.hasServed()) {
+            if (arrival.isAwaited() && lease.hasServed()) {
                 refusals.onRefused(now);
                 announce();
             }
@@ -119,8 +119,9 @@ final class RequestQueue implements PackedRequest.Listener {
         return offered.sumThenReset();
     }
 
+    /** A gateway that is cut off is unready and hangs up, so its refusals need make nobody else stale. */
     boolean keepsRefusing(long nowNanos) {
-        return refusals.keepComing(nowNanos);
+        return !lease.isCutOff() && refusals.keepComing(nowNanos);
     }
 
     void drainTo(GatewayLog writer) {
@@ -138,6 +139,7 @@ final class RequestQueue implements PackedRequest.Listener {
 
     /** Comes after the lease has had the cut. */
     void onNotice(CutNotice notice) {
+        unavailable |= lease.isCutOff();
         if (unavailable && lease.refusal(env.nanos()).isEmpty()) {
             unavailable = false;
             refusals.end();

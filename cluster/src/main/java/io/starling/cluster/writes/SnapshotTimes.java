@@ -42,6 +42,11 @@ final class SnapshotTimes {
                 .build();
     }
 
+    /** The cuts from now on carry it. */
+    void onCutOff(String reason) {
+        cut.setCutOff(reason);
+    }
+
     /** The newest snapshot that has been heard of, or 0. */
     long newest() {
         return cut.getSnapshot();

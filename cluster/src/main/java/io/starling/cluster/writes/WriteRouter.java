@@ -19,6 +19,7 @@ import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.View;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -50,6 +51,11 @@ public final class WriteRouter implements Actor, WritePort {
     @Override
     public long nanos() {
         return env.nanos();
+    }
+
+    @Override
+    public Optional<String> lastingRefusal() {
+        return lease.lastingRefusal(env.nanos());
     }
 
     @Override

@@ -56,7 +56,7 @@ public final class Contact {
     }
 
     /** When the newest poll that it has answered was sent. */
-    long answeredNanos() {
+    public long answeredNanos() {
         return answeredNanos;
     }
 

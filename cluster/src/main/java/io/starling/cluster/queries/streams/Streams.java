@@ -173,11 +173,11 @@ public final class Streams {
 
     /** Ends the streams that have no future here. */
     public void endHopeless() {
-        Optional<String> standby = timeline.lease.standby();
         long now = env.nanos();
+        Optional<String> refusal = timeline.lease.lastingRefusal(now);
         for (WatchStream stream : List.copyOf(open)) {
-            if (standby.isPresent()) {
-                end(stream, standby.get());
+            if (refusal.isPresent()) {
+                end(stream, refusal.get());
             } else if (stream.outlet.hasStoppedReading(now)) {
                 end(stream, "The subscriber has stopped reading. Connect again.");
             } else if (!barrier.hasPassed(stream.openedNanos) && now - stream.openedNanos > MOST_BARRIER_NANOS) {

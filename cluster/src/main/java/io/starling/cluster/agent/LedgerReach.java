@@ -1,0 +1,129 @@
+package io.starling.cluster.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.cuts.Lease;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.MemberMessage;
+import io.starling.cluster.wire.Poll;
+import io.starling.cluster.wire.Report;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.View;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Tells a gateway when it can commit no write because of its own links: for some shard it does not reach two copies,
+ * though the leader does. It asks the ledger nodes' agents, so a ledger that is merely late does not count.
+ */
+final class LedgerReach {
+    private static final long PING_NANOS = MILLISECONDS.toNanos(150);
+
+    /** Pings are counted, and not time, so that a pause of this node loses nobody. */
+    private static final int MOST_UNANSWERED = 4;
+
+    private static final Envelope PING = Envelope.newBuilder()
+            .setMember(MemberMessage.newBuilder().setPing(true))
+            .build();
+    private static final Envelope PONG = Envelope.newBuilder()
+            .setMember(MemberMessage.newBuilder().setPong(true))
+            .build();
+
+    private final Env env;
+    private final Map<String, Keeper> keepers = new TreeMap<>();
+    private List<Shard> shards = List.of();
+    private String told = "";
+
+    private static final class Keeper {
+        /** When it last answered the leader. */
+        long aliveNanos;
+
+        int unanswered;
+        long firstUnansweredNanos;
+
+        boolean isAlive(long nowNanos) {
+            return nowNanos - aliveNanos < Lease.TERM_NANOS;
+        }
+
+        /** One that has died is out of everybody's reach, so it must have run since it fell silent here. */
+        boolean isOutOfReach() {
+            return unanswered >= MOST_UNANSWERED && aliveNanos - firstUnansweredNanos > PING_NANOS;
+        }
+    }
+
+    LedgerReach(Env env) {
+        this.env = env;
+    }
+
+    void start() {
+        env.repeat(PING_NANOS, this::tick);
+    }
+
+    void onView(View view) {
+        shards = view.getShardsList();
+    }
+
+    void onPoll(Poll poll) {
+        keepers.keySet().retainAll(poll.getKeeperAgesMap().keySet());
+        poll.getKeeperAgesMap()
+                .forEach((node, ageNanos) ->
+                        keepers.computeIfAbsent(node, unused -> new Keeper()).aliveNanos = env.nanos() - ageNanos);
+    }
+
+    void onPing(Address from) {
+        env.send(from, PONG);
+    }
+
+    void onPong(String from) {
+        Keeper keeper = keepers.get(from);
+        if (keeper != null) {
+            keeper.unanswered = 0;
+        }
+    }
+
+    private void tick() {
+        long now = env.nanos();
+        String verdict = verdict(now);
+        if (!verdict.equals(told)) {
+            told = verdict;
+            env.send(
+                    new Address(env.self().node(), Address.WRITES),
+                    Envelope.newBuilder()
+                            .setReport(Report.newBuilder().setCutOff(verdict))
+                            .build());
+        }
+        keepers.forEach((node, keeper) -> {
+            if (keeper.unanswered == 0) {
+                keeper.firstUnansweredNanos = now;
+            }
+            keeper.unanswered = Math.min(keeper.unanswered + 1, MOST_UNANSWERED);
+            env.send(new Address(node, Address.AGENT), PING);
+        });
+    }
+
+    private String verdict(long nowNanos) {
+        if (keepers.values().stream().noneMatch(Keeper::isOutOfReach)) {
+            return "";
+        }
+        for (Shard shard : shards) {
+            List<String> alive = shard.getReplicasList().stream()
+                    .filter(node -> keepers.containsKey(node) && keeper(node).isAlive(nowNanos))
+                    .toList();
+            List<String> lost =
+                    alive.stream().filter(node -> keeper(node).isOutOfReach()).toList();
+            if (alive.size() >= 2 && alive.size() - lost.size() < 2) {
+                return "The node is cut off from " + String.join(" and ", lost)
+                        + ", so it reaches no majority of some shard's copies. Try another node.";
+            }
+        }
+        return "";
+    }
+
+    private Keeper keeper(String node) {
+        return Objects.requireNonNull(keepers.get(node));
+    }
+}

@@ -1,0 +1,118 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A gateway that keeps refusing live writes is either unready and hangs up, or makes results stale. */
+class ReadinessTest {
+    private static final List<String> ALL = List.of("a", "b", "c", "d", "e");
+
+    private final WholeNodes nodes = new WholeNodes();
+    private final World world = nodes.world;
+    private final String leader;
+    private final List<String> followers;
+    private final String victim;
+    private final String bystander;
+    private long seq;
+
+    /** Whether the bystander's newest cut makes all results stale. */
+    private boolean shedding;
+
+    ReadinessTest() {
+        ALL.forEach(name -> nodes.start(name, ALL.subList(0, 3)));
+        world.runFor(millis(20_000));
+        leader = nodes.status("a").orElseThrow().getLeader();
+        followers = ALL.stream().filter(name -> !name.equals(leader)).toList();
+        victim = followers.get(0);
+        bystander = followers.get(1);
+        world.network().tap((from, to, message) -> {
+            if (message.hasCut() && to.node().equals(bystander)) {
+                shedding = message.getCut().getShedding();
+            }
+            return message;
+        });
+    }
+
+    @Test
+    void aGatewayThatReachesOnlyTheLeaderIsUnreadyWithinASecondAndMakesNobodyStale() {
+        followers.stream().skip(1).forEach(other -> {
+            world.network().cut(victim, other);
+            world.network().cut(other, victim);
+        });
+        write(Arrival.Kind.LIVE, 1000, () -> {});
+        write(Arrival.Kind.LIVE, 3000, () -> {
+            assertThat(unready(victim)).isPresent();
+            assertThat(unready(bystander)).isEmpty();
+            assertThat(shedding).isFalse();
+        });
+        world.network().heal();
+        world.runFor(millis(1000));
+        assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void ledgerNodesThatAreLostOrLateForEverybodyMakeNoGatewayUnready() {
+        world.node(followers.get(2)).stall(Address.LEDGER, millis(2000));
+        world.node(followers.get(3)).stall(Address.LEDGER, millis(2000));
+        write(Arrival.Kind.LIVE, 4000, () -> assertThat(unready(victim)).isEmpty());
+        world.node(followers.get(2)).powerLoss();
+        world.node(followers.get(3)).powerLoss();
+        write(Arrival.Kind.LIVE, 4000, () -> assertThat(unready(victim)).isEmpty());
+    }
+
+    @Test
+    void writesThatKeepComingLateThroughANodeThatStandsByMakeResultsStale() {
+        write(Arrival.Kind.OBSTRUCTED, 1000, () -> assertThat(shedding).isFalse());
+        write(Arrival.Kind.DELAYED, 1000, () -> {});
+        assertThat(shedding).isTrue();
+    }
+
+    @Test
+    void anElectionEndsNoStreamButALastingCutDoes() {
+        List<String> ends = new ArrayList<>();
+        nodes.ports(victim).queries().open(new QueryPort.Subscriber() {
+            @Override
+            public void frame(ByteString frame) {}
+
+            @Override
+            public long backlogBytes() {
+                return 0;
+            }
+
+            @Override
+            public void ended(String reason) {
+                ends.add(reason);
+            }
+        });
+        world.runFor(millis(1000));
+        world.node(leader).powerLoss();
+        world.runFor(millis(5000));
+        assertThat(ends).isEmpty();
+        world.network().isolate(List.of(victim));
+        world.runFor(millis(3500));
+        assertThat(ends).singleElement().asString().contains("has not reached a majority");
+    }
+
+    private Optional<String> unready(String node) {
+        return nodes.ports(node).queries().unready();
+    }
+
+    private void write(Arrival.Kind kind, int forMs, Runnable afterEach) {
+        for (int ms = 0; ms < forMs; ms += 20) {
+            nodes.send(victim, ++seq, kind, outcome -> {});
+            world.runFor(millis(20));
+            afterEach.run();
+        }
+    }
+}
