@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class ClientOptions {
 
     @Nullable
     Consumer<StreamProgress> progressListener;
+
+    @Nullable
+    BooleanSupplier behind;
 
     Loop.Factory loops = NettyLoop::new;
 
@@ -74,6 +78,15 @@ public final class ClientOptions {
      */
     public ClientOptions stopAtFailure(boolean stopsAtFailure) {
         this.stopsAtFailure = stopsAtFailure;
+        return this;
+    }
+
+    /**
+     * For a bridge that takes live writes from a queue. While this says that the bridge is behind, everybody's results
+     * are stale. It is asked a hundred times a second, on the client's thread, and must not block.
+     */
+    public ClientOptions behind(BooleanSupplier behind) {
+        this.behind = behind;
         return this;
     }
 

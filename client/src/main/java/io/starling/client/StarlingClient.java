@@ -52,6 +52,9 @@ public final class StarlingClient implements AutoCloseable {
         }
         directory.start();
         calls.start();
+        if (options.behind != null) {
+            writer.start();
+        }
     }
 
     /** Connects with the default options to one or more gateways, each given as {@code HOST:PORT}. */

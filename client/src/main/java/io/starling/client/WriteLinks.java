@@ -6,11 +6,14 @@ import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,12 @@ final class WriteLinks {
 
     /** A gateway answers every request well within this, if only with "unknown". */
     private static final long REPLY_NANOS = 30_000 * Loop.MILLI;
+
+    /** A gateway keeps the word that the sender is behind for several times as long. */
+    private static final long BEHIND_EVERY_NANOS = 50 * Loop.MILLI;
+
+    private static final byte[] BEHIND =
+            WriteRequest.newBuilder().setBehind(true).build().toByteArray();
 
     private static final int MAX_UNANSWERED = 256;
 
@@ -87,6 +96,8 @@ final class WriteLinks {
     /** Until this age a write may be repeated in haste. Nobody waits for writes that are not live. */
     private final long hasteNanos;
 
+    private final BooleanSupplier isBehind;
+    private boolean behind;
     private long lastNumber;
     private int turn;
     private String trouble = "No gateway took it in time";
@@ -98,6 +109,7 @@ final class WriteLinks {
         backoff = new Backoff(loop);
         probation = new Probation(loop);
         done = new Front(loop);
+        isBehind = Objects.requireNonNullElse(options.behind, () -> false);
         hasteNanos = options.live ? options.retryFor.toNanos() - ALONE_NANOS : 0;
     }
 
@@ -137,6 +149,7 @@ final class WriteLinks {
         long now = loop.now();
         List<String> wanted = directory.addresses();
         repeats.earn(REPEATS_PER_TICK);
+        Loop.guarded(() -> behind = isBehind.getAsBoolean());
         for (String gateway : wanted) {
             if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {
                 var link = new WriteLink(gateway);
@@ -161,6 +174,7 @@ final class WriteLinks {
         private long newestNumber;
         private boolean beating;
         private long owedSinceNanos;
+        private long nextBehindNanos;
 
         WriteLink(String gateway) {
             super(WriteLinks.this.loop, gateway, StarlingGrpc.getWriteMethod());
@@ -181,7 +195,8 @@ final class WriteLinks {
         void beat(long now) {
             expectReply(now);
             beating = true;
-            send(new Slices());
+            nextBehindNanos = behind ? now + BEHIND_EVERY_NANOS : now;
+            send(behind ? Slices.of(BEHIND) : new Slices());
         }
 
         /** The link stays, so a false alarm costs one repeated request, whose writes end as duplicates. */
@@ -211,7 +226,7 @@ final class WriteLinks {
             } else if ((owes() && loop.awakeNanosSince(quietSinceNanos()) >= patience)
                     || (oldest != null && loop.awakeNanosSince(oldest.sentNanos) >= REPLY_NANOS)) {
                 end(Status.DEADLINE_EXCEEDED);
-            } else if (oldest != null && !beating && now - quietSinceNanos() >= HEARTBEAT_NANOS) {
+            } else if (behind ? now >= nextBehindNanos : isHeartbeatDue(now)) {
                 beat(now);
             }
         }
@@ -298,6 +313,10 @@ final class WriteLinks {
                     && links.stream()
                             .anyMatch(other -> other != this && other.isLive(now) && !probation.holds(other.gateway))
                     && repeats.spend(batch.size(), MOST_SAVED_REPEATS);
+        }
+
+        private boolean isHeartbeatDue(long now) {
+            return !unanswered.isEmpty() && !beating && now - quietSinceNanos() >= HEARTBEAT_NANOS;
         }
 
         private boolean owes() {

@@ -67,6 +67,11 @@ final class Writer implements WriteLinks.Listener {
         this.memory = new Semaphore(maxBytes, true);
     }
 
+    /** Connects now, and not at the first write. */
+    void start() {
+        loop.execute(this::takeIn);
+    }
+
     /** Any thread may call. */
     void submit(WriteBuffer writes, Consumer<WriteResults> callback) {
         Submission submission = writes.submit(callback, loop.now());

@@ -4,18 +4,24 @@ import io.starling.model.BadInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -47,13 +53,13 @@ public final class KafkaOptions {
     @Nullable
     Path config;
 
-    Consumer<byte[], byte[]> consumer() throws IOException {
+    Consumer<byte[], byte[]> consumer(PollBudget keys, PollBudget values) throws IOException {
         if (topics.contains(badTopic)) {
             throw BadInput.of("%s would get its own bad records again and again. Name another --bad-topic", badTopic);
         }
         Map<String, Object> settings = settings();
-        settings.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-        settings.putIfAbsent(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none"); // Or it would skip deleted records unseen.
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation());
         settings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4000);
         settings.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
@@ -63,13 +69,47 @@ public final class KafkaOptions {
         }
         settings.put(ConsumerConfig.GROUP_ID_CONFIG, group);
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
-        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        return new KafkaConsumer<>(settings, keys, values);
+    }
+
+    Topics topics() throws IOException {
+        var isolation = IsolationLevel.valueOf(isolation().toUpperCase(Locale.ROOT));
+        return new Topics(Admin.create(settings()), topics, group, isolation);
+    }
+
+    /** Where a partition without a committed offset starts, or null if that is an error. */
+    @Nullable
+    OffsetSpec start() throws IOException {
+        String reset = setting(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        return switch (reset) {
+            case "earliest" -> OffsetSpec.earliest();
+            case "latest" -> OffsetSpec.latest();
+            case "none" -> null;
+            default -> {
+                try {
+                    Duration back = Duration.parse(reset.replaceFirst("^by_duration:", ""));
+                    yield OffsetSpec.forTimestamp(Instant.now().minus(back).toEpochMilli());
+                } catch (DateTimeParseException unknown) {
+                    throw BadInput.of(
+                            "auto.offset.reset must be earliest, latest, none or by_duration:PT1H, not %s",
+                            BadInput.quote(reset));
+                }
+            }
+        };
     }
 
     Producer<byte[], byte[]> producer() throws IOException {
         Map<String, Object> settings = settings();
         settings.put(ProducerConfig.ACKS_CONFIG, "all");
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    private String isolation() throws IOException {
+        return setting(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    }
+
+    private String setting(String name, String usual) throws IOException {
+        return settings().getOrDefault(name, usual).toString().strip();
     }
 
     private Map<String, Object> settings() throws IOException {

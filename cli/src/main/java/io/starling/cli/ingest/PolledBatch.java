@@ -40,6 +40,7 @@ final class PolledBatch {
         List<Write> writes = new ArrayList<>(records.count());
         for (ConsumerRecord<byte[], byte[]> record : records) {
             bytes += RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+            bytes += PollBudget.bytesOf(record.headers());
             try {
                 writes.add(toWrite(record));
                 sent.add(record);

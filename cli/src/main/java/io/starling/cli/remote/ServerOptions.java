@@ -60,15 +60,14 @@ final class ServerOptions {
      * @param live false for writes that go as fast as the cluster takes them
      */
     StarlingClient connect(boolean live) {
-        return answering(startJob(live, RETRY_FOR));
+        return answering(StarlingClient.connect(forJob(live).retryFor(RETRY_FOR)));
     }
 
-    /** Does not wait for the cluster. */
-    StarlingClient startJob(boolean live, Duration retryFor) {
-        return StarlingClient.connect(options().live(live).retryFor(retryFor).stopAtFailure(true));
+    ClientOptions forJob(boolean live) {
+        return options().live(live).stopAtFailure(true);
     }
 
-    static StarlingClient answering(StarlingClient client) {
+    private static StarlingClient answering(StarlingClient client) {
         try {
             await(client.status());
             return client;

@@ -57,6 +57,9 @@ final class Problems {
         }
         news.getRefusingList()
                 .forEach(node -> found.add("Gateway " + node + " keeps refusing writes, so results are stale."));
+        if (news.getSenderBehind()) {
+            found.add("A live writer such as `ingest` is behind its queue, or cannot reach it, so results are stale.");
+        }
         long thin = status.getShardsList().stream()
                 .filter(shard -> shard.getCopies() < Replicas.COPIES)
                 .count();

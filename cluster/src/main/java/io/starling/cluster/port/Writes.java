@@ -21,6 +21,7 @@ public final class Writes {
     private long number;
     private int count;
     private boolean briefReply;
+    private boolean behind;
     private boolean startsWithAdminOp;
     private boolean restricted;
 
@@ -40,6 +41,9 @@ public final class Writes {
             } else if (field.number() == WriteRequest.BRIEF_REPLY_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 briefReply = field.value() != 0;
+            } else if (field.number() == WriteRequest.BEHIND_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                behind = field.value() != 0;
             }
         }
     }
@@ -55,6 +59,11 @@ public final class Writes {
 
     public boolean wantsBriefReply() {
         return briefReply;
+    }
+
+    /** Whether its sender has live writes in a queue that are late already. */
+    public boolean isBehind() {
+        return behind;
     }
 
     public int count() {

@@ -110,13 +110,18 @@ final class GatewayLogs {
         return false;
     }
 
+    /** Whether live writes are kept out, here or in a sender's queue. */
     boolean isAnyRefusing(long nowNanos) {
         for (Gateway gateway : gateways.values()) {
-            if (gateway.keepsRefusing(nowNanos)) {
+            if (gateway.keepsRefusing(nowNanos) || gateway.hasSenderBehind(nowNanos)) {
                 return true;
             }
         }
         return false;
+    }
+
+    boolean isAnySenderBehind(long nowNanos) {
+        return gateways.values().stream().anyMatch(gateway -> gateway.hasSenderBehind(nowNanos));
     }
 
     /** The gateways that keep refusing live writes. One that has just come back gets a moment to stop. */

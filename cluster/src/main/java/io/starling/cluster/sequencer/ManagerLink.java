@@ -97,6 +97,7 @@ final class ManagerLink {
                 .addAllVoters(consensus.voters())
                 .addAllLaggingVoters(consensus.laggingVoters())
                 .addAllRefusing(logs.refusing(newsNanos))
+                .setSenderBehind(logs.isAnySenderBehind(newsNanos))
                 .setPaceNanos(paceNanos);
         clock.offsetMicros().ifPresent(news::setTimeOffsetMicros);
         return news;

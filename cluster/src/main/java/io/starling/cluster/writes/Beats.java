@@ -99,6 +99,7 @@ final class Beats {
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setWatched(watched)
+                .setSenderBehind(requests.hasSenderBehind(now))
                 .setRefusing(requests.keepsRefusing(now));
         log.describe(beat, handedNanos);
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;

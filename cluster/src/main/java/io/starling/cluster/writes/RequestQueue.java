@@ -20,6 +20,9 @@ import java.util.function.DoubleConsumer;
 final class RequestQueue implements PackedRequest.Listener {
     private static final int UNAVAILABLE_RETRY_MS = 250;
 
+    /** For so long a sender counts as behind after it has said so. */
+    private static final long BEHIND_NANOS = 500_000_000;
+
     private static final int SPARE_BYTES = 16 << 20;
 
     /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
@@ -38,6 +41,7 @@ final class RequestQueue implements PackedRequest.Listener {
     private final LongAdder offered = new LongAdder();
 
     private volatile long newestSnapshot;
+    private volatile long behindUntilNanos;
 
     /** Whether it has refused for want of a lease. */
     private volatile boolean unavailable;
@@ -53,6 +57,7 @@ final class RequestQueue implements PackedRequest.Listener {
         this.env = env;
         this.lease = lease;
         admission = new Admission(env.nanos());
+        behindUntilNanos = env.nanos();
         this.onArrivals = onArrivals;
         answered = env.meters().counter("writes_total", "Writes that were let in and answered.");
         refused = env.meters().counter("writes_refused_total", "Writes refused at the door.");
@@ -63,6 +68,10 @@ final class RequestQueue implements PackedRequest.Listener {
 
     /** Any thread may call it. */
     void offer(Writes request, Arrival arrival, Consumer<ByteString> reply) {
+        if (request.isBehind() && arrival.kind() != Arrival.Kind.BULK) {
+            behindUntilNanos = env.nanos() + BEHIND_NANOS;
+            announce();
+        }
         int count = request.count();
         if (count == 0) {
             reply.accept(new EncodedReply(request).finish());
@@ -122,6 +131,10 @@ final class RequestQueue implements PackedRequest.Listener {
     /** A gateway that is cut off is unready and hangs up, so its refusals need make nobody else stale. */
     boolean keepsRefusing(long nowNanos) {
         return !lease.isCutOff() && refusals.keepComing(nowNanos);
+    }
+
+    boolean hasSenderBehind(long nowNanos) {
+        return behindUntilNanos - nowNanos > 0;
     }
 
     void drainTo(GatewayLog writer) {

@@ -1,0 +1,103 @@
+package io.starling.cli.ingest;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Knows for each partition the last moment at which it had no record that is not done by now. That takes only its end
+ * offsets and this process's clock, and no producer's. Any thread may call.
+ */
+public final class Lag {
+    /** It leaves time, within 500 ms, for the word to reach a subscriber. */
+    static final long OWN_NANOS = MILLISECONDS.toNanos(300);
+
+    /** Another process's work shows only in its commits. It speaks for itself unless it is dead or frozen. */
+    static final long OTHERS_NANOS = MILLISECONDS.toNanos(1_500);
+
+    private static final int MOST_ENDS = 100;
+
+    private record End(long offset, long askedNanos) {}
+
+    private static final class Partition {
+        /** Those that are not reached yet, by rising offset. */
+        final ArrayDeque<End> ends = new ArrayDeque<>();
+
+        long firstEnd = Long.MAX_VALUE;
+        long done;
+        long caughtUpNanos;
+        boolean own;
+
+        void advance() {
+            while (!ends.isEmpty() && ends.element().offset <= done) {
+                caughtUpNanos = ends.remove().askedNanos;
+            }
+        }
+    }
+
+    private final Map<TopicPartition, Partition> partitions = new HashMap<>();
+
+    /** Also true while the brokers do not say where the partitions end. */
+    public synchronized boolean isBehind(long nowNanos) {
+        return partitions.values().stream()
+                .anyMatch(each -> nowNanos - each.caughtUpNanos >= (each.own ? OWN_NANOS : OTHERS_NANOS));
+    }
+
+    /** Whether the group has done all that the partitions held when they were first looked at. */
+    synchronized boolean hasReachedFirstEnds() {
+        return partitions.values().stream().allMatch(each -> each.done >= each.firstEnd);
+    }
+
+    /** Takes all partitions of the topics. One that this process reads is behind until it is known not to be. */
+    synchronized void track(Set<TopicPartition> all, long nowNanos) {
+        partitions.keySet().retainAll(all);
+        for (TopicPartition partition : all) {
+            partitions.computeIfAbsent(partition, unknown -> {
+                var added = new Partition();
+                added.caughtUpNanos = nowNanos - OWN_NANOS;
+                return added;
+            });
+        }
+    }
+
+    synchronized boolean areAllOwn() {
+        return partitions.values().stream().allMatch(each -> each.own);
+    }
+
+    synchronized void onEnds(Map<TopicPartition, Long> ends, long askedNanos) {
+        partitions.forEach((name, partition) -> {
+            Long end = ends.get(name);
+            if (end != null) {
+                partition.firstEnd = Math.min(partition.firstEnd, end);
+                partition.ends.removeIf(earlier -> earlier.offset >= end);
+                partition.ends.add(new End(end, askedNanos));
+                partition.advance();
+                if (partition.ends.size() > MOST_ENDS) {
+                    partition.ends.remove();
+                }
+            }
+        });
+    }
+
+    /** Takes every partition that this process reads, with the offset below which its records are done. */
+    synchronized void onOwn(Map<TopicPartition, Long> done) {
+        partitions.forEach((name, partition) -> {
+            partition.own = done.containsKey(name);
+            partition.done = done.getOrDefault(name, partition.done);
+            partition.advance();
+        });
+    }
+
+    synchronized void onCommitted(Map<TopicPartition, Long> committed) {
+        partitions.forEach((name, partition) -> {
+            if (!partition.own) {
+                partition.done = committed.getOrDefault(name, 0L);
+                partition.advance();
+            }
+        });
+    }
+}

@@ -1,0 +1,144 @@
+package io.starling.cli.ingest;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.starling.cli.ingest.Topics.Layout;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.logging.Logger;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each partition that this process reads, the offset below which every record is done. An offset carries its topic's
+ * id, so that it never counts for a later topic of that name. The consumer resets no offset by itself.
+ */
+final class Partitions {
+    private static final Logger LOG = Logger.getLogger(Partitions.class.getName());
+
+    private final Topics topics;
+    private final String group;
+    private final @Nullable OffsetSpec start;
+    private final Lag lag;
+    private final Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
+
+    /** The id that each topic had when it was first seen. */
+    private final Map<String, String> firstIds = new HashMap<>();
+
+    /** @param start where a partition without a committed offset starts, or null if that is an error */
+    Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag) {
+        this.topics = topics;
+        this.group = group;
+        this.start = start;
+        this.lag = lag;
+    }
+
+    Map<TopicPartition, OffsetAndMetadata> done() {
+        return Map.copyOf(done);
+    }
+
+    void onDone(Map<TopicPartition, OffsetAndMetadata> next) {
+        next.forEach((partition, offset) -> done.computeIfPresent(
+                partition,
+                (same, before) -> new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), before.metadata())));
+        publish();
+    }
+
+    void forget(Collection<TopicPartition> partitions) {
+        done.keySet().removeAll(partitions);
+        publish();
+    }
+
+    /** Whether each of these has an offset in the topic that has its name now. */
+    boolean arePlaced(Set<TopicPartition> assigned, Layout layout) {
+        return assigned.stream()
+                .allMatch(partition -> done.containsKey(partition)
+                        && (!layout.ids().containsKey(partition.topic())
+                                || !layout.isOfAnotherTopic(partition, done.get(partition))));
+    }
+
+    /** Finds where each of these goes on. No record may be under way. */
+    void place(Set<TopicPartition> assigned, Layout layout) {
+        layout.ids().forEach(firstIds::putIfAbsent);
+        Set<TopicPartition> existing = Sets.intersection(assigned, layout.partitions());
+        Map<TopicPartition, OffsetAndMetadata> committed =
+                done.keySet().containsAll(existing) ? Map.of() : topics.committed();
+        Set<TopicPartition> fresh = new HashSet<>();
+        for (TopicPartition partition : existing) {
+            String id = layout.ids().get(partition.topic());
+            OffsetAndMetadata known = done.getOrDefault(partition, committed.get(partition));
+            if (known == null ? !firstIds.containsValue(id) : layout.isOfAnotherTopic(partition, known)) {
+                LOG.warning(partition + " is of a topic that was made again, and is read from its start.");
+                done.put(partition, new OffsetAndMetadata(0, id));
+            } else if (known == null) {
+                fresh.add(partition);
+            } else {
+                done.put(partition, new OffsetAndMetadata(known.offset(), known.leaderEpoch(), id));
+            }
+        }
+        if (!fresh.isEmpty()) {
+            startsOf(fresh).forEach((partition, offset) -> {
+                if (offset > 0) {
+                    LOG.warning("The group has no offset in " + partition + ", and starts at " + offset + ".");
+                }
+                done.put(partition, new OffsetAndMetadata(offset, layout.ids().get(partition.topic())));
+            });
+        }
+        publish();
+    }
+
+    /**
+     * Goes back in a log that was cut short, since its offsets are given to other records.
+     *
+     * @throws IllegalStateException if records were deleted unread
+     */
+    void onOutOfRange(OffsetOutOfRangeException failure) {
+        Map<TopicPartition, Long> refused = Maps.filterEntries(
+                failure.offsetOutOfRangePartitions(),
+                entry -> done.containsKey(entry.getKey())
+                        && done.get(entry.getKey()).offset() == entry.getValue());
+        Map<TopicPartition, OffsetAndMetadata> divergent =
+                failure instanceof LogTruncationException cut ? cut.divergentOffsets() : Map.of();
+        topics.offsets(Set.copyOf(refused.keySet()), OffsetSpec.earliest()).forEach((partition, oldest) -> {
+            OffsetAndMetadata before = done.get(partition);
+            if (before.offset() < oldest) {
+                throw gap(partition, before.offset(), oldest);
+            }
+            long offset =
+                    divergent.containsKey(partition) ? divergent.get(partition).offset() : oldest;
+            LOG.warning("Kafka has cut " + partition + " short, so it is read again from offset " + offset + ".");
+            done.put(partition, new OffsetAndMetadata(offset, before.metadata()));
+        });
+        publish();
+    }
+
+    private IllegalStateException gap(TopicPartition partition, long from, long oldest) {
+        return new IllegalStateException(
+                ("Kafka has deleted the records %d to %d of %s unread, so tags and removals may be"
+                                + " missing. To go on without them, stop the group's processes and run `kafka-consumer-groups.sh"
+                                + " --bootstrap-server BROKER --group %s --topic %s:%d --reset-offsets --to-earliest --execute`."
+                                + " Then have the producers send their objects' tags and removals again.")
+                        .formatted(from, oldest - 1, partition, group, partition.topic(), partition.partition()));
+    }
+
+    private Map<TopicPartition, Long> startsOf(Set<TopicPartition> fresh) {
+        if (start == null) {
+            throw new IllegalStateException("The group has no offsets in " + fresh + ", and auto.offset.reset is none");
+        }
+        // The ends come first, so that no record falls between the two. A time after the last record gives -1.
+        Map<TopicPartition, Long> starts = topics.offsets(fresh, OffsetSpec.latest());
+        starts.putAll(Maps.filterValues(topics.offsets(fresh, start), offset -> offset >= 0));
+        return starts;
+    }
+
+    private void publish() {
+        lag.onOwn(Maps.transformValues(done, OffsetAndMetadata::offset));
+    }
+}

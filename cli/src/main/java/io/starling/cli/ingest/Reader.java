@@ -1,0 +1,180 @@
+package io.starling.cli.ingest;
+
+import com.google.common.collect.Maps;
+import io.starling.cli.ingest.Topics.Layout;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.logging.Logger;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each partition's records in order and without a gap, and commits what is done. One thread uses it. */
+final class Reader implements ConsumerRebalanceListener {
+    private static final Logger LOG = Logger.getLogger(Reader.class.getName());
+
+    /** No topic is deleted, made again, filled and fetched from within this time. */
+    private static final Duration LAYOUT_HOLDS = Duration.ofMillis(200);
+
+    private static final Duration COMMIT_EVERY = Duration.ofMillis(100);
+    private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration LAST_PATIENCE = Duration.ofMinutes(1);
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final List<PollBudget> budgets;
+    private final Topics topics;
+    private final Survey survey;
+    private final Partitions partitions;
+    private Runnable finishAll = () -> {};
+    private Layout layout = new Layout(Map.of(), Set.of());
+    private long layoutNanos = System.nanoTime() - LAYOUT_HOLDS.toNanos();
+    private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
+    private long committedNanos = System.nanoTime();
+
+    /** The consumer is past records that were not given out. */
+    private boolean ahead;
+
+    private boolean ended;
+
+    Reader(
+            Consumer<byte[], byte[]> consumer,
+            List<PollBudget> budgets,
+            Topics topics,
+            Survey survey,
+            Partitions partitions) {
+        this.consumer = consumer;
+        this.budgets = budgets;
+        this.topics = topics;
+        this.survey = survey;
+        this.partitions = partitions;
+    }
+
+    /** @param finishAll returns once every record that was given out is done */
+    void subscribe(List<String> names, Runnable finishAll) {
+        this.finishAll = finishAll;
+        consumer.subscribe(names, this);
+    }
+
+    ConsumerRecords<byte[], byte[]> poll(Duration patience) {
+        commitSoon();
+        ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
+        InvalidOffsetException invalid = null;
+        try {
+            budgets.forEach(PollBudget::renew);
+            records = consumer.poll(patience);
+        } catch (InvalidOffsetException failure) {
+            invalid = failure;
+        }
+        try {
+            if (invalid != null || System.nanoTime() - layoutNanos >= LAYOUT_HOLDS.toNanos()) {
+                layout = topics.layout();
+                layoutNanos = System.nanoTime();
+                survey.onLayout(layout);
+            }
+            if (!ahead && invalid == null && partitions.arePlaced(consumer.assignment(), layout)) {
+                return records;
+            }
+            goBack(invalid);
+        } catch (RetriableException failure) {
+            ahead = true;
+            LOG.warning("Waiting for the brokers: " + failure.getMessage());
+        }
+        return ConsumerRecords.empty();
+    }
+
+    void onDone(Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
+        partitions.onDone(nextOffsets);
+    }
+
+    boolean isAtEnd() {
+        return !ahead
+                && !consumer.assignment().isEmpty()
+                && consumer.assignment().stream().map(consumer::currentLag).allMatch(OptionalLong.of(0)::equals);
+    }
+
+    void finishAndCommit() {
+        finishAll.run();
+        commit(LAST_PATIENCE);
+    }
+
+    /** The consumer is about to be closed, perhaps after a failure, and must commit nothing then. */
+    void end() {
+        ended = true;
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
+        if (!ended) {
+            finishAll.run();
+            try {
+                commit(HANDOVER_PATIENCE);
+            } catch (TimeoutException deletedOrAway) {
+                LOG.info("The brokers took no commit, so the next reader will repeat some records.");
+            }
+            partitions.forget(revoked);
+        }
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> lost) {
+        if (!ended) {
+            finishAll.run();
+            partitions.forget(lost);
+        }
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
+        LOG.info("Reading " + consumer.assignment());
+    }
+
+    /** Sets the consumer to the first record that is not done, in each partition. */
+    private void goBack(@Nullable InvalidOffsetException invalid) {
+        finishAll.run();
+        partitions.place(consumer.assignment(), layout);
+        if (invalid instanceof OffsetOutOfRangeException outOfRange) {
+            commit(HANDOVER_PATIENCE); // At a gap, the next run stops too.
+            partitions.onOutOfRange(outOfRange);
+        }
+        partitions.done().forEach(consumer::seek);
+        ahead = false;
+    }
+
+    private void commitSoon() {
+        if (System.nanoTime() - committedNanos >= COMMIT_EVERY.toNanos()) {
+            committedNanos = System.nanoTime();
+            if (!committed.equals(committable())) {
+                committed = committable();
+                consumer.commitAsync(committed, (offsets, failure) -> {
+                    committed = failure == null ? committed : Map.of();
+                });
+            }
+        }
+    }
+
+    private void commit(Duration patience) {
+        try {
+            consumer.commitSync(committable(), patience);
+        } catch (CommitFailedException | RebalanceInProgressException moved) {
+            LOG.info("The partitions have moved on, and their next reader will repeat some records.");
+        }
+    }
+
+    /** Brokers refuse the offsets of a deleted topic, and with them the others. */
+    private Map<TopicPartition, OffsetAndMetadata> committable() {
+        return Map.copyOf(Maps.filterKeys(partitions.done(), layout.partitions()::contains));
+    }
+}

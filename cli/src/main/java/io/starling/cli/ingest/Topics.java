@@ -1,0 +1,96 @@
+package io.starling.cli.ingest;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * Asks the brokers what a consumer cannot tell. Any thread may call. A call that gets no answer throws a
+ * {@code RetriableException}.
+ */
+final class Topics implements AutoCloseable {
+    private static final int PATIENCE_MS = 3_000;
+
+    /** The topics that exist. A topic that is deleted and made again gets another id. */
+    record Layout(Map<String, String> ids, Set<TopicPartition> partitions) {
+        /** An offset that was committed by another program names no id. */
+        boolean isOfAnotherTopic(TopicPartition partition, OffsetAndMetadata offset) {
+            return offset.metadata().startsWith(ID_PREFIX) && !offset.metadata().equals(ids.get(partition.topic()));
+        }
+    }
+
+    private static final String ID_PREFIX = "topic-id:";
+
+    private final Admin admin;
+    private final List<String> names;
+    private final String group;
+    private final IsolationLevel isolation;
+
+    Topics(Admin admin, List<String> names, String group, IsolationLevel isolation) {
+        this.admin = admin;
+        this.names = names;
+        this.group = group;
+        this.isolation = isolation;
+    }
+
+    Layout layout() {
+        var layout = new Layout(new HashMap<>(), new HashSet<>());
+        var options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MS);
+        admin.describeTopics(names, options).topicNameValues().forEach((name, answer) -> {
+            try {
+                TopicDescription topic = await(answer);
+                layout.ids.put(name, ID_PREFIX + topic.topicId());
+                topic.partitions().forEach(each -> layout.partitions.add(new TopicPartition(name, each.partition())));
+            } catch (UnknownTopicOrPartitionException deleted) {
+                // It may be made again.
+            }
+        });
+        return layout;
+    }
+
+    Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
+        Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
+        partitions.forEach(partition -> asked.put(partition, which));
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        await(admin.listOffsets(asked, new ListOffsetsOptions(isolation).timeoutMs(PATIENCE_MS))
+                        .all())
+                .forEach((partition, info) -> offsets.put(partition, info.offset()));
+        return offsets;
+    }
+
+    /** The group's offsets, of which some may be null. */
+    Map<TopicPartition, OffsetAndMetadata> committed() {
+        return await(admin.listConsumerGroupOffsets(group, new ListConsumerGroupOffsetsOptions().timeoutMs(PATIENCE_MS))
+                .partitionsToOffsetAndMetadata());
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+
+    private static <T> T await(Future<T> answer) {
+        try {
+            return Uninterruptibles.getUninterruptibly(answer);
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof KafkaException cause ? cause : new KafkaException(failure.getCause());
+        }
+    }
+}

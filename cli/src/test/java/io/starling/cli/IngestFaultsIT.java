@@ -1,0 +1,211 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.client.ClientOptions;
+import io.starling.client.Queries;
+import io.starling.client.StarlingClient;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** {@code ingest} while its topic, its group or the cluster are not as they were. */
+class IngestFaultsIT extends EndToEnd {
+    private static final Logger KAFKA_LOG = Logger.getLogger("org.apache.kafka");
+    private static final TopicPartition FIXES = new TopicPartition("fixes", 0);
+
+    private KafkaBroker broker;
+    private Admin admin;
+    private StarlingClient client;
+    private String ingest;
+    private int cars;
+
+    @BeforeEach
+    void startBroker() throws Exception {
+        KAFKA_LOG.setLevel(Level.SEVERE);
+        broker = new KafkaBroker(folder);
+        admin = Admin.create(broker.settings());
+        String server = "127.0.0.1:" + starling.port;
+        client = StarlingClient.connect(ClientOptions.servers(server).timeout(Duration.ofMinutes(1)));
+        Files.writeString(folder.resolve("client.properties"), "");
+        ingest = "ingest --kafka %s --topic fixes --kafka-config client.properties --server %s"
+                .formatted(broker.address, server);
+    }
+
+    @AfterEach
+    void stopBroker() {
+        client.close();
+        admin.close(Duration.ZERO);
+        broker.close();
+    }
+
+    @Test
+    void readsATopicThatWasMadeAgainWhole() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        Process running = starling.start(ingest);
+        until(running, () -> committed() == 100);
+
+        signal("STOP", running);
+        admin.deleteTopics(List.of("fixes")).all().get();
+        createTopic(1);
+        sendCars(0, 300);
+        signal("CONT", running);
+        until(running, () -> committed() == 300);
+
+        assertThat(count()).isEqualTo(400);
+    }
+
+    @Test
+    void stopsAtAGapAndGoesBackInALogThatWasCutShort() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        starling.run(ingest + " --until-caught-up");
+        sendCars(0, 200);
+        admin.deleteRecords(Map.of(FIXES, RecordsToDelete.beforeOffset(250)))
+                .all()
+                .get();
+
+        assertThat(starling.run(ingest + " --until-caught-up", 1))
+                .contains("deleted the records 100 to 249 of fixes-0", "--reset-offsets");
+        assertThat(committed()).isEqualTo(100);
+
+        admin.alterConsumerGroupOffsets("starling", Map.of(FIXES, new OffsetAndMetadata(1000)))
+                .all()
+                .get();
+        assertThat(starling.run(ingest + " --until-caught-up")).contains("read again from offset 250");
+        assertThat(count()).isEqualTo(150);
+    }
+
+    @Test
+    void resultsAreStaleWhileItsGroupIsBehindAndItDoesNotStopHalfWay() throws Exception {
+        upWithTopic(2);
+        Files.writeString(folder.resolve("client.properties"), "group.protocol=consumer");
+        var settings = new HashMap<>(broker.settings());
+        settings.putAll(Map.of("group.id", "starling", "group.protocol", "consumer", "enable.auto.commit", false));
+        sendCars(0, 100);
+        sendCars(1, 100);
+        Process running;
+        try (var idler = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            idler.subscribe(List.of("fixes"));
+            while (idler.assignment().size() < 2) {
+                idler.poll(Duration.ofMillis(50));
+            }
+            running = starling.start(ingest + " --until-caught-up");
+            until(running, () -> idler.poll(Duration.ZERO) != null && committed() == 100);
+
+            until(running, this::isStale);
+            until(
+                    running,
+                    () -> client.status().join().getProblemsList().toString().contains("behind its queue"));
+        }
+
+        assertThat(running.waitFor()).as(starling.output()).isZero();
+        assertThat(count()).isEqualTo(200);
+        sendCars(0, 100);
+        Process keepingUp = starling.start(ingest);
+        until(keepingUp, () -> committed() == 300);
+        until(keepingUp, () -> !isStale());
+    }
+
+    @Test
+    void waitsForTheClusterAndSetsLargeCompressedRecordsAside() throws Exception {
+        createTopic(1);
+        starling.environment.put("STARLING_JAVA_OPTS", "-Xmx160m -Xmn40m");
+        try (var producer = producer()) {
+            for (int record = 0; record < 300; record++) {
+                var unused = producer.send(new ProducerRecord<>("fixes", "van", "[" + "0,".repeat(400_000)));
+            }
+        }
+        sendCars(0, 100);
+        Files.writeString(folder.resolve("client.properties"), "compression.type=zstd");
+        Process running = starling.start(ingest + " --until-caught-up --timeout 1");
+        until(running, () -> starling.output().contains("Waiting for the cluster"));
+        starling.environment.clear();
+        starling.run("up --nodes 1 --dir cluster --port " + starling.port);
+
+        assertThat(running.waitFor()).as(starling.output()).isZero();
+        assertThat(starling.output()).contains("100 applied", "300 set aside");
+    }
+
+    private void upWithTopic(int partitions) throws Exception {
+        starling.run("up --nodes 1 --dir cluster --port " + starling.port);
+        createTopic(partitions);
+    }
+
+    private void createTopic(int partitions) throws Exception {
+        Uuid id = admin.createTopics(List.of(new NewTopic("fixes", partitions, (short) 1)))
+                .topicId("fixes")
+                .get();
+        // The broker learns of it a moment later.
+        while (admin.listTopics().listings().get().stream().noneMatch(topic -> id.equals(topic.topicId()))) {
+            Thread.sleep(10);
+        }
+    }
+
+    private KafkaProducer<String, String> producer() {
+        return new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker.address, "compression.type", "zstd"),
+                new StringSerializer(),
+                new StringSerializer());
+    }
+
+    private void sendCars(int partition, int count) {
+        try (var producer = producer()) {
+            for (int sent = 0; sent < count; sent++) {
+                String id = "car-" + cars++;
+                String update = "{\"op\":\"update\",\"id\":\"" + id + "\",\"seq\":1,\"lon\":10,\"lat\":50}";
+                var unused = producer.send(new ProducerRecord<>("fixes", partition, id, update));
+            }
+        }
+    }
+
+    private int count() {
+        return client.query(Queries.circle(10, 50, 10).build()).join().getMembersCount();
+    }
+
+    private boolean isStale() {
+        return client.query(Queries.circle(10, 50, 10).build()).join().getStale();
+    }
+
+    private long committed() throws Exception {
+        return admin.listConsumerGroupOffsets("starling").partitionsToOffsetAndMetadata().get().values().stream()
+                .filter(Objects::nonNull)
+                .mapToLong(OffsetAndMetadata::offset)
+                .sum();
+    }
+
+    private void until(Process running, Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            assertThat(running.isAlive()).as(starling.output()).isTrue();
+            Thread.sleep(50);
+        }
+    }
+
+    private static void signal(String name, Process process) throws Exception {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}

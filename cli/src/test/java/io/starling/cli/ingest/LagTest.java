@@ -1,0 +1,54 @@
+package io.starling.cli.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+class LagTest {
+    private static final long MILLI = 1_000_000;
+    private static final TopicPartition FIXES = new TopicPartition("fixes", 0);
+
+    private final Lag lag = new Lag();
+
+    LagTest() {
+        lag.track(Set.of(FIXES), 0);
+    }
+
+    @Test
+    void isBehindFromItsStartUntilItHasDoneWhatWasThereAMomentAgo() {
+        lag.onOwn(Map.of(FIXES, 0L));
+        assertThat(lag.isBehind(0)).isTrue();
+        lag.onEnds(Map.of(FIXES, 1000L), 0);
+        lag.onEnds(Map.of(FIXES, 1010L), 900 * MILLI);
+        lag.onEnds(Map.of(FIXES, 1020L), 1000 * MILLI);
+
+        lag.onOwn(Map.of(FIXES, 1000L));
+        assertThat(lag.isBehind(1000 * MILLI)).isTrue();
+        lag.onOwn(Map.of(FIXES, 1010L));
+        assertThat(lag.isBehind(1000 * MILLI)).isFalse();
+    }
+
+    @Test
+    void aQuietPartitionIsBehindOnlyOnceTheBrokersAreSilent() {
+        lag.onOwn(Map.of(FIXES, 7L));
+        lag.onEnds(Map.of(FIXES, 7L), 5000 * MILLI);
+
+        assertThat(lag.isBehind(5100 * MILLI)).isFalse();
+        assertThat(lag.isBehind(5000 * MILLI + Lag.OWN_NANOS)).isTrue();
+    }
+
+    @Test
+    void anotherProcessIsJudgedByItsCommits() {
+        lag.onEnds(Map.of(FIXES, 7L), 0);
+        lag.onCommitted(Map.of(FIXES, 6L));
+        assertThat(lag.isBehind(1000 * MILLI)).isFalse();
+        assertThat(lag.isBehind(Lag.OTHERS_NANOS)).isTrue();
+        assertThat(lag.hasReachedFirstEnds()).isFalse();
+
+        lag.onCommitted(Map.of(FIXES, 7L));
+        assertThat(lag.hasReachedFirstEnds()).isTrue();
+    }
+}
