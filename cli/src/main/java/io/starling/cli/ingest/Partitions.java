@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.logging.Logger;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -107,7 +108,7 @@ final class Partitions {
         Map<TopicPartition, OffsetAndMetadata> divergent =
                 failure instanceof LogTruncationException cut ? cut.divergentOffsets() : Map.of();
         topics.offsets(Set.copyOf(refused.keySet()), OffsetSpec.earliest()).forEach((partition, oldest) -> {
-            OffsetAndMetadata before = done.get(partition);
+            OffsetAndMetadata before = Objects.requireNonNull(done.get(partition));
             if (before.offset() < oldest) {
                 throw gap(partition, before.offset(), oldest);
             }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -88,7 +89,7 @@ final class Topics implements AutoCloseable {
 
     private static <T> T await(Future<T> answer) {
         try {
-            return Uninterruptibles.getUninterruptibly(answer);
+            return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(answer));
         } catch (ExecutionException failure) {
             throw failure.getCause() instanceof KafkaException cause ? cause : new KafkaException(failure.getCause());
         }
