@@ -40,7 +40,14 @@ public final class DrainCommand implements Callable<Integer> {
             Consumer<String> progress = Output.progress();
             while (!state.getDrained()) {
                 String holds = state.getName() + " still has " + StatusReport.holdings(cluster, state);
-                if (System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(waitSeconds)) {
+                if (!state.getDraining()) {
+                    throw new IllegalStateException(
+                            state.getName()
+                                    + " takes work again: its drain was undone, or it was away for so long that it joined anew");
+                } else if (!state.getDrainObstacle().isEmpty()) {
+                    throw new IllegalStateException(
+                            state.getName() + " must not be stopped: " + state.getDrainObstacle() + ", or use --undo");
+                } else if (System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(waitSeconds)) {
                     throw new IllegalStateException("After " + waitSeconds + " s " + holds
                             + ". It goes on draining; see status, add a node to take its work, or use --undo");
                 }

@@ -23,7 +23,7 @@ public interface Consensus {
     /** The nodes that vote, as far as this node knows. */
     List<String> voters();
 
-    /** On the leader: the voters that are not up to date, and the wanted nodes that do not vote yet. */
+    /** On the leader: the voters that are not up to date, and the nodes that are about to get or lose a vote. */
     List<String> laggingVoters();
 
     /**
@@ -34,6 +34,12 @@ public interface Consensus {
 
     /** On the leader, passes the lead to this voter. Nothing happens unless that voter is up to date. */
     void handOver(String toNode);
+
+    /** How many of so many voters must answer one that has restarted, itself included. */
+    static int neededForRestart(int voters) {
+        // The newest roster may be uncommitted, so this also meets the majorities of those with one voter more or less.
+        return Math.min(voters, voters / 2 + 2);
+    }
 
     /** The replicated state. */
     interface Machine {

@@ -75,6 +75,10 @@ final class Election {
         return timeout.silenceNanos(env.nanos());
     }
 
+    int spentTerm() {
+        return floor.spentTerm();
+    }
+
     void lower(Floor lower) {
         floor = lower;
     }
@@ -204,7 +208,7 @@ final class Election {
         return !tally.isEmpty() && answer.getEcho() == env.incarnation() && !tally.contains(from) && tally.add(from);
     }
 
-    private boolean mayStand() {
+    boolean mayStand() {
         return file.roster().getVotersList().contains(self) && accepts(file.lastTerm(), file.lastIndex());
     }
 

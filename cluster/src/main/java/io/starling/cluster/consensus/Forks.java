@@ -18,9 +18,13 @@ final class Forks {
                 && !isAlone(self, heard.getClaim().getRoster());
     }
 
-    /** Whether a sole voter runs on an old disk. Only its own log can change its roster, so none can be newer. */
+    /**
+     * Whether a sole voter runs on an old disk. Only its own log can change its roster, so none can be newer, but for one
+     * that a lost partner left uncommitted in an earlier term.
+     */
     static boolean isOutgrown(Roster own, Standing heard) {
-        return heard.getClaim().getRoster().getIndex() > own.getIndex();
+        return heard.getClaim().getRoster().getIndex() > own.getIndex()
+                && heard.getClaim().getTerm() >= own.getTerm();
     }
 
     /** Whether the sender leads from an old disk. In one history, what is committed later never has an older roster. */

@@ -18,6 +18,7 @@ import io.starling.cluster.wire.Standing;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,7 @@ public final class RaftConsensus implements Consensus {
     private final Warnings warnings = new Warnings();
     private @Nullable Recovery recovery;
     private @Nullable RaftMember member;
+    private @Nullable Survivor survivor;
     private @Nullable String announcedLeader;
     private long choresNanos;
 
@@ -207,6 +209,9 @@ public final class RaftConsensus implements Consensus {
         }
         if (member != null && (heard.getProbe() != 0 || !isSeated(from, heard))) {
             member.doubt(from, isSeated(from, heard) ? heard.getProbe() : 0);
+        }
+        if (survivor != null) {
+            survivor.onStanding(from, heard);
         }
         if (member != null && heard.getOffer() != 0) {
             member.onOffer(Rosters.seatFor(from, heard.getOffer(), env.random().nextLong()), heard.getOfferRoster());
@@ -373,14 +378,31 @@ public final class RaftConsensus implements Consensus {
 
     private void doChores() {
         announce();
+        outliveLostPartner();
         if (recovery != null) {
             Set<String> asked = new TreeSet<>(seeds);
-            asked.addAll(Rosters.voterNames(recovery.newest().getRoster()));
+            Rosters.everyone(recovery.newest().getRoster()).forEach(seat -> asked.add(seat.getNode()));
             send(asked, standing().setProbe(env.incarnation()).setFence(recovery.fence()));
             tryToResume(recovery);
         } else if (founding()) {
             send(seeds, standing().setProbe(env.incarnation()));
             tryToFound();
+        }
+    }
+
+    private void outliveLostPartner() {
+        if (member == null || member.leader() != null || !Survivor.isOneOfTwo(seat(), file.roster())) {
+            survivor = null;
+            return;
+        } else if (survivor == null || !survivor.isCurrent()) {
+            survivor = new Survivor(file, seat(), member.applied(), env.random());
+        }
+        OptionalInt term = survivor.verdict();
+        if (term.isPresent() && hasListened()) {
+
+            member.goOnAlone(term.getAsInt());
+        } else {
+            send(survivor.awaited(), standing().setProbe(survivor.probe()));
         }
     }
 

@@ -201,8 +201,17 @@ final class RaftMember {
         }
     }
 
-    /** A snapshot takes several syncs, so each seat makes its own at another time. */
+    /**
+     * A snapshot takes several syncs, so each seat makes its own at another time. A roster of two gets one at once: it
+     * tells a {@link Survivor} after a restart that the roster was committed.
+     */
     private boolean isSnapshotDue() {
+        Roster roster = file.roster();
+        if (roster.getVotersCount() == 2
+                && roster.getIndex() > file.snapshot().getIndex()
+                && roster.getIndex() <= applied) {
+            return true;
+        }
         int sooner = Math.floorMod(self.getId() >> 1, ENTRIES_PER_SNAPSHOT / 4);
         return applied - file.snapshot().getIndex() >= ENTRIES_PER_SNAPSHOT - sooner;
     }
@@ -289,6 +298,29 @@ final class RaftMember {
                 stepDown();
             }
         }
+    }
+
+    /** Makes this seat the only voter, in a term after this one, unless its log may lack something. */
+    void goOnAlone(int afterTerm) {
+        if (!election.mayStand()) {
+            return;
+        }
+        enter(Math.max(Math.max(afterTerm, file.term()), election.spentTerm()) + 1);
+        long index = file.lastIndex() + 1;
+        var roster = Roster.newBuilder().setIndex(index).setTerm(file.term()).addVoters(self);
+        file.voteFor(self);
+        file.append(RaftEntry.newBuilder()
+                .setTerm(file.term())
+                .setIndex(index)
+                .setChange(RosterChange.newBuilder().setRoster(roster))
+                .build());
+        file.flush();
+        election.canvassSoon();
+        setAlarm();
+    }
+
+    long applied() {
+        return applied;
     }
 
     /** The node has restarted or lost its seat, so what it once acknowledged may be gone. */

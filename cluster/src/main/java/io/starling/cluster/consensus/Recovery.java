@@ -1,6 +1,8 @@
 package io.starling.cluster.consensus;
 
 import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.Roster;
+import io.starling.cluster.wire.Seat;
 import io.starling.cluster.wire.Standing;
 import java.util.List;
 import java.util.Map;
@@ -66,10 +68,9 @@ final class Recovery {
     /** Returns the member's floor, if enough voters have answered. It may raise a fence. */
     Optional<Floor> conclude() {
         List<String> voters = Rosters.voterNames(newest().getRoster());
-        // The newest roster may be uncommitted, so this also meets the majorities of those with one voter more or less.
-        int needed = Math.min(voters.size(), voters.size() / 2 + 2);
+        int needed = Consensus.neededForRestart(voters.size());
         int heard = answered(voters, 0);
-        if (voters.isEmpty() || heard < needed) {
+        if (voters.isEmpty() || heard < needed || !heardFromAll(mayBeThird(newest().getRoster()))) {
             return Optional.empty();
         }
         if (heard < voters.size() && !leaderAnswered(Standing::getLeads)) {
@@ -83,6 +84,13 @@ final class Recovery {
         // An unheard candidate may hold a forgotten vote. It canvassed first, so it is one term ahead at most.
         floor = new Floor(newest(), term + 1);
         return Optional.of(lowerFloor());
+    }
+
+    /** Either of two voters can promote a learner and commit with that one, while the other knows nothing of it. */
+    private static List<String> mayBeThird(Roster roster) {
+        return roster.getVotersCount() == 2
+                ? roster.getLearnersList().stream().map(Seat::getNode).toList()
+                : List.of();
     }
 
     /** Returns the floor as later answers have left it. */

@@ -143,6 +143,11 @@ final class Replication {
                 : Health.CATCHING_UP;
     }
 
+    boolean hasStored(Seat seat, long index) {
+        Follower follower = find(seat);
+        return follower == null || follower.stored >= index;
+    }
+
     /** Whether the majority has been silent for long. The others do not wait for this to elect a successor. */
     boolean isCutOff() {
         return election.silenceNanos() > patienceNanos();

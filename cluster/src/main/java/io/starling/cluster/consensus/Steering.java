@@ -30,6 +30,8 @@ final class Steering {
     private final Replication replication;
     private final Map<String, Seat> offers = new TreeMap<>();
     private List<String> wanted;
+    /** The last entry of the log when they became the wanted ones. */
+    private long wantedIndex;
 
     Steering(Seat self, RaftFile file, Replication replication) {
         this.wanted = Rosters.voterNames(file.roster());
@@ -44,6 +46,7 @@ final class Steering {
             return false;
         }
         wanted = List.copyOf(nodes);
+        wantedIndex = file.lastIndex();
         offers.keySet().retainAll(wanted);
         return true;
     }
@@ -57,11 +60,14 @@ final class Steering {
         return file.roster().getIndex() <= replication.committed();
     }
 
-    /** The voters that are not up to date, and the wanted nodes whose vote is not committed. */
+    /** The voters that are not up to date, and the nodes whose wanted vote or whose removal is not committed. */
     List<String> lagging() {
         Set<String> lagging = new TreeSet<>(wanted);
         lagging.addAll(Rosters.voterNames(file.roster()));
         List<Seat> committedVoters = file.rosterAt(replication.committed()).getVotersList();
+        for (Seat voter : committedVoters) {
+            lagging.add(voter.getNode());
+        }
         for (Seat voter : file.roster().getVotersList()) {
             if (committedVoters.contains(voter) && replication.health(voter) == Health.CURRENT) {
                 lagging.remove(voter.getNode());
@@ -156,9 +162,12 @@ final class Steering {
         return roster.getVotersCount() > wanted.size();
     }
 
+    /** Two that are left need each other, so neither may have stopped unnoticed before the change was asked for. */
     private boolean majorityRemains(Roster roster, Seat leaving) {
         long current = roster.getVotersList().stream()
                 .filter(voter -> !voter.equals(leaving) && replication.health(voter) == Health.CURRENT)
+                .filter(voter ->
+                        roster.getVotersCount() != 3 || isWanted(leaving) || replication.hasStored(voter, wantedIndex))
                 .count();
         return 2 * current > roster.getVotersCount() - 1;
     }

@@ -30,6 +30,7 @@ final class Planner {
     final Replicas replicas;
     final Voters voters;
     final Regions regions;
+    final Drains drains;
     final Pace pace = new Pace();
     Fullness fullness = Fullness.UNKNOWN;
 
@@ -70,10 +71,11 @@ final class Planner {
         regions = new Regions(configuration, roll, nowNanos);
         gateways = new Gateways(configuration, roll, nowNanos);
         outage = new Outage(configuration, roll);
+        drains = new Drains(configuration, roll, this);
     }
 
     /** Whether each member has been heard from, or found to be silent. */
-    private boolean hasHeardAll() {
+    boolean hasHeardAll() {
         return configuration.members().stream()
                 .allMatch(member -> member.getHealth() == NodeRecord.Health.SILENT
                         || roll.of(member).isPresent());

@@ -9,7 +9,6 @@ import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
-import io.starling.cluster.manager.roles.Feeders;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
@@ -115,10 +114,13 @@ final class StatusReport {
                 .setStandby(member.getDuty() != NodeRecord.Duty.LISTED)
                 .setVoter(news.getVotersList().contains(name))
                 .setDraining(member.getDrain() != NodeRecord.Drain.NONE)
-                .setDrained(isDrained(member))
+                .setDrained(planner.drains.isDrained(member, news, leader))
                 .setProcess((int) member.getPeer().getIncarnation())
                 .setCaughtUp(isCaughtUp(member))
                 .setSilentMs((int) NANOSECONDS.toMillis(roll.silentNanos(name, nowNanos)));
+        if (member.getDrain() == NodeRecord.Drain.FULL && !status.getDrained()) {
+            planner.drains.obstacle(member).ifPresent(status::setDrainObstacle);
+        }
         roll.of(name).ifPresent(contact -> addReports(contact, status));
         return status.build();
     }
@@ -151,20 +153,5 @@ final class StatusReport {
         return news.getVotersList().contains(name)
                 ? !news.getLaggingVotersList().contains(name)
                 : !wantedVoters.contains(name);
-    }
-
-    private boolean isDrained(NodeRecord member) {
-        String name = Configuration.name(member);
-        if (member.getDrain() == NodeRecord.Drain.NONE
-                || name.equals(leader)
-                || !planner.regions.hasEmptied(member)
-                || configuration.shards().stream()
-                        .anyMatch(shard -> Feeders.of(shard).contains(name))) {
-            return false;
-        }
-        // What no other node could take stays where it is.
-        boolean copiesToMove = configuration.keepers().contains(name) && !planner.replicas.isIrreplaceable(name);
-        boolean voteToMove = news.getVotersList().contains(name) && !wantedVoters.contains(name);
-        return member.getDrain() == NodeRecord.Drain.BRIEF || (!copiesToMove && !voteToMove);
     }
 }

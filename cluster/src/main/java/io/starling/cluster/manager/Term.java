@@ -3,6 +3,8 @@ package io.starling.cluster.manager;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeSettings;
@@ -23,6 +25,7 @@ import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -124,25 +127,48 @@ final class Term {
     private void onCall(String node, AdminCall call) {
         var caller = new Caller(node, call.getId());
         long now = env.nanos();
+        Optional<NodeRecord> named = planner.membership.named(call.getDrain());
         if (majorityNanos.isEmpty()) {
             String refusal = Problems.ofNoMajority(configuration, roll, recentSize(now), settings.name(), now);
             answer(caller, AdminAnswer.newBuilder().setRefusal(refusal));
         } else if (drainsAsked.contains(caller) || drainsProposed.contains(caller)) {
             return;
-        } else if (call.hasDrain() && planner.membership.drain(call.getDrain())) {
-            drainsAsked.add(caller);
-            hurried = true;
+        } else if (named.isPresent()) {
+            onDrain(caller, named.get(), call.getDrain());
         } else if (news.hasTimeOffsetMicros()) {
             answerWithStatus(caller);
         }
     }
 
+    private void onDrain(Caller caller, NodeRecord member, DrainRequest request) {
+        boolean begins = !request.getUndo()
+                && !request.getBrief()
+                && planner.membership.drainOf(member) != NodeRecord.Drain.FULL;
+        if (begins && !planner.hasHeardAll()) {
+            return;
+        }
+        Optional<String> refusal = begins ? planner.drains.refusal(member) : Optional.empty();
+        if (refusal.isEmpty()) {
+            planner.membership.drain(member, request);
+            drainsAsked.add(caller);
+            hurried = true;
+            return;
+        }
+        ClusterStatus.Builder refused = describe(env.nanos()).toBuilder();
+        refused.getNodesBuilderList().stream()
+                .filter(node -> node.getName().equals(Configuration.name(member)))
+                .forEach(node -> node.setDrainObstacle(refusal.get()));
+        answer(caller, AdminAnswer.newBuilder().setStatus(refused.build().toByteString()));
+    }
+
+    private ClusterStatus describe(long nowNanos) {
+        return new StatusReport(configuration, roll, planner, news, settings.name(), nowNanos).build();
+    }
+
     private void answerWithStatus(Caller caller) {
         long now = env.nanos();
         if (status == null || now - statusDueNanos >= 0) {
-            status = new StatusReport(configuration, roll, planner, news, settings.name(), now)
-                    .build()
-                    .toByteString();
+            status = describe(now).toByteString();
             statusDueNanos = now + Math.max(STATUS_NANOS, REST_PER_STATUS * (env.nanos() - now));
         }
         answer(caller, AdminAnswer.newBuilder().setStatus(status));

@@ -5,9 +5,12 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.TableSize;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Turns what the members say of their memory into the cluster's {@link Fullness}, several times a second. */
 public final class MemoryGauge {
@@ -92,6 +95,40 @@ public final class MemoryGauge {
     public static double tableBytes(List<NodeMemory> members) {
         return (double)
                 largestCopies(members).stream().mapToLong(TableSize::getHeld).sum();
+    }
+
+    /**
+     * How full these keepers and hosts would be with all the data, as a share of their budgets, or 0 if unknown.
+     *
+     * @param members all that have the data now
+     */
+    public static double shareIfKeptBy(
+            List<NodeMemory> members, List<NodeMemory> keepers, List<NodeMemory> hosts, int copies) {
+        List<TableSize> tables = largestCopies(members);
+        double tableBytes = (double) tables.stream()
+                .mapToLong(size -> size.getHeld() - size.getSpare())
+                .sum();
+        double ledgerBytes = tableBytes * Math.min(copies, keepers.size());
+        double regionBytes =
+                (double) tables.stream().mapToLong(TableSize::getIndexed).sum() * Math.min(REGION_COPIES, hosts.size());
+        List<NodeMemory> all = Stream.concat(keepers.stream(), hosts.stream()).toList();
+        double share = Math.max(
+                shareOf(ledgerBytes + regionBytes, all),
+                Math.max(shareOf(ledgerBytes, keepers), shareOf(regionBytes, hosts)));
+        // So few keepers have every shard each, however small one of them is.
+        for (NodeMemory keeper : keepers.size() <= copies ? keepers : List.<NodeMemory>of()) {
+            share = Math.max(share, keeper.shareOf(tableBytes));
+        }
+        return share;
+    }
+
+    /** A node that is listed twice counts once. */
+    private static double shareOf(double bytes, List<NodeMemory> nodes) {
+        Map<String, Double> budgets = new HashMap<>();
+        nodes.forEach(node -> budgets.put(node.name(), node.budgetBytes()));
+        double budgetBytes =
+                budgets.values().stream().mapToDouble(Double::doubleValue).sum();
+        return budgetBytes == 0 ? 0 : bytes / budgetBytes;
     }
 
     private double noteWeight(List<TableSize> tables) {

@@ -141,6 +141,11 @@ public final class Configuration {
         return isMember(peer.getNode(), peer.getIncarnation());
     }
 
+    /** Whether the member is drained for good, and has handed over all its copies. */
+    public boolean hasLeft(NodeRecord member) {
+        return member.getDrain() == NodeRecord.Drain.FULL && !keepers.contains(name(member));
+    }
+
     public List<NodeRecord> membersAmong(Collection<String> names) {
         return names.stream().map(members::get).filter(Objects::nonNull).toList();
     }

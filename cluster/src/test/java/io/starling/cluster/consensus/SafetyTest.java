@@ -31,10 +31,26 @@ class SafetyTest {
         Group group = Group.running(seed, seed % 2 == 0 ? 3 : 5);
         group.world.network().delay(millis(1), millis(3));
         for (int bout = 0; bout < 4; bout++) {
-            new Bout(group).run();
+            new Bout(group, 3, 5).run();
             assertThat(group.settlesWithin(30_000))
                     .as("seed %d, bout %d: %s", seed, bout, group)
                     .isTrue();
+        }
+    }
+
+    /** One of two voters goes on alone once the other has lost its disk, which no majority has agreed to. */
+    @ParameterizedTest
+    @MethodSource("io.starling.cluster.consensus.Group#seeds")
+    void doesSoWithTwoVotersToo(long seed) {
+        Group group = Group.running(seed, seed % 2 == 0 ? 2 : 3);
+        group.world.network().delay(millis(1), millis(3));
+        for (int bout = 0; bout < 4; bout++) {
+            new Bout(group, 2, 3).run();
+            assertThat(group.settlesWithin(30_000))
+                    .as("seed %d, bout %d: %s", seed, bout, group)
+                    .isTrue();
+            // The next disk may go bad only once the last change of voters is committed.
+            group.world.runFor(millis(300));
         }
     }
 
@@ -45,6 +61,8 @@ class SafetyTest {
         private final Network network;
         private final Random random;
         private final String badDisk;
+        private final int fewVoters;
+        private final int manyVoters;
         private final List<Runnable> pastDisks = new ArrayList<>();
         private final Set<Long> seen = new HashSet<>();
 
@@ -58,8 +76,10 @@ class SafetyTest {
             void strike(String sender, String receiver);
         }
 
-        Bout(Group group) {
+        Bout(Group group, int fewVoters, int manyVoters) {
             this.group = group;
+            this.fewVoters = fewVoters;
+            this.manyVoters = manyVoters;
             world = group.world;
             network = world.network();
             random = new Random(world.random().nextLong());
@@ -195,7 +215,7 @@ class SafetyTest {
         private void changeVoters() {
             List<String> names = new ArrayList<>(ALL);
             Collections.shuffle(names, random);
-            group.wanted = names.subList(0, random.nextBoolean() ? 3 : 5);
+            group.wanted = names.subList(0, random.nextBoolean() ? fewVoters : manyVoters);
         }
 
         /** After the step that is sending. */

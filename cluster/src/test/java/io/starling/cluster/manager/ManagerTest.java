@@ -73,20 +73,19 @@ class ManagerTest {
     }
 
     @Test
-    void aDrainedNodeKeepsWhatOnlyItsMachineCanTakeAndStatusTellsWhenItHasGone() {
+    void theLastNodeOfAThirdMachineIsDrainedTooAndStatusTellsWhatThatCosts() {
         var cluster = new TestCluster(6, node -> "machine" + (node < 4 ? node % 2 : node), node -> "");
         cluster.place(500, 10);
+
         cluster.drain(4);
         cluster.await(s -> s.getNodes(4).getDrained() && !mentions(s, name(4)));
-
         cluster.drain(5);
+        ClusterStatus status = cluster.await(s -> s.getNodes(5).getDrained());
+        assertThat(voters(status)).hasSize(3).doesNotContain(name(5));
+        assertThat(mentions(status, name(5))).isFalse();
 
-        ClusterStatus status = cluster.await(s -> s.getNodes(5).getDrained() && s.getProblemsCount() == 0);
-        assertThat(voters(status)).hasSize(3).contains(name(5));
-        assertThat(status.getShardsList())
-                .allMatch(shard -> shard.getReplicasList().contains(name(5)));
         IntStream.of(4, 5).forEach(node -> cluster.world.node(name(node)).crash());
-        assertThat(cluster.await(s -> !mentions(s, name(5)) && s.getProblemsCount() == 2)
+        assertThat(cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 2)
                         .getProblemsList())
                 .allMatch(problem -> problem.contains("add a node on another machine"));
         cluster.start(4);

@@ -167,7 +167,7 @@ class StatusTest {
     }
 
     @Test
-    void theLeadSettlesWhenADrainedNodeMustKeepItsVote() {
+    void theLeadSettlesWhenTheOnlyNodeOfAMachineIsDrained() {
         var cluster = new TestCluster(3, node -> "m" + (node < 3 ? node : node - 2), node -> "");
         cluster.start(3, 2);
         cluster.start(4, 2);
@@ -179,7 +179,7 @@ class StatusTest {
 
         assertThat(cluster.status(0).orElseThrow().getLeader())
                 .isEqualTo(leader)
-                .isIn(name(3), name(4));
+                .isNotEqualTo(name(0));
     }
 
     private static List<String> followers(TestCluster cluster) {

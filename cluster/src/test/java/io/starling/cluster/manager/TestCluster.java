@@ -167,8 +167,8 @@ final class TestCluster {
         return nodes.get(node).ports().orElseThrow().queries().unready();
     }
 
-    void drain(int node) {
-        ask(name(0), DrainRequest.newBuilder().setNode(name(node)).build());
+    Optional<ClusterStatus> drain(int node) {
+        return ask(name(0), DrainRequest.newBuilder().setNode(name(node)).build());
     }
 
     Optional<ClusterStatus> undoDrain(int node) {

@@ -298,7 +298,8 @@ final class Cluster {
         return status.getProblemsList().stream()
                         .allMatch(problem -> problem.contains("up-to-date copies")
                                 || problem.contains("gets no work")
-                                || (problem.contains("another zone") && zonesInUse() < 3))
+                                || (problem.contains("another zone") && zonesInUse() < 3)
+                                || (problem.contains("another machine") && machinesOf(inService()) < 3))
                 && status.getNodesCount() == settings.size()
                 && status.getShardsList().stream().allMatch(shard -> shard.getCopies() >= copies);
     }
@@ -313,13 +314,24 @@ final class Cluster {
 
     /** Whether each shard's copies, and the votes, are on as many machines as they can be, up to three. */
     boolean isSpread() {
-        long machines = Math.min(3, machinesOf(names()));
+        if (status.getNodesCount() != settings.size()) {
+            return false;
+        }
+        long machines = Math.min(3, machinesOf(inService()));
         List<String> voters = status.getNodesList().stream()
                 .filter(NodeStatus::getVoter)
                 .map(NodeStatus::getName)
                 .toList();
         return machinesOf(voters) >= machines
                 && status.getShardsList().stream().allMatch(shard -> machinesOf(shard.getReplicasList()) >= machines);
+    }
+
+    /** All but the nodes that are drained, which keep neither copies nor votes. */
+    private List<String> inService() {
+        return status.getNodesList().stream()
+                .filter(node -> !node.getDraining())
+                .map(NodeStatus::getName)
+                .toList();
     }
 
     private long machinesOf(List<String> nodes) {

@@ -83,12 +83,14 @@ final class Faults {
 
     /** Cuts a minority off a whole cluster, one way or both. */
     void cutOffMinority(String victim) {
+        // Drained nodes count towards no majority.
+        int counted = cluster.names().size() - drained.size();
         List<String> side = new ArrayList<>(List.of(victim));
         // Taking the voters first strands a Raft majority among a minority of the nodes.
         cluster.status().getNodesList().stream()
                 .filter(node -> node.getVoter() && !node.getName().equals(victim))
                 .map(NodeStatus::getName)
-                .limit(random.nextInt((cluster.names().size() + 1) / 2 - 1))
+                .limit(random.nextInt((counted + 1) / 2 - 1))
                 .forEach(side::add);
         int ways = random.nextInt(4);
         log.accept("cut off " + side + (ways == 0 ? ", inbound" : ways == 1 ? ", outbound" : ""));

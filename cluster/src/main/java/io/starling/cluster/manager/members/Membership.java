@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -29,6 +30,9 @@ public final class Membership {
     private final Roll roll;
     private final Health health;
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
+    /** Those of the last change, which may not be committed yet. */
+    private Map<String, NodeRecord.Drain> proposedDrains = Map.of();
+
     private final Set<String> leavers = new HashSet<>();
 
     public Membership(Configuration configuration, Roll roll, String leader, long nowNanos) {
@@ -41,31 +45,34 @@ public final class Membership {
         return health.links;
     }
 
+    /** The member that the request names, by its name or its public address. */
+    public Optional<NodeRecord> named(DrainRequest request) {
+        return configuration.members().stream()
+                .filter(member -> request.getNode().equals(Configuration.name(member))
+                        || (!member.getApi().isEmpty() && request.getNode().equals(member.getApi())))
+                .findFirst();
+    }
+
     /**
      * Has the next change say so, even if the member is like that already: only its commit shows that no later leader
      * has said otherwise. A brief drain of a node that is fully drained is its word that it stops.
-     *
-     * @return whether the request names a member
      */
-    public boolean drain(DrainRequest request) {
-        boolean known = false;
-        for (NodeRecord member : configuration.members()) {
-            String name = Configuration.name(member);
-            if (!request.getNode().equals(name)
-                    && (member.getApi().isEmpty() || !request.getNode().equals(member.getApi()))) {
-                continue;
-            }
-            known = true;
-            if (request.getUndo()) {
-                drains.put(name, NodeRecord.Drain.NONE);
-            } else if (request.getBrief() && drains.getOrDefault(name, member.getDrain()) == NodeRecord.Drain.FULL) {
-                drains.put(name, NodeRecord.Drain.FULL);
-                leavers.add(name);
-            } else {
-                drains.put(name, request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL);
-            }
+    public void drain(NodeRecord member, DrainRequest request) {
+        String name = Configuration.name(member);
+        if (request.getUndo()) {
+            drains.put(name, NodeRecord.Drain.NONE);
+        } else if (request.getBrief() && drainOf(member) == NodeRecord.Drain.FULL) {
+            drains.put(name, NodeRecord.Drain.FULL);
+            leavers.add(name);
+        } else {
+            drains.put(name, request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL);
         }
-        return known;
+    }
+
+    /** As it will be once all that has been asked is committed. */
+    public NodeRecord.Drain drainOf(NodeRecord member) {
+        String name = Configuration.name(member);
+        return drains.getOrDefault(name, proposedDrains.getOrDefault(name, member.getDrain()));
     }
 
     /** Whether some drain has yet to go into a change. */
@@ -83,13 +90,14 @@ public final class Membership {
                 ? 0
                 : most
                         - (int) configuration.members().stream()
-                                .filter(NodeRecord::getLeaving)
+                                .filter(member -> member.getLeaving() || configuration.hasLeft(member))
                                 .count();
     }
 
     /** Takes what gives the node that relays for a member, or else that member. */
     public void plan(Reconfiguration.Builder change, UnaryOperator<String> relayOf, long timeMicros, long nowNanos) {
         health.survey(nowNanos);
+        proposedDrains = Map.of();
         List<Loss> losses = new ArrayList<>(recentLosses(timeMicros));
         int size = configuration.members().size();
         for (NodeRecord member : configuration.members()) {
@@ -111,17 +119,31 @@ public final class Membership {
                 review(member, health.of(member, relayOf.apply(name), nowNanos), change);
             }
         }
-        drains.clear();
-        leavers.clear();
+
         if (!losses.equals(configuration.losses())) {
             change.setLosses(Losses.newBuilder().addAllLosses(losses));
         }
         for (Contact contact : roll.answering(nowNanos)) {
             if (!configuration.isMember(contact.node().getPeer())) {
                 LOG.info("Admitting {}", Configuration.name(contact.node()));
-                change.addJoined(contact.node().toBuilder().setAdmission(configuration.version() + 1));
+                change.addJoined(contact.node().toBuilder()
+                        .setAdmission(configuration.version() + 1)
+                        .setDrain(inheritedDrain(Configuration.name(contact.node()))));
             }
         }
+        proposedDrains = Map.copyOf(drains);
+        drains.clear();
+        leavers.clear();
+    }
+
+    /** A drain outlasts a restart, unless it was finished and the node had said that it stops. */
+    private NodeRecord.Drain inheritedDrain(String name) {
+        NodeRecord before = configuration.member(name);
+        return before != null
+                        && drainOf(before) == NodeRecord.Drain.FULL
+                        && !(before.getLeaving() && configuration.hasLeft(before))
+                ? NodeRecord.Drain.FULL
+                : NodeRecord.Drain.NONE;
     }
 
     /** A node that keeps coming and going has one entry, with the largest size. */

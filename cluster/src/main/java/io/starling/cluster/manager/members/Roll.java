@@ -105,7 +105,7 @@ public final class Roll {
 
     /**
      * When the leader was last in touch with a majority. Those that wait to join count too, since only a majority can
-     * admit them. A call also tells that the leader's own thread is running.
+     * admit them. A drained node counts only while it answers, since it may be switched off at any time. A call also tells that the leader's own thread is running.
      *
      * @param leastSize the size of which it needs a majority, even if the cluster is smaller by now
      */
@@ -116,7 +116,10 @@ public final class Roll {
             NodeRecord member = configuration.member(entry.getKey());
             Contact contact = entry.getValue();
             boolean answering = contact.hasAnsweredSince(nowNanos - Lease.TERM_NANOS);
-            if (member == null ? answering : !member.getLeaving()) {
+            if (member != null && member.getLeaving()) {
+                continue;
+            }
+            if (answering || (member != null && !configuration.hasLeft(member))) {
                 counted++;
                 if (answering) {
                     ages.add(nowNanos - contact.answeredNanos());

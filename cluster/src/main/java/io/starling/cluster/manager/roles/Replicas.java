@@ -16,10 +16,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Keeps three copies of each shard, spread over machines and zones and evenly over the ledger nodes.
@@ -46,8 +45,6 @@ public final class Replicas {
     private final Map<String, Double> shareByNode = new HashMap<>();
     /** By shard, a step by which its present leavers had stopped counting. */
     private final Map<Integer, Long> leftByStep = new HashMap<>();
-    /** The draining nodes whose copies no other node can take. */
-    private final Set<String> irreplaceable = new HashSet<>();
     /** A step by which no copy committed alone any more, or 0. */
     private long pairedByStep;
     /** The shards that are taking a new copy. */
@@ -60,11 +57,6 @@ public final class Replicas {
         feeders = new Feeders(configuration, roll, nowNanos);
     }
 
-    /** Whether all copies that the draining node still has are to stay on it. */
-    public boolean isIrreplaceable(String node) {
-        return irreplaceable.contains(node);
-    }
-
     /** The members whose copies of the shard are up to date. */
     public List<NodeRecord> upToDate(int shard) {
         return configuration.membersAmong(configuration.shards().get(shard).getReplicasList()).stream()
@@ -73,13 +65,11 @@ public final class Replicas {
     }
 
     public void plan(Reconfiguration.Builder change, CutNews news, Situation situation) {
-        List<NodeRecord> drained = configuration.members().stream()
-                .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL)
-                .toList();
-        irreplaceable.clear();
-        irreplaceable.addAll(Spread.names(drained));
-        List<NodeRecord> able = new ArrayList<>(drained);
-        able.addAll(ledgerNodes.choose(change, situation));
+        List<NodeRecord> chosen = ledgerNodes.choose(change, situation);
+        Stream<NodeRecord> drained = configuration.members().stream()
+                .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL);
+        List<NodeRecord> able = Spread.willingOrElse(
+                chosen, Stream.concat(chosen.stream(), drained).toList());
         weigh(able);
         countCopies();
         List<Shard> next = new ArrayList<>();
@@ -106,7 +96,7 @@ public final class Replicas {
 
     private Shard step(int number, Shard shard, List<NodeRecord> able, CutNews news) {
         List<String> replicas = shard.getReplicasList();
-        shard.getLeavingList().forEach(irreplaceable::remove);
+
         if (shard.getLeavingCount() > 0 && answering(shard).size() >= 2) {
             if (news.getStored() < leftByStep.computeIfAbsent(number, key -> news.getStep())) {
                 return shard;
@@ -118,21 +108,29 @@ public final class Replicas {
         List<NodeRecord> wanted = wanted(number, shard, able);
         List<String> missing = without(Spread.names(wanted), replicas);
         List<String> surplus = without(replicas, Spread.names(wanted));
-        surplus.forEach(irreplaceable::remove);
+        List<String> leaving = leaving(replicas, surplus);
         if (replicas.isEmpty()) {
             return shardOn(missing);
         } else if (!missing.isEmpty() && mayAdd(number, shard, missing.get(0))) {
             copying++;
             return shardOn(replicas).toBuilder().addReplicas(missing.get(0)).build();
         } else if (missing.isEmpty()
-                && replicas.size() > COPIES
-                && wanted.size() >= 2
+                && !leaving.isEmpty()
+                && wanted.size() >= Spread.LEAST_HOLDERS
                 && wanted.stream().allMatch(node -> isUpToDate(node, number))) {
-            return shardOn(replicas).toBuilder()
-                    .addAllLeaving(surplus.subList(0, replicas.size() - COPIES))
-                    .build();
+            return shardOn(replicas).toBuilder().addAllLeaving(leaving).build();
         }
         return shard.getLeavingCount() > 0 ? shardOn(replicas) : shard;
+    }
+
+    /** A drained node's copy goes even if only two are left. Any other stays until it is replaced. */
+    private List<String> leaving(List<String> replicas, List<String> surplus) {
+        List<String> drained = Spread.names(configuration.membersAmong(surplus).stream()
+                .filter(node -> node.getDrain() == NodeRecord.Drain.FULL)
+                .toList());
+        return Stream.concat(drained.stream(), without(surplus, drained).stream())
+                .limit(Math.max(drained.size(), replicas.size() - COPIES))
+                .toList();
     }
 
     /** The copy of a silent node waits for it, unless the shard cannot commit meanwhile. */

@@ -46,7 +46,18 @@ public final class Spread {
     static final Comparator<NodeRecord> LARGEST =
             Comparator.comparingInt(node -> node.getHosts() == 0 ? Integer.MIN_VALUE : -node.getHosts());
 
+    /** Votes and copies never go down to one, since a single disk cannot tell that it was rolled back. */
+    public static final int LEAST_HOLDERS = 2;
+
     private Spread() {}
+
+    /** The nodes that should have a duty, or all that could have it while too few of those answer. */
+    static List<NodeRecord> willingOrElse(List<NodeRecord> willing, List<NodeRecord> all) {
+        long answering = willing.stream()
+                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
+                .count();
+        return answering >= LEAST_HOLDERS ? willing : all;
+    }
 
     /** Whether the node may be given duties. */
     public static boolean isFit(NodeRecord node) {
@@ -66,7 +77,7 @@ public final class Spread {
 
     /**
      * Picks up to {@code count}, each on the least used machine, then by its fitness, then in the least used zone, then
-     * by preference. So a node that rests or drains is picked only for its machine, or when no other is left.
+     * by preference. So a node that rests is picked only for its machine, or when no other is left.
      *
      * @param kept the nodes that give way to no other for its zone or by preference
      */

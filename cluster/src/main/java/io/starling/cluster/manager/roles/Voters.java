@@ -61,31 +61,46 @@ public final class Voters {
 
     public List<String> wanted(Situation situation) {
         List<String> voters = situation.voters();
-        List<NodeRecord> able =
-                configuration.members().stream().filter(NodeRecord::getMayVote).toList();
+        List<NodeRecord> able = Spread.willingOrElse(
+                configuration.members().stream().filter(Voters::isWilling).toList(),
+                configuration.members().stream()
+                        .filter(node -> node.getMayVote() || voters.contains(Configuration.name(node)))
+                        .toList());
         // Any voter may come to lead, and a leader that shares its cores with other duties makes every cut late.
         Comparator<NodeRecord> preference = Spread.LARGEST
                 .thenComparing(node -> Relays.isCentral(node, configuration))
                 .thenComparing(Spread.among(voters))
                 .thenComparing(Spread.among(List.of(self)));
         List<NodeRecord> fit = able.stream()
-                .filter(node -> Fitness.of(node, voters) == Fitness.FIT)
+                .filter(node -> node.getMayVote() && Fitness.of(node, voters) == Fitness.FIT)
                 .toList();
         List<NodeRecord> picked = Spread.pick(fit, MANY, node -> Fitness.FIT, situation.kept(voters), preference);
         if (isLopsided(picked, able)) {
             picked = Spread.pick(fit, MANY, node -> Fitness.FIT, List.of(), preference);
         }
         if (picked.size() < MANY || isLopsided(picked, able)) {
-            picked = Spread.pick(able, FEW, node -> Fitness.of(node, voters), List.of(), preference);
+            picked = Spread.pick(
+                    able,
+                    FEW,
+                    node -> node.getMayVote() ? Fitness.of(node, voters) : Fitness.DRAINING_HOLDER,
+                    List.of(),
+                    preference);
         }
         Set<String> wanted = new TreeSet<>(Spread.names(picked));
-        // A lost voter that nobody can replace keeps its seat, for when it returns.
+        // A lost voter that nobody can replace keeps its seat, for when it returns. But the others cannot restart
+        // without it, so a drain must not bring that about.
+        boolean shrinking = configuration.members().stream().anyMatch(node -> node.getMayVote() && !isWilling(node));
+        int seats = shrinking ? Spread.LEAST_HOLDERS : FEW;
         for (String voter : voters) {
-            if (wanted.size() < FEW && configuration.member(voter) == null) {
+            if (wanted.size() < seats && configuration.member(voter) == null) {
                 wanted.add(voter);
             }
         }
         return List.copyOf(wanted);
+    }
+
+    private static boolean isWilling(NodeRecord node) {
+        return node.getMayVote() && node.getDrain() != NodeRecord.Drain.FULL;
     }
 
     private static boolean isLopsided(List<NodeRecord> picked, List<NodeRecord> able) {

@@ -2,6 +2,7 @@ package io.starling.server.api.guard;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.NodeStatus;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.model.QueryRules;
@@ -14,13 +15,19 @@ public final class Drains {
         QueryRules.checkText("node", request.getNode(), Limits.NAME_BYTES);
     }
 
-    /** Only the leader knows the members, so a misspelt name shows in the status that it sends back. */
+    /** Only the leader knows the members, so a misspelt name or a refusal shows in the status that it sends back. */
     public static void checkKnown(DrainRequest request, ClusterStatus status) {
         String node = request.getNode();
         if (status.getNodesList().stream()
                 .noneMatch(member ->
                         member.getName().equals(node) || member.getApi().equals(node))) {
             throw BadInput.of("the cluster has no node %s; its status lists the names", BadInput.quote(node));
+        }
+        for (NodeStatus member : status.getNodesList()) {
+            boolean named = member.getName().equals(node) || member.getApi().equals(node);
+            if (named && !request.getBrief() && !member.getDrainObstacle().isEmpty()) {
+                throw BadInput.of("%s cannot be drained: %s", member.getName(), member.getDrainObstacle());
+            }
         }
     }
 }

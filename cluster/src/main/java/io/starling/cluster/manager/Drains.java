@@ -1,0 +1,126 @@
+package io.starling.cluster.manager;
+
+import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.Feeders;
+import io.starling.cluster.manager.roles.Replicas;
+import io.starling.cluster.manager.roles.Spread;
+import io.starling.cluster.memory.MemoryGauge;
+import io.starling.cluster.memory.NodeMemory;
+import io.starling.cluster.shards.Shards;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.NodeRecord;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Judges whether the cluster can serve, and restart, without a node and all others that are drained for good. */
+final class Drains {
+    private final Configuration configuration;
+    private final Roll roll;
+    private final Planner planner;
+
+    Drains(Configuration configuration, Roll roll, Planner planner) {
+        this.configuration = configuration;
+        this.roll = roll;
+        this.planner = planner;
+    }
+
+    /** Why a drain of the member must not begin. A node that is silent now may be gone for good. */
+    Optional<String> refusal(NodeRecord member) {
+        return obstacle(member, node -> node.getHealth() != NodeRecord.Health.SILENT);
+    }
+
+    /** Why a drain that has begun cannot end. A node that is silent is given the time to return. */
+    Optional<String> obstacle(NodeRecord member) {
+        return obstacle(member, node -> true);
+    }
+
+    boolean isDrained(NodeRecord member, CutNews news, String leader) {
+        String name = Configuration.name(member);
+        if (member.getDrain() == NodeRecord.Drain.NONE
+                || name.equals(leader)
+                || !planner.regions.hasEmptied(member)
+                || configuration.shards().stream()
+                        .anyMatch(shard -> Feeders.of(shard).contains(name))) {
+            return false;
+        }
+        return member.getDrain() == NodeRecord.Drain.BRIEF
+                || (configuration.hasLeft(member)
+                        && !news.getVotersList().contains(name)
+                        && !news.getLaggingVotersList().contains(name)
+                        && (!member.getMayVote() || otherVotersCanRestart(news))
+                        && (!member.getMayKeepCopies() || otherCopiesCanCommit()));
+    }
+
+    private Optional<String> obstacle(NodeRecord member, Predicate<NodeRecord> counts) {
+        List<NodeRecord> rest = configuration.members().stream()
+                .filter(node -> !node.equals(member) && stays(node) && counts.test(node))
+                .toList();
+        return lack(member, rest, NodeRecord::getMayVote, Spread.LEAST_HOLDERS, "two other nodes that may vote")
+                .or(() -> lack(
+                        member,
+                        rest,
+                        NodeRecord::getMayKeepCopies,
+                        Spread.LEAST_HOLDERS,
+                        "two other nodes that may keep copies"))
+                .or(() -> lack(member, rest, node -> node.getHosts() > 0, 1, "another node that may own regions"))
+                .or(() -> lack(member, rest, node -> !node.getApi().isEmpty(), 1, "another node with a public port"))
+                .or(() -> lackOfRoom(member, rest));
+    }
+
+    private static Optional<String> lack(
+            NodeRecord member, List<NodeRecord> rest, Predicate<NodeRecord> role, int least, String needed) {
+        long left = rest.stream().filter(role).count();
+        return role.test(member) && left < least
+                ? Optional.of("it takes %s, and the cluster has %s in service. Add a node first"
+                        .formatted(needed, left == 0 ? "none" : "one"))
+                : Optional.empty();
+    }
+
+    private Optional<String> lackOfRoom(NodeRecord member, List<NodeRecord> rest) {
+        if (member.getHosts() == 0 && !configuration.keepers().contains(Configuration.name(member))) {
+            return Optional.empty();
+        }
+        double share = MemoryGauge.shareIfKeptBy(
+                memories(List.copyOf(configuration.members()), node -> true),
+                memories(rest, NodeRecord::getMayKeepCopies),
+                memories(rest, node -> node.getHosts() > 0),
+                Replicas.COPIES);
+        return share > 1
+                ? Optional.of(
+                        "the other nodes have no room: its data would fill their memory to %d%%. Add a node or memory first"
+                                .formatted((int) Math.ceil(100 * share)))
+                : Optional.empty();
+    }
+
+    private List<NodeMemory> memories(List<NodeRecord> nodes, Predicate<NodeRecord> role) {
+        return nodes.stream()
+                .filter(role)
+                .flatMap(node -> roll.of(node).stream())
+                .map(Contact::memory)
+                .toList();
+    }
+
+    private boolean otherVotersCanRestart(CutNews news) {
+        long ready = configuration.membersAmong(news.getVotersList()).stream()
+                .filter(node -> stays(node) && !news.getLaggingVotersList().contains(Configuration.name(node)))
+                .count();
+        return ready >= Consensus.neededForRestart(news.getVotersCount());
+    }
+
+    private boolean otherCopiesCanCommit() {
+        return IntStream.range(0, Shards.COUNT)
+                .allMatch(shard -> planner.replicas.upToDate(shard).stream()
+                                .filter(this::stays)
+                                .count()
+                        >= Spread.LEAST_HOLDERS);
+    }
+
+    private boolean stays(NodeRecord node) {
+        return planner.membership.drainOf(node) != NodeRecord.Drain.FULL;
+    }
+}

@@ -1,0 +1,150 @@
+package io.starling.cluster.manager;
+
+import static io.starling.cluster.manager.TestCluster.name;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.sim.SimNode;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is called drained can be thrown away at once. */
+class DrainTest {
+    @Test
+    void theTwoThatAreLeftOfThreeRestartWithoutTheThird() {
+        var cluster = new TestCluster(3);
+        cluster.place(500, 10);
+
+        drainAndDiscard(cluster, 2);
+
+        restartAndCheck(cluster, 0, 1);
+    }
+
+    @Test
+    void threeNodesOnOneMachineTakeAllFromTwoOthers() {
+        var cluster = new TestCluster(3, node -> node < 3 ? "big" : name(node), node -> "");
+        IntStream.of(3, 4).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 5 && s.getProblemsCount() == 0);
+        cluster.place(500, 10);
+
+        drainAndDiscard(cluster, 3, 4);
+
+        restartAndCheck(cluster, 0, 1, 2);
+    }
+
+    @Test
+    void mostNodesMayBeSwitchedOffWithoutAWord() {
+        var cluster = new TestCluster(5);
+        cluster.place(500, 10);
+
+        drainAndDiscard(cluster, 2, 3, 4);
+
+        restartAndCheck(cluster, 0, 1);
+    }
+
+    @Test
+    void theSecondOfThreeIsRefused() {
+        var cluster = new TestCluster(3);
+        cluster.drain(2);
+
+        NodeStatus second = cluster.drain(1).orElseThrow().getNodes(1);
+
+        assertThat(second.getDraining()).isFalse();
+        assertThat(second.getDrainObstacle()).contains("two other nodes that may vote", "has one");
+    }
+
+    @Test
+    void aNodeThatIsDownDoesNotCount() {
+        var cluster = new TestCluster(3);
+        cluster.world.node(name(1)).crash();
+        cluster.world.runFor(millis(2_000));
+
+        assertThat(cluster.drain(2).orElseThrow().getNodes(2).getDraining()).isFalse();
+    }
+
+    @Test
+    void aDrainThatLosesItsHeirSaysWhyItCannotEnd() {
+        var cluster = new TestCluster(3);
+        cluster.world.node(name(1)).crash();
+
+        cluster.drain(2);
+
+        ClusterStatus status = cluster.await(s -> {
+            assertThat(s.getNodesList()).noneMatch(NodeStatus::getDrained);
+            return s.getNodesCount() == 2;
+        });
+        assertThat(status.getNodes(1).getDrainObstacle()).contains("two other nodes");
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void aDrainIsRefusedIfTheOthersHaveNoRoom() {
+        var cluster = new TestCluster(4);
+        cluster.place(50_000, 10);
+        cluster.world.node(name(1)).crash();
+        cluster.world.node(name(1)).heapBytes(4 << 20);
+        cluster.start(1);
+        cluster.world.runFor(millis(5_000));
+
+        NodeStatus node = cluster.drain(3).orElseThrow().getNodes(3);
+
+        assertThat(node.getDraining()).isFalse();
+        assertThat(node.getDrainObstacle()).contains("no room");
+    }
+
+    @ParameterizedTest(name = "cleanly: {0}")
+    @ValueSource(booleans = {false, true})
+    void aDrainGoesOnWhenItsNodeRestarts(boolean cleanly) {
+        var cluster = new TestCluster(4);
+        int process = cluster.drain(3).orElseThrow().getNodes(3).getProcess();
+
+        if (cleanly) {
+            cluster.announceStop(3);
+        }
+        cluster.world.node(name(3)).crash();
+        cluster.start(3);
+
+        assertThat(cluster.await(s -> s.getNodes(3).getProcess() != process)
+                        .getNodes(3)
+                        .getDraining())
+                .isTrue();
+        cluster.await(s -> s.getNodes(3).getDrained());
+    }
+
+    @ParameterizedTest(name = "node {0}")
+    @ValueSource(ints = {0, 1})
+    void oneOfTwoMayComeBackEmpty(int emptied) {
+        var cluster = new TestCluster(3);
+        cluster.place(500, 10);
+        drainAndDiscard(cluster, 2);
+
+        cluster.world.node(name(emptied)).wipe();
+        cluster.world.runFor(millis(3_000));
+        cluster.start(emptied);
+
+        cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2)
+                && s.getNodesList().stream().filter(NodeStatus::getVoter).count() == 2);
+        restartAndCheck(cluster, 0, 1);
+    }
+
+    private static void drainAndDiscard(TestCluster cluster, int... nodes) {
+        IntStream.of(nodes).forEach(cluster::drain);
+        cluster.await(s -> IntStream.of(nodes).allMatch(node -> s.getNodes(node).getDrained()));
+        IntStream.of(nodes).forEach(node -> cluster.world.node(name(node)).wipe());
+    }
+
+    private static void restartAndCheck(TestCluster cluster, int... nodes) {
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+        IntStream.of(nodes).forEach(cluster::start);
+        cluster.await(s ->
+                s.getNodesCount() == nodes.length && cluster.refusal(name(0)).isEmpty());
+        cluster.world.runFor(millis(2_000));
+        assertThat(cluster.seqsNear(10)).hasSize(500);
+        assertThat(cluster.place(500, 11)).containsOnly(Outcome.APPLIED);
+    }
+}
