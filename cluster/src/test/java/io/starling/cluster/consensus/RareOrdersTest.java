@@ -125,6 +125,29 @@ class RareOrdersTest {
         settle();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aRestartedVoterOfTwoHearsTheLearnerThatItMayHavePromoted(long seed) {
+        start(seed, 2, 10);
+        group.wanted = List.of("a", "b", "c");
+        Consensus first = group.replicas.get("a").consensus;
+        pass((link, message) -> !link.equals("ca") || !message.hasRaft());
+        group.world.runUntil(() -> group.replicas.get("c").applied > 0, millis(1_000));
+        Runnable rollBack = group.world.node("a").backUp();
+        assertThat(first.voters()).hasSize(2);
+        pass((link, message) -> link.matches("ac|ca"));
+        assertThat(group.commitsWithin(1_000)).isTrue();
+        group.world.runFor(millis(100));
+        assertThat(first.voters()).hasSize(3);
+
+        rollBack.run();
+        pass((link, message) -> link.matches("ab|ba"));
+        group.start("a");
+
+        assertThat(group.commitsWithin(2_000)).isFalse();
+        settle();
+    }
+
     private void start(long seed, int voters, long periodMillis) {
         group = Group.running(seed, voters);
         group.periodNanos = millis(periodMillis);
