@@ -29,6 +29,7 @@ final class AdminCalls implements AdminPort {
     private final Map<Long, Reply<ClusterStatus>> waiting = new HashMap<>();
     private final Map<Long, String> refusals = new HashMap<>();
     private volatile Duty duty = Duty.SERVING;
+    private volatile long cluster;
 
     /** @param ownView says what this node holds, for when no leader gives a status */
     AdminCalls(Env env, Leadership leadership, Supplier<String> ownView) {
@@ -53,11 +54,17 @@ final class AdminCalls implements AdminPort {
     }
 
     @Override
+    public long cluster() {
+        return cluster;
+    }
+
+    @Override
     public int process() {
         return (int) env.incarnation();
     }
 
     void onView(View view) {
+        cluster = view.getCluster();
         duty = new Duty(view.getDraining(), view.getGatewayApisList());
     }
 

@@ -14,6 +14,11 @@ public interface AdminPort {
     /** By the node's newest view. Any thread may ask. */
     Duty duty();
 
+    /** The id of the node's cluster, or 0 before its first view. Any thread may ask. */
+    default long cluster() {
+        return 0;
+    }
+
     /** What the status gives as this node's {@code process}. */
     default int process() {
         return 0;

@@ -94,6 +94,7 @@ public final class ApiServer implements AutoCloseable {
                 mostConnections,
                 http::install,
                 standby,
+                new Partings(ports),
                 loops::nanos,
                 setup.access(),
                 () -> {

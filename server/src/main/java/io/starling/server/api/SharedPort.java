@@ -4,7 +4,6 @@ import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
@@ -12,10 +11,8 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
-import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
 import io.starling.server.api.standby.StampedBytes;
@@ -40,27 +37,24 @@ final class SharedPort {
 
     private static final int TICK_MS = 100;
     private static final int SILENT_SECONDS = 30;
-    private static final int PARTING_SECONDS = 1;
 
     /** Beyond the limit of connections, since that is when the metrics matter most. */
     private static final int MOST_SURPLUS_SCRAPERS = 16;
 
     private static final int SCRAPE_SECONDS = 10;
     private static final String STREAM_POST = "POST /v1/watch ";
-    private static final String LINK = "link";
-    private static final AttributeKey<Boolean> SERVED_HERE = AttributeKey.valueOf("servedHere");
 
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final @Nullable SslContext tls;
     private final int mostConnections;
     private final Consumer<ChannelPipeline> http;
     private final Standby standby;
+    private final Partings partings;
     private final LongSupplier clock;
     private final Runnable whileCalled;
     private final Access access;
     private final Semaphore scrapers = new Semaphore(MOST_SURPLUS_SCRAPERS);
     private int tokensVersion;
-    private boolean stoodBy;
     private volatile boolean ticking;
     private boolean accepted;
 
@@ -69,6 +63,7 @@ final class SharedPort {
             int mostConnections,
             Consumer<ChannelPipeline> http,
             Standby standby,
+            Partings partings,
             LongSupplier clock,
             Access access,
             Runnable whileCalled) {
@@ -76,6 +71,7 @@ final class SharedPort {
         this.whileCalled = whileCalled;
         this.clock = clock;
         this.standby = standby;
+        this.partings = partings;
         this.tls = tls;
         this.mostConnections = mostConnections;
         this.http = http;
@@ -97,7 +93,7 @@ final class SharedPort {
     /** It runs only while there are connections, so that a node without callers sleeps. */
     private void tick(EventLoop loop) {
         whileCalled.run();
-        followDuty();
+        partings.follow(connections);
         int version = access.version();
         if (version != tokensVersion) {
             tokensVersion = version;
@@ -108,28 +104,6 @@ final class SharedPort {
         if (ticking) {
             loop.schedule(() -> tick(loop), TICK_MS, TimeUnit.MILLISECONDS);
         }
-    }
-
-    /** A gateway that has come to stand by hangs up, so that its callers connect again. */
-    private void followDuty() {
-        boolean standsBy = standby.isOn();
-        if (standsBy && !stoodBy) {
-            connections.stream()
-                    .filter(connection -> connection.hasAttr(SERVED_HERE))
-                    .forEach(connection -> {
-                        if (connection.pipeline().get(LINK) == null) {
-                            HttpApi.closeSoon(connection);
-                        }
-                        hangUpSoon(connection);
-                    });
-        }
-        stoodBy = standsBy;
-    }
-
-    private static void hangUpSoon(Channel connection) {
-        connection
-                .eventLoop()
-                .schedule(() -> connection.unsafe().close(connection.voidPromise()), PARTING_SECONDS, TimeUnit.SECONDS);
     }
 
     void hangUp() {
@@ -278,32 +252,34 @@ final class SharedPort {
         private void takePassed(ChannelHandlerContext context) {
             var inside = new FirstBytes(connection);
             inside.passedHere = true;
-            context.pipeline().addLast(StampedBytes.decoder(connection.expectStamps()), inside);
+            context.pipeline().addLast(StampedBytes.decoder(connection), inside);
             context.pipeline().remove(this);
         }
 
-        /** A node that stands by takes none, so no two can pass to each other. */
+        /** A node that stands by takes none, so no two can pass to each other. Nor does one that refuses. */
         private void takeLink(ChannelHandlerContext context) {
-            if (surplus || standby.isOn()) {
+            if (surplus || standby.isOn() || partings.isOn()) {
                 context.close();
                 return;
             }
-            connection.attr(SERVED_HERE).set(true);
+            Partings.onLinked(connection);
             connection.holdAllowance();
             connection.endPacing();
-            context.pipeline().addLast(LINK, GatewayLink.answerer(clock)).remove(this);
+            context.pipeline()
+                    .addLast(GatewayLink.answerer(clock, standby::cluster))
+                    .remove(this);
         }
 
         /** A node that stands by and has found no gateway refuses the caller in its own words. */
         private void serve(boolean isGrpc) {
-            connection.attr(SERVED_HERE).set(true);
+            Partings.onServed(connection);
+            if (way != null) {
+                Standby.onGatewayFound(connection);
+            }
             if (isGrpc) {
                 connection.giveToBootstrap();
             } else {
                 http.accept(connection.pipeline());
-            }
-            if (isGrpc && standby.isOn()) {
-                hangUpSoon(connection);
             }
             connection.pipeline().remove(this);
         }

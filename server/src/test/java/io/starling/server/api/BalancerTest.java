@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Metadata;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -12,19 +13,25 @@ import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.stub.MetadataUtils;
 import io.starling.api.WriteHeaders;
+import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort.Duty;
+import io.starling.cluster.port.Arrival;
 import io.starling.model.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(Served.PATIENCE_SECONDS)
 class BalancerTest {
     private static final String UPDATE = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n";
+    private static final String CHUNK = Integer.toHexString(UPDATE.length()) + "\r\n" + UPDATE + "\r\n";
 
     private final ScriptedPorts near = new ScriptedPorts();
     private final ScriptedPorts far = new ScriptedPorts();
@@ -118,14 +126,10 @@ class BalancerTest {
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
             try (Socket socket = node.connect()) {
-                String chunk = Integer.toHexString(UPDATE.length()) + "\r\n" + UPDATE + "\r\n";
-                socket.getOutputStream()
-                        .write(("POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk)
-                                .getBytes(ISO_8859_1));
-                var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+                BufferedReader lines = startWriting(socket);
                 while (!lines.readLine().contains("applied")) {}
                 cable.cut();
-                socket.getOutputStream().write(chunk.getBytes(ISO_8859_1));
+                socket.getOutputStream().write(CHUNK.getBytes(ISO_8859_1));
                 while (!cable.held.take().contains("car")) {}
                 long allowance = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
                 long vouched = far.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1)) - allowance;
@@ -137,6 +141,141 @@ class BalancerTest {
                 assertThat(far.refusals.take()).contains("the node that passed them on");
                 assertThat(far.writes).hasValue(1);
             }
+        }
+    }
+
+    @Test
+    void writesThatWaitedOutAPauseOfTheNodeThatStandsByNeverApply() throws Exception {
+        standBy(near, false, gateway.port);
+        try (Socket socket = node.connect()) {
+            BufferedReader lines = startWriting(socket);
+            while (!lines.readLine().contains("applied")) {}
+            var resumed = new CountDownLatch(1);
+            near.clock = () -> {
+                Uninterruptibles.awaitUninterruptibly(resumed);
+                return near.nowNanos.get();
+            };
+            socket.getOutputStream().write(CHUNK.getBytes(ISO_8859_1));
+            near.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+            long allowance = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
+            long vouched = far.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1)) - allowance;
+            while (far.intake.handedNanos() < vouched) {
+                Thread.onSpinWait();
+            }
+            resumed.countDown();
+            // On a slow machine the pause outlasts the link, and the node hangs up instead.
+            for (String line = ""; line != null && !line.contains("refused"); line = readOrNull(lines)) {
+                assertThat(line).doesNotContain("applied");
+            }
+            assertThat(far.writes).hasValue(1);
+        }
+    }
+
+    @Test
+    void aNodeThatStandsByHangsUpOnAWriterThatItCouldNotPassOn() throws Exception {
+        try (var cable = new Cable(gateway.port)) {
+            cable.cut();
+            standBy(near, false, cable.port());
+            try (Socket socket = node.connect()) {
+                BufferedReader lines = startWriting(socket);
+                while (!lines.readLine().contains("refused")) {}
+                cable.mend();
+                while (readOrNull(lines) != null) {}
+            }
+            while (!get("/readyz").contains("200 OK")) {}
+        }
+    }
+
+    @Test
+    void aLinkThatIsTooSlowForAnyWriteMakesTheNodeHangUpAndUnready() throws Exception {
+        near.self = NodeStatus.newBuilder().setCaughtUp(true).build();
+        try (var cable = new Cable(gateway.port)) {
+            standBy(near, false, cable.port());
+            while (!get("/settledz").contains("200 OK")) {}
+            try (var reader = node.watch("")) {
+                cable.delayMs = Limits.STANDBY_WAIT_MS * 2 / 3;
+                assertThatThrownBy(reader::line).isInstanceOf(IOException.class);
+            }
+            assertThat(get("/readyz")).contains("503");
+            assertThat(get("/settledz")).contains("503", "reaches no gateway");
+        }
+    }
+
+    @Test
+    void nothingIsPassedToAnotherClusterAtAGatewaysAddress() throws Exception {
+        far.cluster = 2;
+        standBy(near, false, gateway.port);
+        assertThat(node.raw(Served.rawPost("/v1/write", UPDATE))).contains("\"refused\"");
+        assertThat(far.writes).hasValue(0);
+    }
+
+    @Test
+    void aGatewayThatKeepsRefusingHangsUp() throws Exception {
+        try (Socket socket = node.connect()) {
+            BufferedReader lines = startWriting(socket);
+            while (!lines.readLine().contains("applied")) {}
+            var call = StarlingGrpc.newBlockingV2Stub(node.grpc()).write();
+            call.write(WriteRequest.newBuilder()
+                    .addWrites(Write.getDefaultInstance())
+                    .build());
+            call.read();
+            near.outage = Optional.of("cut off");
+            assertThat(node.get("/readyz").headers().allValues("connection")).containsExactly("close");
+            near.lasting = true;
+            while (readOrNull(lines) != null) {}
+            assertThatThrownBy(call::read).hasMessageContaining("UNAVAILABLE");
+        }
+    }
+
+    @Test
+    void theCallersOfANodeThatStandsByLearnOfItsDrain() throws Exception {
+        standBy(near, false, gateway.port);
+        var health = HealthGrpc.newBlockingStub(node.grpc());
+        var question = HealthCheckRequest.getDefaultInstance();
+        assertThat(health.check(question).getStatus()).isEqualTo(ServingStatus.SERVING);
+        assertThat(node.get("/readyz").statusCode()).isEqualTo(200);
+        standBy(near, true, gateway.port);
+        assertThat(node.get("/readyz").statusCode()).isEqualTo(503);
+        assertThat(health.check(question).getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
+        assertThat(gateway.get("/readyz").statusCode()).isEqualTo(200);
+    }
+
+    /** Each write follows a quiet spell, which the node can tell from a pause only by its polls. */
+    @Test
+    void aShortPatienceIsEnoughThroughANodeThatStandsBy() throws Exception {
+        near.clock = System::nanoTime;
+        far.clock = System::nanoTime;
+        BlockingQueue<Arrival.Kind> kinds = new LinkedBlockingQueue<>();
+        far.onWrite = (seq, arrival) -> kinds.add(arrival.kind());
+        standBy(near, false, gateway.port);
+        var headers = new Metadata();
+        headers.put(WriteHeaders.PATIENCE_MS, String.valueOf(Limits.LEAST_PATIENCE_MS));
+        var call = StarlingGrpc.newBlockingV2Stub(node.grpc())
+                .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .write();
+        for (int inARow = 0; inARow < 8; ) {
+            Thread.sleep(Limits.LEAST_PATIENCE_MS * 3L / 2);
+            call.write(WriteRequest.newBuilder()
+                    .addWrites(Write.getDefaultInstance())
+                    .build());
+            call.read();
+            inARow = kinds.poll() == Arrival.Kind.LIVE ? inARow + 1 : 0;
+        }
+        assertThat(near.writes).hasValue(0);
+    }
+
+    /** Sends the first line of a chunked body, and returns the response. */
+    private static BufferedReader startWriting(Socket socket) throws IOException {
+        socket.getOutputStream()
+                .write(("POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + CHUNK).getBytes(ISO_8859_1));
+        return new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+    }
+
+    private static String readOrNull(BufferedReader lines) throws IOException {
+        try {
+            return lines.readLine();
+        } catch (SocketException reset) {
+            return null;
         }
     }
 

@@ -18,6 +18,9 @@ final class Cable implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private volatile CountDownLatch mended = new CountDownLatch(0);
 
+    /** How long each piece takes at least. */
+    volatile int delayMs;
+
     Cable(int toPort) throws IOException {
         start(() -> {
             while (!listener.isClosed()) {
@@ -49,6 +52,7 @@ final class Cable implements AutoCloseable {
                     held.add(new String(bytes, 0, count, ISO_8859_1));
                 }
                 mended.await();
+                Thread.sleep(delayMs);
                 to.getOutputStream().write(bytes, 0, count);
             }
             to.shutdownOutput();

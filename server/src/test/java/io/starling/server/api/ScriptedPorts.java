@@ -30,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A cluster that applies every write, and whose answers and frames the test writes itself. */
 final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
@@ -40,6 +41,8 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final BlockingQueue<String> refusals = new LinkedBlockingQueue<>();
     final CountDownLatch streamClosed = new CountDownLatch(1);
     final AtomicLong nowNanos = new AtomicLong();
+    volatile LongSupplier clock = nowNanos::get;
+    volatile long cluster = 1;
     volatile Intake intake;
 
     /** Gets each request's first sequence number. */
@@ -55,6 +58,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile NodeStatus self = NodeStatus.getDefaultInstance();
     volatile String nodeApi = "";
     volatile Optional<String> outage = Optional.empty();
+    volatile boolean lasting;
 
     Ports ports() {
         return new Ports(this, this, this);
@@ -62,7 +66,17 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public long nanos() {
-        return nowNanos.get();
+        return clock.getAsLong();
+    }
+
+    @Override
+    public long cluster() {
+        return cluster;
+    }
+
+    @Override
+    public Optional<String> lastingRefusal() {
+        return lasting ? outage : Optional.empty();
     }
 
     @Override

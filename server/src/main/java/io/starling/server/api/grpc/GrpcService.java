@@ -70,7 +70,9 @@ public final class GrpcService {
         this.memory = memory;
         this.workers = workers;
         services = List.of(
-                definition(), standard(health.getHealthService()), standard(ProtoReflectionServiceV1.newInstance()));
+                definition(),
+                standard(LeaversHealth.around(health.getHealthService())),
+                standard(ProtoReflectionServiceV1.newInstance()));
         followReadiness();
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
+import io.starling.server.api.standby.Standby;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     }
 
     WatchCall open(QueryPort queries) {
-        queries.unready().ifPresentOrElse(this::ended, () -> stream = queries.open(this));
+        Standby.unready(queries, connection()).ifPresentOrElse(this::ended, () -> stream = queries.open(this));
         return this;
     }
 

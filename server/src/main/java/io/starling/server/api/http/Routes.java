@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.Query;
+import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
@@ -30,6 +31,8 @@ import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.json.DrainReader;
 import io.starling.server.api.json.QueryReader;
+import io.starling.server.api.standby.StampedBytes;
+import io.starling.server.api.standby.Standby;
 import io.starling.server.api.watch.StreamOwners;
 import io.starling.server.api.watch.Streams;
 import io.starling.server.api.watch.WatchBody;
@@ -101,8 +104,10 @@ final class Routes {
         }
         String path = new QueryStringDecoder(request.uri()).rawPath();
         Route route = WebSocket.isAskedFor(request) ? new Route(GET, Role.READ, this::watchOnWebSocket) : find(path);
-        if (!ports.admin().duty().gateways().isEmpty()) {
-            exchange.response.closeAfterwards(); // The next connection is passed on.
+        AdminPort.Duty duty = ports.admin().duty();
+        if (!duty.gateways().isEmpty()
+                || (!duty.leaving() && ports.queries().unready().isPresent())) {
+            exchange.response.closeAfterwards(); // The next connection is passed on, or balanced anew.
         }
         if (!route.method().equals(request.method().equals(HEAD) ? GET : request.method())) {
             exchange.response
@@ -231,11 +236,11 @@ final class Routes {
 
     private void watchOnWebSocket(Exchange exchange) {
         WebSocket.check(exchange.request.headers());
-        watch(exchange, () -> ports.admin().duty().leaving());
+        watch(exchange, () -> ports.admin().duty().leaving() || StampedBytes.isFromLeavingNode(exchange.channel));
     }
 
     private void watch(Exchange exchange, BooleanSupplier leaving) {
-        checkReady();
+        checkReady(exchange);
         WatchStream stream = new WatchStream(owners.newId(), exchange, ports.queries(), streams, leaving);
         exchange.whenOver(stream::close);
         exchange.read(WatchBody.opening(exchange, stream));
@@ -301,12 +306,12 @@ final class Routes {
     }
 
     private void ready(Exchange exchange) {
-        checkReady();
+        checkReady(exchange);
         exchange.response.end("{\"ready\":true}\n".getBytes(StandardCharsets.UTF_8));
     }
 
-    private void checkReady() {
-        ports.queries().unready().ifPresent(reason -> {
+    private void checkReady(Exchange exchange) {
+        Standby.unready(ports.queries(), exchange.channel).ifPresent(reason -> {
             throw Refusal.unavailable(reason);
         });
     }

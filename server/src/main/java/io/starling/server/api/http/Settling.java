@@ -5,6 +5,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.standby.Standby;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -44,6 +45,8 @@ final class Settling {
             ports.queries().unready().ifPresent(reason -> {
                 throw Refusal.unavailable(reason);
             });
+        } else if (!Standby.hasFoundGateway(exchange.channel)) {
+            throw Refusal.unavailable("this node stands by, and reaches no gateway that serves");
         }
         exchange.response.end("{\"settled\":true}\n".getBytes(StandardCharsets.UTF_8));
     }

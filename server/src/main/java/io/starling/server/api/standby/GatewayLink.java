@@ -7,24 +7,34 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
+import io.starling.cluster.port.AdminPort;
+import io.starling.model.Limits;
 import io.starling.server.api.intake.Loops;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection on which a node that stands by asks one gateway for its clock, again and again. When the answers stop, it
- * hangs up on the callers that it has passed there. It lives on the accepting loop.
+ * A connection on which a node that stands by asks one gateway for its clock, again and again. When the answers stop,
+ * or stay too slow for any write, it hangs up on the callers that it has passed there. It lives on the accepting loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
 public final class GatewayLink {
-    /** Starts a link. Each byte after it is a question, whose answer is eight bytes. */
+    /** Starts a link. Each byte after it is a question, whose answer is the gateway's clock and its cluster's id. */
     public static final int OPENING = 0x4c494e4b;
 
-    private static final long ASK_MS = 50;
+    private static final long ASK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A stamp is as old as the poll before it, and a caller's patience may be this short. */
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.LEAST_PATIENCE_MS) / 4;
+
+    /** A write that takes longer to the gateway is refused. */
+    private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
+
+    /** After so long without a quick answer, the link is of no use. */
+    private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** Longer than a network's usual pause, and short enough that a stream ends before it is 500 ms old. */
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(420);
@@ -49,10 +59,10 @@ public final class GatewayLink {
     }
 
     final String address;
+    private final AdminPort admin;
     private final Loops loops;
     private final Runnable onUp;
     private final Runnable onOver;
-    private final Future<?> asking;
 
     /** Each connection to the gateway, with its caller. */
     private final Map<Channel, Channel> carried = new ConcurrentHashMap<>();
@@ -60,26 +70,31 @@ public final class GatewayLink {
     private @Nullable Channel channel;
     private long heardNanos = System.nanoTime();
     private long usedNanos = heardNanos;
+    private long quickNanos = heardNanos;
+    private long askedNanos;
+    private boolean asking = true;
+    private boolean toldLeaving;
     private volatile long idleNanos = KEEP_NANOS;
     private volatile Reading best = new Reading(0, 0);
     private boolean up;
     private volatile boolean over;
 
-    GatewayLink(String address, Loops loops, Runnable onUp, Runnable onOver) {
+    GatewayLink(String address, AdminPort admin, Loops loops, Runnable onUp, Runnable onOver) {
         this.address = address;
+        this.admin = admin;
         this.loops = loops;
         this.onUp = onUp;
         this.onOver = onOver;
-        asking = loops.acceptor().scheduleWithFixedDelay(this::tick, ASK_MS, ASK_MS, TimeUnit.MILLISECONDS);
+        loops.acceptor().schedule(this::tick, ASK_NANOS, TimeUnit.NANOSECONDS);
     }
 
     /** The gateway's end. */
-    public static ChannelHandler answerer(LongSupplier clock) {
+    public static ChannelHandler answerer(LongSupplier clock, LongSupplier cluster) {
         return new SimpleChannelInboundHandler<ByteBuf>() {
             @Override
             protected void channelRead0(ChannelHandlerContext context, ByteBuf questions) {
                 if (context.channel().isWritable()) {
-                    context.writeAndFlush(Unpooled.copyLong(clock.getAsLong()));
+                    context.writeAndFlush(Unpooled.copyLong(clock.getAsLong(), cluster.getAsLong()));
                 }
             }
 
@@ -96,19 +111,21 @@ public final class GatewayLink {
             end();
             return;
         }
-        gateway.pipeline().addLast(new FixedLengthFrameDecoder(Long.BYTES), new SimpleChannelInboundHandler<ByteBuf>() {
-            @Override
-            protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
-                onAnswer(answer.readLong());
-            }
+        gateway.pipeline()
+                .addLast(new FixedLengthFrameDecoder(2 * Long.BYTES), new SimpleChannelInboundHandler<ByteBuf>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
+                        onAnswer(answer.readLong(), answer.readLong());
+                    }
 
-            @Override
-            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                context.close();
-            }
-        });
+                    @Override
+                    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                        context.close();
+                    }
+                });
         gateway.closeFuture().addListener(unused -> end());
         gateway.config().setAutoRead(true);
+        askedNanos = System.nanoTime();
         gateway.writeAndFlush(Unpooled.buffer().writeInt(OPENING).writeByte(0));
     }
 
@@ -118,6 +135,11 @@ public final class GatewayLink {
 
     boolean isOver() {
         return over;
+    }
+
+    /** Any thread may ask. */
+    boolean isLeaving() {
+        return admin.duty().leaving();
     }
 
     /** A caller is about to use it. */
@@ -144,13 +166,20 @@ public final class GatewayLink {
         return best.leastAt(nanos);
     }
 
-    private void onAnswer(long theirNanos) {
+    private void onAnswer(long theirNanos, long theirCluster) {
+        if (theirCluster != admin.cluster()) {
+            end();
+            return;
+        }
         heardNanos = System.nanoTime();
+        asking = false;
+        boolean quick = heardNanos - askedNanos <= QUICK_NANOS;
+        quickNanos = quick ? heardNanos : quickNanos;
         long nowNanos = loops.nanos();
         if (!up || theirNanos >= best.leastAt(nowNanos)) {
             best = new Reading(theirNanos, nowNanos);
         }
-        if (!up) {
+        if (!up && quick) {
             up = true;
             loops.pollAll(); // Or the next callers' stamps would be older than the allowance.
             onUp.run();
@@ -160,12 +189,24 @@ public final class GatewayLink {
     private void tick() {
         long nowNanos = System.nanoTime();
         usedNanos = carried.isEmpty() ? usedNanos : nowNanos;
-        if (nowNanos - heardNanos > (up ? SILENCE_NANOS : FIRST_SILENCE_NANOS) || nowNanos - usedNanos > idleNanos) {
+        if (over
+                || nowNanos - heardNanos > (up ? SILENCE_NANOS : FIRST_SILENCE_NANOS)
+                || nowNanos - quickNanos > SLOW_NANOS
+                || nowNanos - usedNanos > idleNanos) {
             end();
-        } else if (up && channel != null) {
-            channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
-            loops.pollAll(); // A stamp is as old as the poll before it.
+            return;
         }
+        if (!asking && channel != null && nowNanos - askedNanos >= ASK_NANOS) {
+            asking = true;
+            askedNanos = nowNanos;
+            channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+        }
+        if (toldLeaving != isLeaving()) {
+            toldLeaving = !toldLeaving;
+            carried.keySet().forEach(gateway -> gateway.writeAndFlush(Unpooled.EMPTY_BUFFER));
+        }
+        loops.pollAll();
+        loops.acceptor().schedule(this::tick, carried.isEmpty() ? ASK_NANOS : POLL_NANOS, TimeUnit.NANOSECONDS);
     }
 
     private void end() {
@@ -174,7 +215,6 @@ public final class GatewayLink {
         }
         if (!over) {
             over = true;
-            asking.cancel(false);
             carried.forEach((gateway, caller) -> {
                 caller.close();
                 gateway.close();

@@ -6,16 +6,20 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.MessageToMessageEncoder;
+import io.netty.util.AttributeKey;
+import io.starling.server.api.intake.Connection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/** A caller's bytes on their way to the gateway. They go in pieces, each after its stamp and its length. */
+/** A caller's bytes on their way to the gateway. They go in pieces, each after its stamp, whether the node is leaving, and its length. */
 public final class StampedBytes {
     /** Starts a connection that was passed on. It is never passed again, whatever two nodes think of each other. */
     public static final int OPENING = 0x50415353;
 
-    private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int HEAD_BYTES = Long.BYTES + 1 + Integer.BYTES;
+    private static final AttributeKey<Boolean> LEAVING = AttributeKey.valueOf("leaving");
 
     private StampedBytes() {}
 
@@ -23,21 +27,28 @@ public final class StampedBytes {
         return Unpooled.copyInt(OPENING);
     }
 
-    static ChannelHandler encoder(LongSupplier stamp) {
+    static ChannelHandler encoder(LongSupplier stamp, BooleanSupplier leaving) {
         return new MessageToMessageEncoder<ByteBuf>(ByteBuf.class) {
             @Override
             protected void encode(ChannelHandlerContext context, ByteBuf piece, List<Object> out) {
                 out.add(context.alloc()
                         .buffer(HEAD_BYTES)
                         .writeLong(stamp.getAsLong())
+                        .writeBoolean(leaving.getAsBoolean())
                         .writeInt(piece.readableBytes()));
                 out.add(piece.retain());
             }
         };
     }
 
+    /** Whether the connection was passed on by a node that is being drained. Any thread may ask. */
+    public static boolean isFromLeavingNode(Connection connection) {
+        return Boolean.TRUE.equals(connection.attr(LEAVING).get());
+    }
+
     /** Hands the caller's bytes on as they come, each time after telling their stamp. */
-    public static ChannelHandler decoder(LongConsumer onStamp) {
+    public static ChannelHandler decoder(Connection connection) {
+        LongConsumer onStamp = connection.expectStamps();
         return new ByteToMessageDecoder() {
             private long stampNanos;
             private long restBytes;
@@ -51,6 +62,7 @@ public final class StampedBytes {
                     out.add(in.readRetainedSlice(count));
                 } else if (in.readableBytes() >= HEAD_BYTES) {
                     stampNanos = in.readLong();
+                    connection.attr(LEAVING).set(in.readBoolean());
                     restBytes = in.readUnsignedInt();
                 }
             }

@@ -3,12 +3,15 @@ package io.starling.server.api.standby;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.AttributeKey;
 import io.starling.cluster.port.AdminPort;
+import io.starling.cluster.port.QueryPort;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Loops;
 import io.starling.server.net.Passage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,6 +30,8 @@ public final class Standby {
 
     /** Between two tries, so that gateways which refuse at once are not asked in a tight loop. */
     private static final long RETRY_MS = 20;
+
+    private static final AttributeKey<Boolean> FOUND_GATEWAY = AttributeKey.valueOf("foundGateway");
 
     private final AdminPort admin;
     private final @Nullable SslContext tls;
@@ -55,7 +60,8 @@ public final class Standby {
                 return false;
             }
             link.linger();
-            gateway.pipeline().addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos())));
+            gateway.pipeline()
+                    .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::isLeaving));
             Passage.join(caller, caller::setReading, gateway);
             return true;
         }
@@ -75,6 +81,26 @@ public final class Standby {
 
     public boolean isOn() {
         return !admin.duty().gateways().isEmpty();
+    }
+
+    public long cluster() {
+        return admin.cluster();
+    }
+
+    /** The caller asks about this node itself, which could have passed it on. */
+    public static void onGatewayFound(Connection caller) {
+        caller.attr(FOUND_GATEWAY).set(true);
+    }
+
+    public static boolean hasFoundGateway(Connection caller) {
+        return caller.hasAttr(FOUND_GATEWAY);
+    }
+
+    /** Why the caller should go to another node: for this one's sake, or for that of the one that has passed it here. */
+    public static Optional<String> unready(QueryPort queries, Connection caller) {
+        return StampedBytes.isFromLeavingNode(caller)
+                ? Optional.of("The node is being drained. Try another node.")
+                : queries.unready();
     }
 
     /** A node's metrics and its own state are its own, and one that is leaving tells its balancer so. */
@@ -126,6 +152,7 @@ public final class Standby {
         if (link == null || link.isOver() || !gateways.contains(link.address)) {
             var opened = new GatewayLink(
                     gateways.get(turn++ % gateways.size()),
+                    admin,
                     loops,
                     this::serveWaiting,
                     () -> home.schedule(this::serveWaiting, RETRY_MS, TimeUnit.MILLISECONDS));
