@@ -14,6 +14,7 @@ import io.starling.cli.remote.RestoreCommand;
 import io.starling.cli.remote.StatusCommand;
 import io.starling.cli.remote.VerifyCommand;
 import io.starling.cli.remote.WatchCommand;
+import io.starling.model.BadInput;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -33,10 +34,20 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT)
 public final class Main {
+    /** What the JVM puts in place of bytes that it cannot decode. The argument would name another id, tag or file. */
+    private static final char UNREADABLE = '\uFFFD';
+
     private Main() {}
 
     public static void main(String[] args) {
         Logs.toConsole();
+        for (String argument : args) {
+            if (argument.indexOf(UNREADABLE) >= 0) {
+                System.err.println("starling: the argument " + BadInput.quote(argument) + " is no text in the locale's "
+                        + System.getProperty("native.encoding") + ". Give it in UTF-8, with LC_ALL=C.UTF-8.");
+                System.exit(CommandLine.ExitCode.USAGE);
+            }
+        }
         CommandLine line = new CommandLine(new Main());
         // Reading every command's options would be a large part of a node's start.
         boolean node = args.length > 0 && args[0].equals("node");

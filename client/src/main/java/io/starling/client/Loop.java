@@ -63,11 +63,11 @@ abstract class Loop {
 
     abstract void awaitEnd();
 
-    /** Runs a user's callback, whose failure must not break the state machine that calls it. */
+    /** Runs a user's callback, whose failure, of any kind, must not break the state machine that calls it. */
     static void guarded(Runnable callback) {
         try {
             callback.run();
-        } catch (RuntimeException | AssertionError e) {
+        } catch (Throwable e) {
             onCallbackFailed(e);
         }
     }

@@ -118,7 +118,7 @@ final class Results {
             if (!shown.closed) {
                 try {
                     shown.listener.onResult(shown.query, changes);
-                } catch (RuntimeException | AssertionError e) {
+                } catch (Throwable e) {
                     Loop.onCallbackFailed(e);
                 }
             }

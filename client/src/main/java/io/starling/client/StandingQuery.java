@@ -54,7 +54,10 @@ public final class StandingQuery implements AutoCloseable {
      */
     public synchronized long replace(Query query) {
         long version = askedVersion + 1;
-        watcher.replace(this, version, encode(version, query), isArea(query));
+        byte[] encoded = encode(version, query);
+        if (!watcher.rejects(this, query)) {
+            watcher.replace(this, version, encoded, isArea(query));
+        }
         return version;
     }
 

@@ -97,6 +97,10 @@ public final class StarlingClient implements AutoCloseable {
 
     /** Answers a query once, from a snapshot with every write that was acknowledged before this call. */
     public CompletableFuture<Answer> query(Query query) {
+        String fault = Inputs.faultOf(query);
+        if (fault != null) {
+            return CompletableFuture.failedFuture(StarlingException.invalid(fault));
+        }
         if (AskLink.takes(query)) {
             return calls.ask(query);
         }
@@ -112,6 +116,9 @@ public final class StarlingClient implements AutoCloseable {
 
     /** Looks up one object. The reply has none if it is absent. */
     public CompletableFuture<GetReply> get(String id) {
+        if (!Inputs.isText(id)) {
+            return CompletableFuture.failedFuture(StarlingException.invalid(Inputs.LONE_SURROGATE));
+        }
         var request = GetRequest.newBuilder().setId(id).build();
         return calls.call(StarlingGrpc.getGetMethod(), request, StarlingClient::only);
     }

@@ -30,6 +30,10 @@ public final class StarlingException extends RuntimeException {
         return new StarlingException(Status.Code.CANCELLED, "The client is closed");
     }
 
+    static StarlingException invalid(String cause) {
+        return new StarlingException(Status.Code.INVALID_ARGUMENT, cause);
+    }
+
     /** Whether the token was turned away, which no other gateway or later attempt would change. */
     static boolean isDenial(Status status) {
         return status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;

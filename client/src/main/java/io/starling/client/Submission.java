@@ -1,6 +1,7 @@
 package io.starling.client;
 
 import io.starling.api.v1.WriteRequest;
+import java.util.BitSet;
 import java.util.function.Consumer;
 
 /** The writes of one call, encoded as fields of a {@link WriteRequest} so that the caller's objects can die young. */
@@ -18,15 +19,19 @@ final class Submission {
     final Consumer<WriteResults> callback;
     final long submittedNanos;
 
+    /** As in {@link WriteBuffer}. */
+    final BitSet garbled;
+
     private final int[] starts;
     private final long[] idHashes;
     int unsettled;
 
     /** It reads the first so many writes of the page, until {@link #release}. */
-    Submission(WritePage page, int size, Consumer<WriteResults> callback, long submittedNanos) {
+    Submission(WritePage page, int size, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
         page.readers.incrementAndGet();
         this.page = page;
         this.size = size;
+        this.garbled = garbled;
         encoded = page.bytes;
         starts = page.starts;
         idHashes = page.idHashes;

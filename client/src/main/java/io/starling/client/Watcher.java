@@ -76,9 +76,20 @@ final class Watcher {
                 drop(replaced);
             }
             byName.put(name, standing);
-            changed(standing);
+            if (!rejects(standing, query)) {
+                changed(standing);
+            }
         }
         return standing;
+    }
+
+    /** Fails a query whose new definition must not be sent. */
+    boolean rejects(StandingQuery standing, Query query) {
+        String fault = Inputs.isText(standing.name()) ? Inputs.faultOf(query) : Inputs.LONE_SURROGATE;
+        if (fault != null) {
+            loop.execute(() -> fail(standing, StarlingException.invalid(fault)));
+        }
+        return fault != null;
     }
 
     void drop(StandingQuery query) {

@@ -21,6 +21,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -62,6 +63,9 @@ public final class WriteBuffer {
     /** The last write may get more fields, and lacks its length. */
     private boolean open;
 
+    /** The writes whose text is not what the caller gave. They end as invalid, unsent. */
+    private final BitSet garbled = new BitSet(0);
+
     public WriteBuffer() {
         this(16);
     }
@@ -86,6 +90,7 @@ public final class WriteBuffer {
         }
         size = 0;
         end = 0;
+        garbled.clear();
         open = false;
     }
 
@@ -102,13 +107,13 @@ public final class WriteBuffer {
             }
         }
         complete();
-        return this;
+        return garbledUnless(Inputs.isText(write));
     }
 
     /** Adds a position report. The methods that follow add to it, each once at most. */
     public WriteBuffer update(String id, long seq, double lon, double lat) {
         byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
-        return update(utf8, 0, utf8.length, seq, lon, lat);
+        return update(utf8, 0, utf8.length, seq, lon, lat).garbledUnless(Inputs.isText(id));
     }
 
     /** The same, for an id that is a range of UTF-8 bytes. */
@@ -156,7 +161,7 @@ public final class WriteBuffer {
         putVarint(Write.TAGS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, tags.getSerializedSize());
         putMessage(tags);
         page.idHashes[size - 1] |= Precedence.TAGGED;
-        return this;
+        return garbledUnless(Inputs.isText(tags.getValuesList()));
     }
 
     /** The buffer is free for more at once. Writes that fill little of its page are copied, and others lent. */
@@ -164,7 +169,14 @@ public final class WriteBuffer {
         complete();
         page.starts[size] = end;
         boolean lends = end >= LEAST_LENT_BYTES && end > bytes.length / 2;
-        return new Submission(lends ? page : page.copy(size), size, callback, nowNanos);
+        return new Submission(lends ? page : page.copy(size), size, garbled.get(0, size), callback, nowNanos);
+    }
+
+    private WriteBuffer garbledUnless(boolean isText) {
+        if (!isText) {
+            garbled.set(size - 1);
+        }
+        return this;
     }
 
     private static Write withReleaseKey(Write write) {

@@ -158,7 +158,8 @@ final class Writer implements WriteLinks.Listener {
     }
 
     private void admit(Submission submission, int from, int to) {
-        int next = filling.fits(submission, from, to) ? holders.claimWhileFree(submission, from, to, filling) : from;
+        boolean usual = submission.garbled.isEmpty() && filling.fits(submission, from, to);
+        int next = usual ? holders.claimWhileFree(submission, from, to, filling) : from;
         if (next > from) {
             filling.add(submission, from, next);
         }
@@ -171,6 +172,10 @@ final class Writer implements WriteLinks.Listener {
         if (submission.length(index) > Batch.MAX_BYTES) {
             String cause = "The write has " + submission.length(index) + " bytes, and the limit is " + Batch.MAX_BYTES;
             settle(submission, index, Outcome.INVALID, 0, error(cause));
+            return;
+        }
+        if (submission.garbled.get(index)) {
+            settle(submission, index, Outcome.INVALID, 0, error(Inputs.LONE_SURROGATE));
             return;
         }
         Batch holder = holders.claim(submission, index, filling);
