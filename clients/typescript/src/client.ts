@@ -1,6 +1,7 @@
 // The client's calls.
 import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { faultOf, parse, stringify } from './json.js';
 import { StarlingError, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
 import { Nodes, Unanswered } from './nodes.js';
@@ -25,7 +26,7 @@ export class Starling {
   /** @param servers nodes or balancers, each as HOST:PORT or a URL */
   constructor(servers: readonly string[], { token, patienceMs = 1000, retryForMs = 10_000 }: Options = {}) {
     this.#nodes = new Nodes(servers, token, patienceMs);
-    this.#stream = new Stream(this.#nodes);
+    this.#stream = new Stream(this.#nodes, retryForMs);
     this.#retryForMs = retryForMs;
   }
 
@@ -41,11 +42,16 @@ export class Starling {
   async write(writes: readonly Write[], { live = true } = {}): Promise<WriteResult[]> {
     const path = live ? '/v1/write' : '/v1/write?live=false';
     const pending = writes.map(withReleaseKey);
-    const error = 'an earlier write to this object failed';
-    const results = pending.map(({ id }): WriteResult => ({ id, outcome: 'refused', error }));
+    const results = pending.map((write): WriteResult => {
+      const fault = faultOf(write);
+      const outcome = fault ? 'invalid' : 'refused';
+      return { id: write.id, outcome, error: fault ?? 'an earlier write to this object failed' };
+    });
     const failed = new Set<string>();
     for (const request of requests(pending)) {
-      const places = request.filter((place) => !failed.has(pending[place]!.id));
+      const places = request.filter(
+        (place) => results[place]!.outcome !== 'invalid' && !failed.has(pending[place]!.id),
+      );
       if (places.length === 0) continue;
       const sent = places.map((place) => pending[place]!);
       for (const [index, result] of (await this.#settle(path, sent)).entries()) {
@@ -102,7 +108,7 @@ export class Starling {
     for await (const silenceMs of this.#nodes.attempts(this.#retryForMs)) {
       try {
         const reply = await this.#nodes.request(path, body && JSON.stringify(body), silenceMs);
-        return reply === undefined ? undefined : JSON.parse(reply);
+        return reply === undefined ? undefined : parse(reply);
       } catch (failure) {
         if (!(failure instanceof Unanswered)) throw failure;
         cause = failure;
@@ -134,13 +140,13 @@ export class Starling {
     let lines: string[] = [];
     let error = 'the reply was cut short';
     try {
-      const body = writes.map((write) => JSON.stringify(write)).join('\n');
+      const body = writes.map(stringify).join('\n');
       lines = (await this.#nodes.request(path, body, silenceMs))!.split('\n').slice(0, -1);
     } catch (failure) {
       if (!(failure instanceof Unanswered)) throw failure;
       error = failure.message;
     }
-    const results = lines.map((line): WriteResult => JSON.parse(line)).filter((line) => 'outcome' in line);
+    const results = lines.map((line) => parse<WriteResult>(line)).filter((line) => 'outcome' in line);
     return writes.map(({ id }, index) => results[index] ?? { id, outcome: 'unknown', error });
   }
 }

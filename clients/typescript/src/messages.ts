@@ -5,6 +5,9 @@ export class StarlingError extends Error {
   override name = 'StarlingError';
 }
 
+/** A sequence number or an epoch. It is a bigint from 2^53 on, where numbers are not exact. */
+export type Counter = number | bigint;
+
 export interface Filter {
   all?: string[];
   any?: string[];
@@ -14,10 +17,10 @@ export interface Filter {
 export interface Update {
   op: 'update';
   id: string;
-  seq: number;
+  seq: Counter;
   lon: number;
   lat: number;
-  epoch?: number;
+  epoch?: Counter;
   speed?: number | null;
   heading?: number | null;
   tags?: string[];
@@ -28,8 +31,8 @@ export interface Update {
 export interface Remove {
   op: 'remove';
   id: string;
-  seq: number;
-  epoch?: number;
+  seq: Counter;
+  epoch?: Counter;
 }
 
 export interface Mark {
@@ -50,8 +53,8 @@ export interface WriteResult {
   id: string | null;
   outcome: 'applied' | 'duplicate' | 'superseded' | 'conflict' | 'invalid' | 'refused' | 'unknown';
   snapshot?: number;
-  epoch?: number;
-  seq?: number;
+  epoch?: Counter;
+  seq?: Counter;
   expires?: number;
   reason?: 'absent' | 'filter' | 'holder';
   error?: string;
@@ -67,13 +70,13 @@ export type Query = (
 
 export interface Member {
   id: string;
-  seq: number;
+  seq: Counter;
   lon: number;
   lat: number;
   tags: string[];
   /** In milliseconds since 1970. It stands for `ageMs`, which would grow wrong while a member is kept. */
   fixTime: number;
-  epoch?: number;
+  epoch?: Counter;
   marks?: string[];
   meters?: number;
   speed?: number;

@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { debuglog } from 'node:util';
 import WebSocket from 'ws';
+import { parse } from './json.js';
 import type { Query, SentResult } from './messages.js';
 import { LONGEST_PAUSE_MS, PAUSE_MS, isFinal, type Nodes } from './nodes.js';
 import { WatchState, type Progress, type Watch } from './watch.js';
@@ -9,6 +10,11 @@ import { WatchState, type Progress, type Watch } from './watch.js';
 const FRESH_MS = 500;
 const PING_MS = 100;
 const MOST_PATIENCE_MS = 30_000;
+/** A fresh stream of this age has proved itself, though some query may have no result yet. */
+const PROVEN_MS = 10_000;
+/** In the last line of a stream whose results did not fit into the node's memory. */
+const NO_ROOM = 'buffers for callers';
+const LEAST_TRIES_FOR_ROOM = 3;
 
 type ProgressLine = { progress: number; stale: boolean; except: string[]; pong?: number };
 type QueryLine = { query: string; version?: number } & (SentResult | { error: string } | { accepted: true });
@@ -22,6 +28,11 @@ export class Stream {
   readonly #watches = new Map<string, WatchState>();
   readonly #pingTimes = new Map<number, number>();
   #progress: Progress = { snapshot: 0, freshUntil: -Infinity, lagging: new Set() };
+  readonly #retryForMs: number;
+  /** The watches that this connection began with, and has not answered. */
+  #awaited = new Set<string>();
+  #openedAt = -Infinity;
+  #noRoomTimes: number[] = [];
   #socket: WebSocket | undefined;
   #running = false;
   #names = 0;
@@ -29,7 +40,8 @@ export class Stream {
   #patienceMs: number;
   #pauseMs = PAUSE_MS;
 
-  constructor(nodes: Nodes) {
+  constructor(nodes: Nodes, retryForMs: number) {
+    this.#retryForMs = retryForMs;
     this.#nodes = nodes;
     this.#patienceMs = nodes.patienceMs;
   }
@@ -51,6 +63,7 @@ export class Stream {
       this.#watches.set(state.name, state);
       this.#send(state.line);
     } else if (this.#watches.delete(state.name)) {
+      this.#awaited.delete(state.name);
       this.#send(JSON.stringify({ op: 'unwatch', query: state.name }));
     }
   }
@@ -78,9 +91,16 @@ export class Stream {
     this.#socket = socket;
     this.#progress = { ...this.#progress, freshUntil: -Infinity };
     let deadline = performance.now() + this.#patienceMs;
+    const putOff = (): number => (deadline = performance.now() + this.#patienceMs);
     let pinger: NodeJS.Timeout | undefined;
+    let wire = { bytesRead: 0 };
+    let bytesAtTick = 0;
+    let hadLine = false;
     const cause = await new Promise<string>((end) => {
       pinger = setInterval(() => {
+        // No progress can come while a large result is on its way.
+        if (wire.bytesRead > bytesAtTick && !hadLine) putOff();
+        [bytesAtTick, hadLine] = [wire.bytesRead, false];
         if (performance.now() < deadline) return this.#ping();
         end(`not fresh for ${this.#patienceMs} ms`);
         // If the whole cluster is slow, or a result is huge, haste would only add to the work.
@@ -92,17 +112,24 @@ export class Stream {
         if (isFinal(statusCode)) this.#failAll(`${url} rejected the stream with status ${statusCode}.`);
         end(`status ${statusCode}`);
       });
+      socket.on('upgrade', (reply) => (wire = reply.socket));
       socket.on('open', () => {
+        this.#openedAt = performance.now();
+        this.#awaited = new Set(this.#watches.keys());
         this.#ping();
         for (const state of this.#watches.values()) this.#send(state.line);
       });
       socket.on('message', (data) => {
+        hadLine = true;
         const line = this.#parse(data, url);
         if ('progress' in line) {
-          if (this.#onProgress(line)) deadline = performance.now() + this.#patienceMs;
-        } else if ('query' in line) this.#onQueryLine(line);
-        else if ('error' in line) end(line.error);
-        else if ('leaving' in line) end('the node is leaving');
+          if (this.#onProgress(line)) putOff();
+        } else if ('query' in line) {
+          if (this.#onQueryLine(line)) putOff();
+        } else if ('error' in line) {
+          if (line.error.includes(NO_ROOM)) this.#onNoRoom(`${url}: ${line.error}`);
+          end(line.error);
+        } else if ('leaving' in line) end('the node is leaving');
       });
     });
     clearInterval(pinger);
@@ -112,7 +139,7 @@ export class Stream {
 
   #parse(data: WebSocket.RawData, url: string): Line {
     try {
-      return JSON.parse(data.toString());
+      return parse(data.toString());
     } catch (failure) {
       const error = `The stream from ${url} cannot be read: ${failure}`;
       this.#failAll(error);
@@ -135,23 +162,35 @@ export class Stream {
   #onProgress(line: ProgressLine): boolean {
     const sentAt = line.stale ? -Infinity : (this.#pingTimes.get(line.pong ?? 0) ?? -Infinity);
     this.#progress = { snapshot: line.progress, freshUntil: sentAt + FRESH_MS, lagging: new Set(line.except) };
-    let allAnswered = true;
-    for (const state of this.#watches.values()) {
-      state.onProgress(this.#progress);
-      allAnswered &&= state.answered;
-    }
+    for (const state of this.#watches.values()) state.onProgress(this.#progress);
     const fresh = performance.now() < this.#progress.freshUntil;
-    if (fresh && allAnswered) {
+    if (fresh && this.#awaited.size === 0) this.#noRoomTimes = [];
+    if (fresh && (this.#awaited.size === 0 || performance.now() - this.#openedAt >= PROVEN_MS)) {
       this.#patienceMs = this.#nodes.patienceMs;
       this.#pauseMs = PAUSE_MS;
     }
     return fresh;
   }
 
-  #onQueryLine(line: QueryLine): void {
+  /** Returns whether it is a result that the connection has owed since its start. */
+  #onQueryLine(line: QueryLine): boolean {
     const state = this.#watches.get(line.query);
-    if (!state || (line.version ?? state.version) !== state.version) return;
+    if (!state || (line.version ?? state.version) !== state.version) return false;
     if ('error' in line) state.fail(line.error);
-    else if ('snapshot' in line) state.onResult(line, this.#progress);
+    if (!('snapshot' in line)) return false;
+    state.onResult(line, this.#progress);
+    return this.#awaited.delete(state.name);
+  }
+
+  /** When it keeps happening, gives up the watches that are likeliest to be too large, so that the rest go on. */
+  #onNoRoom(error: string): void {
+    const tries = this.#noRoomTimes.push(performance.now());
+    if (tries < LEAST_TRIES_FOR_ROOM || performance.now() - this.#noRoomTimes[0]! < this.#retryForMs) return;
+    const watches = [...this.#watches.values()];
+    const unanswered = watches.filter((state) => !state.answered);
+    const largest = watches.sort((one, other) => other.size - one.size).slice(0, 1);
+    const likeliest = [unanswered.filter((state) => state.isArea), unanswered, largest].find((some) => some.length > 0);
+    likeliest?.forEach((state) => state.fail(error));
+    this.#noRoomTimes = [];
   }
 }

@@ -27,6 +27,7 @@ export class WatchState implements Watch {
   readonly name: string;
   line = '';
   version = 0;
+  isArea = false;
   answered = false;
   closed = false;
   readonly #moves: boolean;
@@ -48,6 +49,14 @@ export class WatchState implements Watch {
 
   get result(): Result | undefined {
     if (this.#error !== undefined) throw new StarlingError(this.#error);
+    return this.#show();
+  }
+
+  get size(): number {
+    return this.#members.size;
+  }
+
+  #show(): Result | undefined {
     // A new node may start from an earlier snapshot than the last one reached.
     if (this.answered && this.#snapshot >= (this.#shown?.snapshot ?? 0)) {
       const objects = (this.#objects ??= [...this.#members.values()]);
@@ -77,6 +86,7 @@ export class WatchState implements Watch {
       throw new StarlingError(`The query has ${bytes} bytes, and the limit is ${MOST_LINE_BYTES}.`);
     }
     this.line = line;
+    this.isArea = changes;
     this.version++;
     this.onUnregistered();
     this.#publish(this);
@@ -94,6 +104,7 @@ export class WatchState implements Watch {
   }
 
   onUnregistered(): void {
+    this.#show(); // It stays, though nobody may have read it yet.
     this.answered = false;
     this.#freshUntil = -Infinity;
     this.#wake();

@@ -62,6 +62,20 @@ test('a claim belongs to its holder', limit, async () => {
   assert.deepEqual((await starling.get('ts-car')).marks, []);
 });
 
+test('a sequence number keeps all its digits', limit, async () => {
+  const seq = 2n ** 60n + 1n;
+  const rounded = update('ts-long', 2 ** 60 + 1, 24, 24);
+  const [refused, , late] = await starling.write([
+    rounded,
+    update('ts-long', seq, 24, 24),
+    update('ts-long', 7, 24, 24),
+  ]);
+  assert.match(refused.error, /give it as a bigint/);
+  assert.equal(late.seq, seq);
+  assert.equal((await starling.get('ts-long')).seq, seq);
+  assert.equal((await first(starling.watch({ ids: ['ts-long'] }))).objects[0].seq, seq);
+});
+
 test('bad input names its cause', limit, async () => {
   const results = await starling.write([update('ts-nan', 1, NaN, 0), update('ts-good', 1, 23, 23)]);
   assert.deepEqual(

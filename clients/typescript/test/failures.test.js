@@ -72,6 +72,12 @@ test('a release keeps one key through its retries', async () => {
   assert.notEqual(first, second);
 });
 
+test('a number that JSON would change is invalid, and is not sent', async () => {
+  requests = [];
+  assert.deepEqual(await outcomes({ ...PLAIN, seq: 2 ** 53 }, { ...MARK, ttlSeconds: NaN }), ['invalid', 'invalid']);
+  assert.deepEqual(requests, []);
+});
+
 test('results turn stale unprompted and never go back', { timeout: 60_000 }, async () => {
   const watch = starling.watch({ circle: { lon: 0, lat: 0, meters: 1 }, count: true });
   let progress;

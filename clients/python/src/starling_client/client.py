@@ -26,7 +26,7 @@ class Starling:
     def __init__(self, *servers: str, token: str | None = None, tls: ssl.SSLContext | None = None,
                  patience: float = 1, retry_for: float = 10) -> None:
         self._nodes = Nodes(servers, token, tls, patience)
-        self._stream = Stream(self._nodes)
+        self._stream = Stream(self._nodes, retry_for)
         self._retry_for = retry_for
 
     async def __aenter__(self) -> Self:

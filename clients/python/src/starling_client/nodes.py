@@ -9,6 +9,7 @@ import aiohttp
 from yarl import URL
 
 from .messages import StarlingError
+from .meter import Meter
 
 PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
@@ -28,7 +29,9 @@ class Nodes:
         self._urls = [server.rstrip("/") if "://" in server else f"{scheme}://{server}" for server in servers]
         random.shuffle(self._urls)
         self.patience = patience
+        self.meter = Meter()
         self.session = aiohttp.ClientSession(
+            trace_configs=[self.meter.tracing],
             headers={"Authorization": f"Bearer {token}"} if token else None,
             connector=aiohttp.TCPConnector(ssl=tls) if tls else None)
 

@@ -17,6 +17,11 @@ from .watch import Progress, Watch, WatchState
 FRESH_SECONDS = 0.5
 PING_SECONDS = 0.1
 MOST_PATIENCE_SECONDS = 30.0
+# A fresh stream of this age has proved itself, though some query may have no result yet.
+PROVEN_SECONDS = 10.0
+# In the last line of a stream whose results did not fit into the node's memory.
+NO_ROOM = "buffers for callers"
+LEAST_TRIES_FOR_ROOM = 3
 
 log = logging.getLogger(__package__)
 
@@ -24,8 +29,13 @@ log = logging.getLogger(__package__)
 class Stream:
     """Pings its node, and registers everything at the next one when this one has not been fresh for too long."""
 
-    def __init__(self, nodes: Nodes) -> None:
+    def __init__(self, nodes: Nodes, retry_for: float) -> None:
         self._nodes = nodes
+        self._retry_for = retry_for
+        self._closed = False
+        self._opened_at = -math.inf
+        self._awaited: set[str] = set()  # The watches that this connection began with, and has not answered.
+        self._no_room_times: list[float] = []
         self._names = map(str, itertools.count(1))
         self._watches: dict[str, WatchState] = {}
         self._outbox: dict[str, str] = {}
@@ -37,7 +47,7 @@ class Stream:
         self._task: asyncio.Task[None] | None = None
 
     def watch(self, query: Query, moves: bool) -> Watch:
-        if self._nodes.session.closed:
+        if self._closed:
             raise StarlingError("The client is closed.")
         state = WatchState(next(self._names), query, moves)
         self._publish(state)
@@ -46,6 +56,7 @@ class Stream:
         return Watch(state, self._publish)
 
     async def close(self) -> None:
+        self._closed = True
         self._end_all(None)
         if self._task is not None:
             self._task.cancel()
@@ -56,6 +67,7 @@ class Stream:
             self._watches[state.name] = state
             self._outbox[state.name] = state.line
         elif self._watches.pop(state.name, None):
+            self._awaited.discard(state.name)
             self._outbox[state.name] = json.dumps({"op": "unwatch", "query": state.name})
         self._has_mail.set()
 
@@ -86,23 +98,43 @@ class Stream:
             self._pause = min(2 * self._pause, LONGEST_PAUSE_SECONDS)
 
     async def _follow(self, url: str) -> None:
+        loop, meter = asyncio.get_running_loop(), self._nodes.meter
+
+        def put_off() -> None:
+            if not timer.expired():
+                timer.reschedule(loop.time() + self._patience)
+
+        async def wait_out_long_lines() -> None:
+            """No progress can come while a large result is on its way."""
+            while True:
+                bytes_before, lines_before = meter.bytes, lines
+                await asyncio.sleep(PING_SECONDS)
+                if meter.bytes > bytes_before and lines == lines_before:
+                    put_off()
+
         async with asyncio.timeout(self._patience) as timer:
             socket = await self._nodes.session.ws_connect(f"{url}/v1/watch", max_msg_size=0)
-            self._progress, self._ping_times = Progress(), {}
+            self._progress, self._ping_times, lines = Progress(), {}, 0
             self._outbox = {name: state.line for name, state in self._watches.items()}
-            sender = asyncio.create_task(self._send(socket))
+            self._opened_at, self._awaited = time.monotonic(), set(self._watches)
+            helpers = [asyncio.create_task(self._send(socket)), asyncio.create_task(wait_out_long_lines())]
             try:
                 while (message := await socket.receive()).type is aiohttp.WSMsgType.TEXT:
+                    lines += 1
                     line = json.loads(message.data)
                     if "progress" in line:
                         if self._on_progress(line):
-                            timer.reschedule(asyncio.get_running_loop().time() + self._patience)
+                            put_off()
                     elif "query" in line:
-                        self._on_query_line(line)
+                        if self._on_query_line(line):
+                            put_off()
                     elif "leaving" in line or "error" in line:
+                        if NO_ROOM in line.get("error", ""):
+                            self._on_no_room(f"{url}: {line['error']}")
                         return log.info("%s: %s", url, line.get("error", "the node is leaving"))
             finally:
-                sender.cancel()
+                for helper in helpers:
+                    helper.cancel()
                 await hang_up(socket)
 
     async def _send(self, socket: aiohttp.ClientWebSocketResponse) -> None:
@@ -131,19 +163,41 @@ class Stream:
         for state in self._watches.values():
             state.on_progress(self._progress)
         fresh = time.monotonic() < self._progress.fresh_until
-        if fresh and all(state.answered for state in self._watches.values()):
+        if fresh and not self._awaited:
+            self._no_room_times.clear()
+        if fresh and (not self._awaited or time.monotonic() - self._opened_at >= PROVEN_SECONDS):
             self._patience, self._pause = self._nodes.patience, PAUSE_SECONDS
         return fresh
 
-    def _on_query_line(self, line: dict[str, Any]) -> None:
+    def _on_query_line(self, line: dict[str, Any]) -> bool:
+        """Returns whether it is a result that the connection has owed since its start."""
         state = self._watches.get(line["query"])
         if state is None or line.get("version", state.version) != state.version:
-            return
+            return False
         if "error" in line:
-            state.end(line["error"])
-            self._publish(state)
+            self._fail(state, line["error"])
         elif "snapshot" in line:
             state.on_result(line, self._progress)
+            if state.name in self._awaited:
+                self._awaited.remove(state.name)
+                return True
+        return False
+
+    def _on_no_room(self, error: str) -> None:
+        """When it keeps happening, gives up the watches that are likeliest to be too large, so that the rest go on."""
+        times = self._no_room_times
+        times.append(time.monotonic())
+        if len(times) < LEAST_TRIES_FOR_ROOM or times[-1] - times[0] < self._retry_for or not self._watches:
+            return
+        unanswered = [state for state in self._watches.values() if not state.answered]
+        largest = max(self._watches.values(), key=lambda state: state.size)
+        for state in [state for state in unanswered if state.is_area] or unanswered or [largest]:
+            self._fail(state, error)
+        times.clear()
+
+    def _fail(self, state: WatchState, error: str) -> None:
+        state.end(error)
+        self._publish(state)
 
 
 async def hang_up(socket: aiohttp.ClientWebSocketResponse) -> None:

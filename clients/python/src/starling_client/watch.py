@@ -26,6 +26,7 @@ class WatchState:
     def __init__(self, name: str, query: Query, moves: bool) -> None:
         self.name = name
         self.version = 0
+        self.answered = False
         self.closed = False
         self.error: str | None = None
         self.changed = asyncio.Event()
@@ -45,10 +46,16 @@ class WatchState:
         if len(line) >= MOST_LINE_BYTES:
             raise StarlingError(f"The query has {len(line)} bytes, and the limit is {MOST_LINE_BYTES}.")
         self.line = line
+        self.is_area = changes
         self.version += 1
         self.on_unregistered()
 
+    @property
+    def size(self) -> int:
+        return len(self._members)
+
     def on_unregistered(self) -> None:
+        self._show()  # It stays, though nobody may have read it yet.
         self.answered = False
         self.fresh_until = -math.inf
         self.changed.set()
@@ -88,6 +95,9 @@ class WatchState:
     def result(self) -> Result | None:
         if self.error is not None:
             raise StarlingError(self.error)
+        return self._show()
+
+    def _show(self) -> Result | None:
         # A new node may start from an earlier snapshot than the last one reached.
         if self.answered and (self._shown is None or self._snapshot >= self._shown.snapshot):
             if self._objects is None:

@@ -1,0 +1,108 @@
+"""Standing queries against a mock node that is slow, full or gone."""
+import asyncio
+import json
+import unittest
+
+from aiohttp import test_utils, web
+from starling_client import Starling, StarlingError
+
+AREA = {"circle": {"lon": 0, "lat": 0, "meters": 1}}
+SMALL = {"ids": ["car"]}
+NO_ROOM = "this node is at its limit of 9 bytes of buffers for callers; try again, ask for less, or give it more heap"
+
+
+def result_of(watch):
+    return {"query": watch["query"], "version": watch["version"], "snapshot": 1, "stale": False, "objects": []}
+
+
+def progress_of(ping):
+    return {"progress": 1, "stale": False, "except": [], "pong": ping["token"]}
+
+
+async def until(condition):
+    async with asyncio.timeout(15):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+class StreamTest(unittest.IsolatedAsyncioTestCase):
+    async def connect(self, on_line, **options):
+        """`on_line` answers each line that the node gets, on a socket and its transport."""
+        async def serve(request):
+            socket = web.WebSocketResponse()
+            await socket.prepare(request)
+            self.streams += 1
+            async for message in socket:
+                await on_line(message.json(), socket, request.transport)
+            return socket
+
+        self.streams = 0
+        app = web.Application()
+        app.add_routes([web.get("/v1/watch", serve)])
+        server = await self.enterAsyncContext(test_utils.TestServer(app))
+        return await self.enterAsyncContext(Starling(str(server.make_url("")), **options))
+
+    async def test_a_result_may_take_longer_than_the_patience_while_its_bytes_come(self):
+        async def on_line(line, _, transport):
+            if line["op"] == "watch":
+                text = json.dumps(result_of(line)).ljust(100).encode()
+                for byte in bytes([0x81, len(text)]) + text:
+                    transport.write(bytes([byte]))
+                    await asyncio.sleep(0.04)
+
+        watch = (await self.connect(on_line, patience=2)).watch(AREA)
+        await until(lambda: watch.result)
+        self.assertEqual(self.streams, 1)
+
+    async def test_watches_that_never_fit_raise_and_the_others_go_on(self):
+        async def on_line(line, socket, _):
+            if line["op"] == "watch":
+                await socket.send_json({"error": NO_ROOM} if "circle" in line else result_of(line))
+            elif line["op"] == "ping":
+                await socket.send_json(progress_of(line))
+
+        starling = await self.connect(on_line, retry_for=0)
+        large, small = starling.watch(AREA), starling.watch(SMALL)
+        with self.assertRaisesRegex(StarlingError, "at its limit"):
+            await until(lambda: large.result)
+        await until(lambda: small.result and not small.result.stale)
+
+    async def test_the_patience_comes_back_though_some_watch_always_waits(self):
+        state = {"speaks": False, "pongs": 0}
+
+        async def on_line(line, socket, _):
+            if state["speaks"] and line["op"] == "ping":
+                rider.replace(SMALL)
+                await socket.send_json(progress_of(line))
+                state["pongs"] += 1
+            elif state["speaks"]:
+                await socket.send_json(result_of(line))
+
+        rider = (await self.connect(on_line, patience=0.4)).watch(SMALL)
+        await until(lambda: self.streams == 4)
+        state["speaks"] = True
+        rider.replace(SMALL)
+        await until(lambda: state["pongs"] >= 5)
+        state["speaks"], streams, start = False, self.streams, asyncio.get_running_loop().time()
+        await until(lambda: self.streams > streams)
+        self.assertLess(asyncio.get_running_loop().time() - start, 2.5, "the patience had grown to 3.2 s")
+
+    async def test_a_result_that_nobody_has_read_stays_in_a_failover(self):
+        async def on_line(line, socket, _):
+            if line["op"] == "watch" and self.streams == 1:
+                await socket.send_json(result_of(line))
+                await socket.send_json({"leaving": True})
+
+        watch = (await self.connect(on_line, patience=60)).watch(SMALL)
+        await until(lambda: self.streams == 2)
+        self.assertEqual((watch.result.snapshot, watch.result.stale), (1, True))
+
+    async def test_no_watch_opens_once_closing_has_begun(self):
+        starling = await self.connect(lambda *_: asyncio.sleep(0))
+        starling.watch(SMALL)
+        await until(lambda: self.streams)
+        closing = asyncio.create_task(starling.close())
+        await asyncio.sleep(0)
+        with self.assertRaisesRegex(StarlingError, "closed"):
+            starling.watch(SMALL)
+        await closing

@@ -1,0 +1,93 @@
+// Standing queries against a mock node that is slow, full or gone.
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { Starling } from 'starling-client';
+import { WebSocketServer } from 'ws';
+
+const AREA = { circle: { lon: 0, lat: 0, meters: 1 } };
+const SMALL = { ids: ['car'] };
+const NO_ROOM = 'this node is at its limit of 9 bytes of buffers for callers; try again, ask for less';
+
+const resultOf = ({ query, version }) => ({ query, version, snapshot: 1, stale: false, objects: [] });
+const progressOf = ({ token }) => ({ progress: 1, stale: false, except: [], pong: token });
+
+async function until(condition) {
+  for (const deadline = performance.now() + 15_000; !condition(); await sleep(10)) {
+    assert.ok(performance.now() < deadline, `still not ${condition}`);
+  }
+}
+
+/** `onLine` answers each line that the node gets, through `send` or on the bare connection. */
+async function connect(context, options, onLine) {
+  const server = new WebSocketServer({ host: '127.0.0.1', port: 0 });
+  await once(server, 'listening');
+  const node = { streams: 0, starling: new Starling([`127.0.0.1:${server.address().port}`], options) };
+  server.on('connection', (socket, request) => {
+    node.streams++;
+    socket.on('message', (data) =>
+      onLine(JSON.parse(data), (line) => socket.send(JSON.stringify(line)), request.socket),
+    );
+  });
+  context.after(() => {
+    node.starling.close();
+    server.close();
+  });
+  return node;
+}
+
+test('a result may take longer than the patience while its bytes come', async (context) => {
+  const node = await connect(context, { patienceMs: 2000 }, async (line, _, connection) => {
+    if (line.op !== 'watch') return;
+    for (const byte of [0x81, 100, ...Buffer.from(JSON.stringify(resultOf(line)).padEnd(100))]) {
+      connection.write(Buffer.of(byte));
+      await sleep(40);
+    }
+  });
+  const watch = node.starling.watch(AREA);
+  await until(() => watch.result);
+  assert.equal(node.streams, 1);
+});
+
+test('watches that never fit throw, and the others go on', async (context) => {
+  const { starling } = await connect(context, { retryForMs: 0 }, (line, send) => {
+    if (line.op === 'watch') send(line.circle ? { error: NO_ROOM } : resultOf(line));
+    else if (line.op === 'ping') send(progressOf(line));
+  });
+  const [large, small] = [starling.watch(AREA), starling.watch(SMALL)];
+  await assert.rejects(
+    until(() => large.result),
+    /at its limit/,
+  );
+  await until(() => small.result?.stale === false);
+});
+
+test('the patience comes back though some watch always waits', async (context) => {
+  let [speaks, pongs] = [false, 0];
+  const node = await connect(context, { patienceMs: 400 }, (line, send) => {
+    if (speaks && line.op === 'ping') {
+      rider.replace(SMALL);
+      send(progressOf(line));
+      pongs++;
+    } else if (speaks) send(resultOf(line));
+  });
+  const rider = node.starling.watch(SMALL);
+  await until(() => node.streams === 4);
+  speaks = true;
+  rider.replace(SMALL);
+  await until(() => pongs >= 5);
+  speaks = false;
+  const [streams, start] = [node.streams, performance.now()];
+  await until(() => node.streams > streams);
+  assert.ok(performance.now() - start < 2500, 'the patience had grown to 3.2 s');
+});
+
+test('a result that nobody has read stays in a failover', async (context) => {
+  const node = await connect(context, { patienceMs: 60_000 }, (line, send) => {
+    if (line.op === 'watch' && node.streams === 1) [resultOf(line), { leaving: true }].forEach(send);
+  });
+  const watch = node.starling.watch(SMALL);
+  await until(() => node.streams === 2);
+  assert.deepEqual(watch.result, { snapshot: 1, stale: true, objects: [], count: 0 });
+});
