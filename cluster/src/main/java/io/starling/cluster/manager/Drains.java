@@ -30,13 +30,13 @@ final class Drains {
     }
 
     /** Why a drain of the member must not begin. A node that is silent now may be gone for good. */
-    Optional<String> refusal(NodeRecord member) {
-        return obstacle(member, node -> node.getHealth() != NodeRecord.Health.SILENT);
+    Optional<String> refusal(NodeRecord member, CutNews news) {
+        return obstacle(member, news, node -> node.getHealth() != NodeRecord.Health.SILENT);
     }
 
     /** Why a drain that has begun cannot end. A node that is silent is given the time to return. */
-    Optional<String> obstacle(NodeRecord member) {
-        return obstacle(member, node -> true);
+    Optional<String> obstacle(NodeRecord member, CutNews news) {
+        return obstacle(member, news, node -> true);
     }
 
     boolean isDrained(NodeRecord member, CutNews news, String leader) {
@@ -56,26 +56,25 @@ final class Drains {
                         && (!member.getMayKeepCopies() || otherCopiesCanCommit()));
     }
 
-    private Optional<String> obstacle(NodeRecord member, Predicate<NodeRecord> counts) {
+    private Optional<String> obstacle(NodeRecord member, CutNews news, Predicate<NodeRecord> counts) {
         List<NodeRecord> rest = configuration.members().stream()
                 .filter(node -> !node.equals(member) && stays(node) && counts.test(node))
                 .toList();
-        return lack(member, rest, NodeRecord::getMayVote, Spread.LEAST_HOLDERS, "two other nodes that may vote")
-                .or(() -> lack(
-                        member,
-                        rest,
-                        NodeRecord::getMayKeepCopies,
-                        Spread.LEAST_HOLDERS,
-                        "two other nodes that may keep copies"))
-                .or(() -> lack(member, rest, node -> node.getHosts() > 0, 1, "another node that may own regions"))
-                .or(() -> lack(member, rest, node -> !node.getApi().isEmpty(), 1, "another node with a public port"))
+        String name = Configuration.name(member);
+        int votes = member.getMayVote() || news.getVotersList().contains(name) ? Spread.LEAST_HOLDERS : 0;
+        int copies = member.getMayKeepCopies() || configuration.keepers().contains(name) ? Spread.LEAST_HOLDERS : 0;
+        int hosts = member.getHosts() > 0 ? 1 : 0;
+        int ports = member.getApi().isEmpty() ? 0 : 1;
+        return lack(rest, NodeRecord::getMayVote, votes, "two other nodes that may vote")
+                .or(() -> lack(rest, NodeRecord::getMayKeepCopies, copies, "two other nodes that may keep copies"))
+                .or(() -> lack(rest, node -> node.getHosts() > 0, hosts, "another node that may own regions"))
+                .or(() -> lack(rest, node -> !node.getApi().isEmpty(), ports, "another node with a public port"))
                 .or(() -> lackOfRoom(member, rest));
     }
 
-    private static Optional<String> lack(
-            NodeRecord member, List<NodeRecord> rest, Predicate<NodeRecord> role, int least, String needed) {
+    private static Optional<String> lack(List<NodeRecord> rest, Predicate<NodeRecord> role, int least, String needed) {
         long left = rest.stream().filter(role).count();
-        return role.test(member) && left < least
+        return left < least
                 ? Optional.of("it takes %s, and the cluster has %s in service. Add a node first"
                         .formatted(needed, left == 0 ? "none" : "one"))
                 : Optional.empty();

@@ -119,7 +119,7 @@ final class StatusReport {
                 .setCaughtUp(isCaughtUp(member))
                 .setSilentMs((int) NANOSECONDS.toMillis(roll.silentNanos(name, nowNanos)));
         if (member.getDrain() == NodeRecord.Drain.FULL && !status.getDrained()) {
-            planner.drains.obstacle(member).ifPresent(status::setDrainObstacle);
+            planner.drains.obstacle(member, news).ifPresent(status::setDrainObstacle);
         }
         roll.of(name).ifPresent(contact -> addReports(contact, status));
         return status.build();

@@ -147,7 +147,7 @@ final class Term {
         if (begins && !planner.hasHeardAll()) {
             return;
         }
-        Optional<String> refusal = begins ? planner.drains.refusal(member) : Optional.empty();
+        Optional<String> refusal = begins ? planner.drains.refusal(member, news) : Optional.empty();
         if (refusal.isEmpty()) {
             planner.membership.drain(member, request);
             drainsAsked.add(caller);

@@ -26,13 +26,10 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
     /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view. */
     public static Node start(NodeSettings settings, Platform platform) {
         var border = new Border(platform);
-        if (settings.roles().contains(NodeSettings.Role.VOTER)) {
-            border.spawn(Address.MANAGER, env -> new Manager(env, settings));
-        }
+        // A role only says what the node may be given. Its disk may hold a vote or copies, which it must hand over.
+        border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
-        if (settings.roles().contains(NodeSettings.Role.LEDGER)) {
-            Relayed.spawn(border, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
-        }
+        Relayed.spawn(border, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
         if (settings.regionHosts() > 0) {
             Relayed.spawn(
                     border, Address.FIRST_HOST, env -> new RegionHost(env, settings.hosts(), platform.heapBytes()));

@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -30,6 +31,8 @@ import java.util.stream.IntStream;
 /** Whole nodes in a simulated world, seen through their admin ports. The first three are seeds and gateways. */
 final class TestCluster {
     final World world = new World(7);
+    /** By node, for its next start. */
+    final Map<Integer, Set<NodeSettings.Role>> roles = new TreeMap<>();
 
     private final Map<String, Node> nodes = new TreeMap<>();
     private final IntFunction<String> machineOf;
@@ -52,6 +55,14 @@ final class TestCluster {
                 .toList();
         IntStream.range(0, size).forEach(this::start);
         await(status -> status.getNodesCount() == size && status.getProblemsCount() == 0);
+    }
+
+    /** Starts no node. */
+    TestCluster(List<String> seeds) {
+        this.seeds = seeds;
+        publicNodes = 3;
+        machineOf = TestCluster::name;
+        zoneOf = node -> "";
     }
 
     TestCluster(int size) {
@@ -99,7 +110,7 @@ final class TestCluster {
                 machine,
                 zoneOf.apply(node),
                 hosts,
-                EnumSet.allOf(NodeSettings.Role.class));
+                roles.getOrDefault(node, EnumSet.allOf(NodeSettings.Role.class)));
         nodes.put(name(node), Node.start(settings, world.node(name(node)).boot()));
     }
 
