@@ -1,12 +1,13 @@
 package io.starling.cluster.consensus;
 
 import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.RaftIdentity;
 import io.starling.cluster.wire.Roster;
 import io.starling.cluster.wire.Standing;
 
 /**
- * Recognises a second history. Only a node that once was the whole cluster can start one: by founding again on an empty
- * disk, or by leading alone from a disk of that time. Neither can be seen until the two sides meet.
+ * Recognises a second history. Seeds can start one by founding again on empty disks, and a node that once was the whole
+ * cluster by leading alone from a disk of that time. Neither can be seen until the two sides meet.
  */
 final class Forks {
     private Forks() {}
@@ -16,6 +17,22 @@ final class Forks {
         return isAlone(self, own.getRoster())
                 && isAlone(self, heard.getFounders())
                 && !isAlone(self, heard.getClaim().getRoster());
+    }
+
+    /**
+     * Whether the sender leads a group that the same seeds founded before this node's. All seeds were empty at each
+     * founding, so one that still has its folder from this founding has had no part in a later one. A stray node of a
+     * group that no longer runs is no reason to stop.
+     */
+    static boolean foundedAgain(RaftIdentity own, Standing heard) {
+        return isFounder(own)
+                && heard.hasSettled()
+                && Rosters.voterNames(own.getFounders()).equals(Rosters.voterNames(heard.getFounders()));
+    }
+
+    static boolean isFounder(RaftIdentity own) {
+        return own.getFounder()
+                || own.getFounders().getVotersList().stream().anyMatch(seat -> seat.getId() == own.getSeat());
     }
 
     /**

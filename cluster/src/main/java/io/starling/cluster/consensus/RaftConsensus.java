@@ -1,7 +1,5 @@
 package io.starling.cluster.consensus;
 
-import static io.starling.model.Invariant.check;
-
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
@@ -43,6 +41,9 @@ public final class RaftConsensus implements Consensus {
      */
     private static final long LISTEN_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
 
+    /** How often a node of a second cluster tells the others so, a tick apart. */
+    private static final int FAREWELLS = 10;
+
     private final Env env;
     private final String self;
     private final List<String> seeds;
@@ -59,6 +60,7 @@ public final class RaftConsensus implements Consensus {
     private @Nullable Survivor survivor;
     private @Nullable String announcedLeader;
     private long choresNanos;
+    private boolean stopping;
 
     /** An id that this process made up and has not used, so that no forgotten vote can bear it. Else 0. */
     private long freshId;
@@ -74,6 +76,7 @@ public final class RaftConsensus implements Consensus {
         this.seeds = List.copyOf(new TreeSet<>(seeds));
         this.mayVote = mayVote;
         this.machine = machine;
+        SecondCluster.checkUnmarked(env.disk(), "a node that it has met");
         this.file = new RaftFile(env.disk());
         this.growth = new GrowthNote(env.notes(), warnings, seeds.stream().allMatch(self::equals));
         this.founders = new Founders(self, this.seeds, warnings);
@@ -100,7 +103,9 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public void onMessage(String fromNode, ConsensusMessage message) {
-        if (message.hasStanding()) {
+        if (stopping) {
+            return;
+        } else if (message.hasStanding()) {
             onStanding(fromNode, message.getStanding());
         } else if (message.hasRaft()) {
             onPacket(fromNode, message.getRaft());
@@ -109,7 +114,7 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public void onForeign(String fromNode, Standing heard) {
-        if (group() == 0 || heard.getGroup() == 0) {
+        if (stopping || group() == 0 || heard.getGroup() == 0) {
             return;
         } else if (heard.getGroup() == group()) {
             onStanding(fromNode, heard); // One of the two has led from a disk older than its cluster's id.
@@ -169,7 +174,12 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void onStanding(String from, Standing heard) {
-        if (heard.getGroup() != 0 && group() != 0 && heard.getGroup() != group()) {
+        if (!heard.getFirstClusterAt().isEmpty()) {
+            if (heard.getGroup() == group()) {
+                stopAsSecondCluster(heard.getFirstClusterAt());
+            }
+            return;
+        } else if (heard.getGroup() != 0 && group() != 0 && heard.getGroup() != group()) {
             if (claim().getIndex() > 0 || !heard.hasSettled() || Forks.foundedTwice(self, claim(), heard)) {
                 onOtherGroup(from, heard);
                 return;
@@ -187,13 +197,34 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void onOtherGroup(String from, Standing heard) {
-        check(
-                !Forks.foundedTwice(self, claim(), heard),
-                "This node has founded a second cluster: %s belongs to one that this node founded with another disk."
-                        + " To rejoin that one, empty this node's data folder and list %s among its seeds.",
-                from,
-                from);
-        warnings.once("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
+        if (Forks.foundedTwice(self, claim(), heard) || Forks.foundedAgain(file.identity(), heard)) {
+            stopAsSecondCluster(from);
+        } else {
+            warnings.once("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
+        }
+    }
+
+    /** Leaves Raft at once, and stops the node once it has told the voters, of which some may be no seeds. */
+    private void stopAsSecondCluster(String witness) {
+        if (stopping) {
+            return;
+        }
+        stopping = true;
+        SecondCluster.mark(env.disk());
+        Set<String> others = new TreeSet<>(voters());
+        Optional.ofNullable(leader()).ifPresent(others::add);
+        others.remove(self);
+        Standing.Builder news = Standing.newBuilder().setGroup(group()).setFirstClusterAt(witness);
+        if (member != null) {
+            member.close();
+        }
+        member = null;
+        recovery = null;
+        int times = others.isEmpty() ? 0 : FAREWELLS;
+        for (int time = 0; time < times; time++) {
+            env.schedule(time * TICK_NANOS, () -> send(others, news));
+        }
+        env.schedule(times * TICK_NANOS, () -> SecondCluster.checkUnmarked(env.disk(), witness));
     }
 
     private void takeNote(String from, Standing heard) {
@@ -302,8 +333,9 @@ public final class RaftConsensus implements Consensus {
         file.become(identity(group));
     }
 
-    private static RaftIdentity.Builder identity(Standing group) {
+    private RaftIdentity.Builder identity(Standing group) {
         return RaftIdentity.newBuilder()
+                .setFounder(group.getGroup() == group() && Forks.isFounder(file.identity()))
                 .setGroup(group.getGroup())
                 .setFounders(group.getFounders())
                 .setTold(group.getSettled());

@@ -235,9 +235,14 @@ final class OpenLedger {
     }
 
     private void report() {
-        var report = LedgerReport.newBuilder().setBusy(env.busy());
-
+        var report = LedgerReport.newBuilder()
+                .setBusy(env.busy())
+                .setNewestStep(backlog.head().getNumber())
+                .setNewestSnapshot(backlog.head().getSnapshot());
         for (ShardCopy copy : copies) {
+            if (copy.step > report.getNewestStep()) {
+                report.setNewestStep(copy.step).setNewestSnapshot(copy.snapshot);
+            }
             var state = CopyReport.newBuilder()
                     .setShard(copy.shard)
                     .setStep(copy.step)

@@ -113,6 +113,10 @@ final class Problems {
         wanted.stream()
                 .filter(node -> !voters.contains(node))
                 .forEach(node -> found.add("Voter " + node + " is not up to date yet."));
+        if (wanted.size() == 1 && !wanted.containsAll(configuration.keepers())) {
+            found.add("The cluster has only one voter, " + wanted.get(0)
+                    + ", and cannot outlive its disk. Give two more nodes the role voter.");
+        }
         int size = configuration.members().size();
         if (voters.size() < 5 && size < 5 && size + lost >= 5) {
             found.add("The cluster has lost nodes, and has " + voters.size() + " voters in place of 5.");

@@ -45,6 +45,7 @@ final class Term {
     private final ClusterTime time;
     private final Planner planner;
     private final Views views;
+    private final SoleVoter soleVoter;
     private final ClusterMeters meters;
 
     /** A drain is answered only once the change that has it is committed. */
@@ -74,6 +75,7 @@ final class Term {
         roll.onReconfigured(now);
         time = new ClusterTime(roll, news, now);
         views = new Views(configuration);
+        soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
         // The cuts wait for the first answers, and for nothing else.
         poll();
         planner = new Planner(configuration, roll, views, settings.name(), env.incarnation(), env.random(), now);
@@ -89,6 +91,7 @@ final class Term {
         time.onNews(next);
         if (next.hasChange()) {
             configuration.apply(next.getChange());
+            soleVoter.onReconfigured(next);
             roll.onReconfigured(env.nanos());
             views.update().forEach(node -> roll.hurry(node, env.nanos()));
             changing = false;
@@ -119,6 +122,9 @@ final class Term {
             send(node, MemberMessage.newBuilder().setForeign(configuration.cluster()));
         } else {
             roll.onHeartbeat(node, beat, env.nanos());
+            if (beat.hasLedger()) {
+                soleVoter.onLedger(node, beat.getLedger(), news);
+            }
             hurried |= majorityNanos.isEmpty() || !news.hasTimeOffsetMicros();
         }
     }
@@ -129,7 +135,9 @@ final class Term {
         long now = env.nanos();
         Optional<NodeRecord> named = planner.membership.named(call.getDrain());
         if (majorityNanos.isEmpty()) {
-            String refusal = Problems.ofNoMajority(configuration, roll, recentSize(now), settings.name(), now);
+            String refusal = soleVoter
+                    .obstacle()
+                    .orElseGet(() -> Problems.ofNoMajority(configuration, roll, recentSize(now), settings.name(), now));
             answer(caller, AdminAnswer.newBuilder().setRefusal(refusal));
         } else if (drainsAsked.contains(caller) || drainsProposed.contains(caller)) {
             return;
@@ -189,7 +197,8 @@ final class Term {
         hurried = false;
         poll();
         long now = env.nanos();
-        majorityNanos = roll.majorityNanos(recentSize(now), now);
+        majorityNanos =
+                soleVoter.obstacle().isPresent() ? OptionalLong.empty() : roll.majorityNanos(recentSize(now), now);
         var advice = Advice.newBuilder()
                 .setRoundNanos(planner.pace.roundNanos())
                 .setGrowthLimit(planner.fullness.growthLimit());

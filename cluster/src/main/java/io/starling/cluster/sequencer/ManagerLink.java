@@ -30,6 +30,7 @@ final class ManagerLink {
     private Advice withChange = Advice.getDefaultInstance();
     private long newsNanos;
     private long paceNanos;
+    private long firstSnapshot;
 
     ManagerLink(Env env, ClusterState state, Consensus consensus, SnapshotClock clock, GatewayLogs logs) {
         this.env = env;
@@ -79,6 +80,7 @@ final class ManagerLink {
     }
 
     void onApplied(StateEntry entry) {
+        firstSnapshot = firstSnapshot == 0 ? entry.getSnapshot() : firstSnapshot;
         if (entry.hasReconfiguration()) {
             send(LeaderMessage.newBuilder().setNews(news().setChange(entry.getReconfiguration())));
         }
@@ -98,6 +100,7 @@ final class ManagerLink {
                 .addAllLaggingVoters(consensus.laggingVoters())
                 .addAllRefusing(logs.refusing(newsNanos))
                 .setSenderBehind(logs.isAnySenderBehind(newsNanos))
+                .setFirstSnapshot(firstSnapshot)
                 .setPaceNanos(paceNanos);
         clock.offsetMicros().ifPresent(news::setTimeOffsetMicros);
         return news;

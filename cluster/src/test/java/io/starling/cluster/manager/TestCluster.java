@@ -38,7 +38,7 @@ final class TestCluster {
     private final IntFunction<String> machineOf;
     private final IntFunction<String> zoneOf;
     private final List<String> seeds;
-    private final int publicNodes;
+    int publicNodes;
     private long seq;
     String lastRefusal = "";
 

@@ -1,0 +1,122 @@
+package io.starling.cluster.manager;
+
+import static io.starling.cluster.manager.TestCluster.name;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.NodeSettings.Role;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Emptied seeds and rolled-back sole voters, which no other voter can hold back. */
+class SecondHistoryTest {
+    private static final List<String> SEEDS = List.of(name(0), name(1), name(2));
+
+    @Test
+    void aSecondClusterOfThreeSeedsStopsWhenItHearsOfTheFirst() {
+        TestCluster cluster = foundedTwice();
+        cluster.world.expectStops(stop -> SEEDS.contains(stop.node()));
+
+        cluster.world.network().heal();
+        cluster.world.runFor(millis(1_000));
+
+        assertThat(cluster.world.stops()).extracting(World.Stop::node).containsExactlyInAnyOrderElementsOf(SEEDS);
+        assertThat(cluster.status(3).orElseThrow().getProblemsList()).isEmpty();
+        assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("founded a second cluster");
+    }
+
+    @Test
+    void aStrayNodeOfAClusterThatHasEndedStopsNobody() {
+        TestCluster cluster = foundedTwice();
+        IntStream.of(4, 5).forEach(node -> cluster.world.node(name(node)).wipe());
+        cluster.world.runFor(millis(2_000));
+
+        cluster.world.network().heal();
+        cluster.world.runFor(millis(3_000));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void statusNamesASoleVoter() {
+        TestCluster cluster = withOneVoter();
+        addLedgerNodes(cluster);
+
+        assertThat(cluster.status(0).orElseThrow().getProblemsList())
+                .singleElement()
+                .asString()
+                .contains("only one voter");
+    }
+
+    @Test
+    void aSoleVoterThatIsBehindItsLedgerNodesDoesNotServe() {
+        TestCluster cluster = withOneVoter();
+        addLedgerNodes(cluster);
+        SimNode voter = cluster.world.node(name(0));
+        Runnable older = voter.backUp();
+        assertThat(cluster.place(100, 10)).containsOnly(Outcome.APPLIED);
+        voter.crash();
+        Runnable newest = voter.backUp();
+
+        older.run();
+        cluster.start(0);
+        cluster.world.runFor(millis(5_000));
+
+        assertThat(cluster.place(100, 10)).containsOnly(Outcome.REFUSED);
+        assertThat(cluster.status(0)).isEmpty();
+        assertThat(cluster.lastRefusal).contains("rolled back");
+        newest.run();
+        cluster.start(0);
+        cluster.world.runFor(millis(5_000));
+        assertThat(cluster.seqsNear(10)).hasSize(100);
+    }
+
+    @Test
+    void norDoesOneFromBeforeItHadAny() {
+        TestCluster cluster = withOneVoter();
+        Runnable older = cluster.world.node(name(0)).backUp();
+        addLedgerNodes(cluster);
+
+        older.run();
+        cluster.world.network().isolate(List.of(name(0)));
+        cluster.start(0);
+        cluster.world.runFor(millis(5_000));
+
+        assertThat(cluster.place(100, 10)).containsOnly(Outcome.REFUSED);
+    }
+
+    /** The cluster has moved off its seeds, which were emptied and have founded another out of its reach. */
+    private static TestCluster foundedTwice() {
+        var cluster = new TestCluster(SEEDS);
+        cluster.publicNodes = 6;
+        IntStream.range(0, 6).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 6 && s.getProblemsCount() == 0);
+        IntStream.range(0, 3).forEach(cluster::drain);
+        cluster.await(
+                s -> IntStream.range(0, 3).allMatch(node -> s.getNodes(node).getDrained()));
+        SEEDS.forEach(seed -> cluster.world.node(seed).wipe());
+        cluster.world.runFor(millis(10_000));
+        cluster.world.network().isolate(SEEDS);
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.await(s -> s.getProblemsCount() == 0);
+        return cluster;
+    }
+
+    private static TestCluster withOneVoter() {
+        var cluster = new TestCluster(1);
+        IntStream.of(1, 2).forEach(node -> cluster.roles.put(node, Set.of(Role.LEDGER, Role.REGIONS)));
+        return cluster;
+    }
+
+    private static void addLedgerNodes(TestCluster cluster) {
+        IntStream.of(1, 2).forEach(cluster::start);
+        cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 3));
+        cluster.world.runFor(millis(3_000));
+    }
+}
