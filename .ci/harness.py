@@ -65,7 +65,7 @@ class Cluster:
         (self.folder / name).write_text(text.replace("\nhttp {", "\nhttp { access_log off; " + files))
         return self.folder / name
 
-    def call(self, port: int, path: str, body: str | None = None) -> tuple[int, bytes]:
+    def call(self, port: int, path: str, body: str | IO[bytes] | None = None) -> tuple[int, bytes]:
         link = http.client.HTTPSConnection("127.0.0.1", port, context=self.tls, timeout=PATIENCE_SECONDS)
         try:
             link.request("POST" if body else "GET", path, body, {"Authorization": f"Bearer {self.token}"})

@@ -17,6 +17,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort.Duty;
@@ -308,6 +309,27 @@ class BalancerTest {
             assertThat(far.watchRequests.take().getOps(0).hasPing()).isTrue();
             String guess = reader.id.substring(0, 12) + "x".repeat(24);
             assertThat(node.raw(Served.rawPost("/v1/watch/" + guess, ping))).contains("404");
+        }
+    }
+
+    @Test
+    void aLateCopyOfAPostUndoesNothingThatCameAfterIt() throws Exception {
+        String unwatch = "{\"op\":\"unwatch\",\"query\":\"%s\"}\n";
+        near.nodeApi = "127.0.0.1:" + gateway.port;
+        try (var reader = gateway.watch("")) {
+            String path = "/v1/watch/" + reader.id;
+            gateway.post(path, unwatch.formatted("a"), "Starling-Request-Id", "1");
+            gateway.post(path, unwatch.formatted("b"), "Starling-Request-Id", "2");
+
+            assertThat(node.post(path, unwatch.formatted("a"), "Starling-Request-Id", "1")
+                            .body())
+                    .contains("{\"lines\":1}");
+            // The first copy of this one broke off after a line.
+            node.post(path, unwatch.formatted("b") + unwatch.formatted("c"), "Starling-Request-Id", "2");
+            node.post(path, unwatch.formatted("d"));
+            assertThat(far.watchRequests.stream().flatMap(request -> request.getOpsList().stream()))
+                    .extracting(WatchOp::getUnwatch)
+                    .containsExactly("a", "b", "c", "d");
         }
     }
 

@@ -1,6 +1,7 @@
 package io.starling.server.api.guard;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpRequest;
 import io.starling.api.Bytes;
 import io.starling.api.Fields;
 import io.starling.api.WriteHeaders;
@@ -10,11 +11,19 @@ import io.starling.cluster.port.Encodings;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps {@code refused} true behind a proxy that repeats requests. This node knows only of its own attempt, and an
- * earlier one at another node may have applied.
+ * What a proxy that repeats requests says of them. This node knows only of its own attempt, and one at another node
+ * may have applied.
  */
 public final class Repeats {
+    /** The header that is the same in all copies of one request, and differs for any other. */
+    public static final String REQUEST_ID = "starling-request-id";
+
     private Repeats() {}
+
+    /** Empty if it has none. */
+    public static String idOf(HttpRequest request) {
+        return request.headers().get(REQUEST_ID, "");
+    }
 
     /** Reads the header {@link WriteHeaders#MAY_REPEAT}. Any doubt counts as yes, since that is the safe answer. */
     public static boolean arePossible(@Nullable String header) {

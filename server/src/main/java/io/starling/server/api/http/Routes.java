@@ -140,7 +140,9 @@ final class Routes {
             return false;
         }
         checkSite(exchange);
-        headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, starling-may-repeat")
+        headers.set(
+                        HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+                        "authorization, content-type, starling-may-repeat, starling-request-id")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
         return true;
     }

@@ -36,6 +36,14 @@ final class WriteBody implements Body, Lines.Taker {
     static final String PATH = "/v1/write";
 
     private static final String NOT_LIVE = "live=false";
+
+    /** From a proxy that, once a reply has begun, goes on with a body only while it never has to wait for this node. */
+    private static final String HALF_DUPLEX = "starling-half-duplex";
+
+    // A body that brings no more than so many lines in this time is not likely to make it wait.
+    private static final int MOST_TRICKLED_LINES = 1_000;
+    private static final int TRICKLE_MS = 500;
+
     private static final int BATCH_LINES = 2_000;
 
     /** Half a million lines a second at 40 ms to an acknowledgement. */
@@ -97,6 +105,10 @@ final class WriteBody implements Body, Lines.Taker {
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
         held = HttpUtil.isContentLengthSet(exchange.request);
+        if (!held && exchange.request.headers().contains(HALF_DUPLEX)) {
+            held = true;
+            awaitTrickle();
+        }
         exchange.response.type(Response.JSON_LINES);
     }
 
@@ -231,6 +243,18 @@ final class WriteBody implements Body, Lines.Taker {
         while (batch.lines.hasNext()) {
             batch.lines.writeNext(reply, output.next());
         }
+    }
+
+    private void awaitTrickle() {
+        long before = takenLines;
+        Exchange.Task check = () -> {
+            held &= takenLines - before > MOST_TRICKLED_LINES || exchange.hasUnreadBody();
+            if (held) {
+                awaitTrickle();
+            }
+        };
+        var unused =
+                exchange.channel.eventLoop().schedule(() -> exchange.run(check), TRICKLE_MS, TimeUnit.MILLISECONDS);
     }
 
     private Spool spool() {

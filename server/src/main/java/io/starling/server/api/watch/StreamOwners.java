@@ -8,6 +8,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.WholeBody;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.URI;
@@ -19,6 +20,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -91,9 +93,11 @@ public final class StreamOwners {
                 .timeout(PATIENCE)
                 .header(FORWARDED, "true")
                 .POST(HttpRequest.BodyPublishers.ofByteArray(lines));
-        String token = exchange.request.headers().get(HttpHeaderNames.AUTHORIZATION);
-        if (token != null) {
-            request.header(HttpHeaderNames.AUTHORIZATION.toString(), token);
+        for (String name : List.of(HttpHeaderNames.AUTHORIZATION.toString(), Repeats.REQUEST_ID)) {
+            String value = exchange.request.headers().get(name);
+            if (value != null) {
+                request.header(name, value);
+            }
         }
         var unused = client().sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
                 .whenComplete((reply, failure) -> exchange.run(() -> {

@@ -16,6 +16,8 @@ public final class Streams {
     /** A start takes a cut or two, so this lets in some thousands a second. */
     private static final int MOST_STARTING = 128;
 
+    final Posts posts = new Posts();
+
     private final Map<String, WatchStream> byId = new ConcurrentHashMap<>();
     private final Set<WatchStream> waiting = new LinkedHashSet<>();
     private final Set<WatchStream> starting = new HashSet<>();

@@ -5,6 +5,7 @@ import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineSplitter;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
@@ -97,11 +98,25 @@ public final class WatchBody implements Body, Lines.Taker {
         exchange.parse(bytes, () -> {
             splitting.run();
             if (!lines.isEmpty()) {
-                stream.submit(lines);
+                passOn();
                 count += lines.size();
                 lines.clear();
             }
         });
+    }
+
+    /** Pings undo nothing, and are so many that they would crowd out the posts that do. */
+    private void passOn() {
+        String requestId = Repeats.idOf(exchange.request);
+        if (opening || requestId.isEmpty() || lines.stream().allMatch(WatchBody::isPing)) {
+            stream.submit(lines);
+        } else {
+            stream.post(requestId).pass(count, lines, stream::submit);
+        }
+    }
+
+    private static boolean isPing(Line line) {
+        return line instanceof Line.Watching watching && watching.op().hasPing();
     }
 
     private void awaitTrickle() {

@@ -102,6 +102,10 @@ public final class WatchStream implements QueryPort.Subscriber {
         }
     }
 
+    Posts.Post post(String requestId) {
+        return streams.posts.find(id, requestId);
+    }
+
     private WatchLines.@Nullable Step step(Line line, WatchRequest.Builder request) {
         if (!(line instanceof Line.Watching watching)) {
             return new WatchLines.Failed((Line.Bad) line);

@@ -1,0 +1,44 @@
+package io.starling.server.api.watch;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.Hashing;
+import io.starling.server.api.json.Line;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Consumer;
+
+/**
+ * The latest posts to this node's streams that had a request id. A copy that a proxy has given up on may come after the
+ * one that it sent instead, and after later posts, which it must not undo. Any thread may call.
+ */
+final class Posts {
+    /** An entry takes about 128 bytes, so they have a hundredth of the heap. */
+    private static final long MOST_POSTS = Runtime.getRuntime().maxMemory() / 100 / 128;
+
+    private final ConcurrentMap<Long, Post> latest = CacheBuilder.newBuilder()
+            .maximumSize(MOST_POSTS)
+            .<Long, Post>build()
+            .asMap();
+
+    /** What all copies of one request share. They may be read at the same time, and any may break off. */
+    static final class Post {
+        private long taken;
+
+        /** Passes on those of a copy's next lines that no copy has brought yet. */
+        synchronized void pass(long linesBefore, List<Line> lines, Consumer<List<Line>> stream) {
+            long known = Math.max(0, taken - linesBefore);
+            if (known < lines.size()) {
+                taken = linesBefore + lines.size();
+                stream.accept(lines.subList((int) known, lines.size()));
+            }
+        }
+    }
+
+    Post find(String stream, String requestId) {
+        long name = Hashing.sha256()
+                .hashString(stream + requestId, StandardCharsets.UTF_8)
+                .asLong();
+        return latest.computeIfAbsent(name, unused -> new Post());
+    }
+}
