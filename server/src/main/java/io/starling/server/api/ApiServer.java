@@ -11,6 +11,7 @@ import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Loops;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** Serves HTTP and gRPC on one port. */
 public final class ApiServer implements AutoCloseable {
     private static final int WINDOW_BYTES = 4 << 20;
+
+    /** Connections on which no request has shown a role may take one in this many of the buffers. */
+    private static final int STRANGERS_ONE_IN = 4;
 
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
@@ -67,7 +71,8 @@ public final class ApiServer implements AutoCloseable {
 
     /** Returns once the port is bound. */
     public static ApiServer start(Ports ports, Setup setup) throws IOException {
-        return start(ports, setup, Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS, Limits.CONNECTIONS);
+        long bufferBytes = Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS;
+        return start(ports, setup, bufferBytes, (int) Math.min(Limits.CONNECTIONS, bufferBytes / Holdings.FREE_BYTES));
     }
 
     static ApiServer start(Ports ports, Setup setup, long bufferBytes, int mostConnections) throws IOException {
@@ -82,6 +87,7 @@ public final class ApiServer implements AutoCloseable {
                 workers,
                 setup.meters()
                         .counter("callers_evicted_total", "Calls that were ended to free the buffers that they held."));
+        Budget strangers = memory.part(STRANGERS_ONE_IN);
         DoubleConsumer fullness =
                 setup.meters().gauge("caller_buffers_ratio", "The share of the buffers for callers that is in use.");
         GrpcService grpc = new GrpcService(ports, setup.access(), memory, workers);
@@ -103,7 +109,10 @@ public final class ApiServer implements AutoCloseable {
                 });
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
-                .channelFactory(loops.listeners(() -> port.onCalled(loops.acceptor()), port::setUp))
+                .channelFactory(loops.listeners(() -> port.onCalled(loops.acceptor()), connection -> {
+                    Holdings.install(connection, strangers, memory);
+                    port.setUp(connection);
+                }))
                 .bossEventLoopGroup(loops.acceptor())
                 .workerEventLoopGroup(loops)
                 .withOption(ChannelOption.SO_REUSEADDR, true)

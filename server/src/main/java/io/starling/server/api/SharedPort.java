@@ -13,6 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
+import io.starling.server.api.grpc.Http2Load;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
 import io.starling.server.api.standby.StampedBytes;
@@ -133,7 +134,7 @@ final class SharedPort {
             }
             surplus = connections.size() > mostConnections;
             if (tls != null && !passedHere) {
-                context.pipeline().addFirst(tls.newHandler(context.alloc()));
+                context.pipeline().addBefore(context.name(), null, tls.newHandler(context.alloc()));
             }
             timeout =
                     context.executor().schedule(() -> context.close(), surplus ? 1 : SILENT_SECONDS, TimeUnit.SECONDS);
@@ -265,6 +266,7 @@ final class SharedPort {
             Partings.onLinked(connection);
             connection.holdAllowance();
             connection.endPacing();
+            connection.onAdmitted();
             context.pipeline()
                     .addLast(GatewayLink.answerer(clock, standby::cluster))
                     .remove(this);
@@ -277,6 +279,7 @@ final class SharedPort {
                 Standby.onGatewayFound(connection);
             }
             if (isGrpc) {
+                Http2Load.count(connection);
                 connection.giveToBootstrap();
             } else {
                 http.accept(connection.pipeline());

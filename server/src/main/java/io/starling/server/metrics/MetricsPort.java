@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
 public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> {
     private static final int SILENCE_SECONDS = 10;
+
+    /** Each may hold a quarter of a megabyte before it has shown a token. For one more, the oldest is closed. */
+    private static final int MOST_CONNECTIONS = 32;
 
     private final Authority authority;
     private final Supplier<String> text;
@@ -49,7 +53,14 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
             Authority authority,
             Supplier<String> text)
             throws IOException {
+        var open = new ConcurrentLinkedQueue<Channel>();
         return Sockets.listen(address, loops, Sockets.PUBLIC_LISTENER, channel -> {
+            open.add(channel);
+            channel.closeFuture().addListener(unused -> open.remove(channel));
+            Channel oldest = open.size() > MOST_CONNECTIONS ? open.poll() : null;
+            if (oldest != null) {
+                oldest.close();
+            }
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }

@@ -15,6 +15,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,5 +69,29 @@ class MetricsPortTest {
                 .header("Authorization", "Bearer " + token)
                 .build();
         return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+    }
+
+    @Test
+    void theOldestOfTooManyConnectionsIsClosed() throws Exception {
+        EventLoopGroup loops = Sockets.newGroup("test", 1);
+        var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        var bound = (InetSocketAddress) MetricsPort.listen(any, loops, null, Access.open(), () -> "up 1")
+                .localAddress();
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < 32) {
+                sockets.add(new Socket(bound.getAddress(), bound.getPort()));
+            }
+
+            assertThat(get(bound, TOKEN).body()).isEqualTo("up 1");
+
+            sockets.get(0).setSoTimeout(5000);
+            assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+        } finally {
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
     }
 }

@@ -56,6 +56,7 @@ public final class Exchange implements Budget.Holder {
     private @Nullable Body body;
     private boolean sent;
     private boolean received;
+    private boolean admitted;
 
     /** @param changed runs on the event loop when the response has left, or there is room for more of the body */
     public Exchange(Connection channel, HttpRequest request, Budget budget, Workers workers, Runnable changed) {
@@ -257,6 +258,12 @@ public final class Exchange implements Budget.Holder {
 
     // The rest is for the event loop.
 
+    /** Its caller has shown the role that it needs. Without this call, none of the body is kept. */
+    public void onAdmitted() {
+        admitted = true;
+        channel.onAdmitted();
+    }
+
     /** Call it before any of the body has come, and only for a caller who may write. */
     public void expectWrites(boolean live) {
         writer = new Writer(channel, live, Writer.ENDLESS_PATIENCE);
@@ -267,7 +274,7 @@ public final class Exchange implements Budget.Holder {
         if (last && writer != null) {
             writer.onWhole();
         }
-        if (response.isEnded()) {
+        if (!admitted || response.isEnded()) {
             return;
         }
         if (bytes.isReadable()) {

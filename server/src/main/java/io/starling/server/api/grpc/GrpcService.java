@@ -3,7 +3,6 @@ package io.starling.server.api.grpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.Attributes;
-import io.grpc.BindableService;
 import io.grpc.Context;
 import io.grpc.InternalServer;
 import io.grpc.Metadata;
@@ -11,9 +10,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
-import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
@@ -69,10 +65,11 @@ public final class GrpcService {
         this.authority = authority;
         this.memory = memory;
         this.workers = workers;
+        // Health and reflection need no token, since they show no more than /readyz and the published files.
         services = List.of(
                 definition(),
-                standard(LeaversHealth.around(health.getHealthService())),
-                standard(ProtoReflectionServiceV1.newInstance()));
+                OpenCalls.guard(LeaversHealth.around(health.getHealthService())),
+                OpenCalls.guard(ProtoReflectionServiceV1.newInstance()));
         followReadiness();
     }
 
@@ -99,33 +96,19 @@ public final class GrpcService {
                 .filter(method ->
                         request.uri().equals("/" + method.getMethodDescriptor().getFullMethodName()))
                 .findAny()
-                .map(method -> new Http1Call<>(method, new Arrivals(memory), base).handler());
+                .map(method -> new Http1Call<>(method, new Arrivals(memory, new Metadata()), base).handler());
     }
 
     public Server build(ServerBuilder<?> builder) {
         builder.addServices(services).addStreamTracerFactory(new ServerStreamTracer.Factory() {
             @Override
             public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-                return new Arrivals(memory);
+                return new Arrivals(memory, headers);
             }
         });
         Server server = builder.build();
         base = Context.ROOT.withValue(InternalServer.SERVER_CONTEXT_KEY, server);
         return server;
-    }
-
-    /** Health and reflection need no token, since they show no more than {@code /readyz} and the published files. */
-    private static ServerServiceDefinition standard(BindableService service) {
-        return ServerInterceptors.intercept(service, new ServerInterceptor() {
-            @Override
-            public <Q, A> ServerCall.Listener<Q> interceptCall(
-                    ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-                Arrivals.OF_CALL
-                        .get()
-                        .allowOnlySmall(reason -> refuse(call, Status.RESOURCE_EXHAUSTED.withDescription(reason)));
-                return next.startCall(call, headers);
-            }
-        });
     }
 
     private ServerServiceDefinition definition() {

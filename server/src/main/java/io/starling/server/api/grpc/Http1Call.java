@@ -193,7 +193,12 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
     public void sendMessage(A message) {
         ByteBuf framed = Unpooled.buffer().writeZero(PREFIX_BYTES);
         try (InputStream encoded = method.getMethodDescriptor().streamResponse(message)) {
-            ((Drainable) encoded).drainTo(new ByteBufOutputStream(framed));
+            var out = new ByteBufOutputStream(framed);
+            if (encoded instanceof Drainable whole) {
+                whole.drainTo(out);
+            } else {
+                encoded.transferTo(out);
+            }
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }

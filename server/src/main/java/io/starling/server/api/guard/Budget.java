@@ -49,6 +49,7 @@ public final class Budget {
     private final DoubleConsumer evictions;
     private final AtomicLong usedBytes = new AtomicLong();
     private final Set<Account> evictable = ConcurrentHashMap.newKeySet();
+    private @Nullable Budget whole;
     private volatile long searchedNanos;
 
     /** @param what completes "the limit of 10 bytes of ..." */
@@ -64,6 +65,16 @@ public final class Budget {
     /** One whose calls are refused, and never evicted. */
     public Budget(String what, long limitBytes) {
         this(what, limitBytes, () -> 0, Runnable::run, unused -> {});
+    }
+
+    /**
+     * A part of it with a limit of its own, for holders who must not crowd the others out. They pay for its shortage among
+     * themselves, and the largest goes rather than the newest.
+     */
+    public Budget part(int oneIn) {
+        var part = new Budget(what, limitBytes / oneIn, clock, evictor, evictions);
+        part.whole = this;
+        return part;
     }
 
     public Account open() {
@@ -85,7 +96,7 @@ public final class Budget {
             searchedNanos = nowNanos;
             evictDownTo(limitBytes / 2, nowNanos - GRACE_NANOS, "it kept the node waiting");
         }
-        if (asker.holder == null || nowNanos - asker.openedNanos < GRACE_NANOS) {
+        if (asker.holder == null || (whole == null && nowNanos - asker.openedNanos < GRACE_NANOS)) {
             return usedBytes.get() <= limitBytes;
         }
         if (usedBytes.get() > limitBytes + limitBytes / 8) {
@@ -152,6 +163,9 @@ public final class Budget {
                 }
                 heldBytes += bytes;
                 used = usedBytes.addAndGet(bytes);
+                if (whole != null) {
+                    whole.usedBytes.addAndGet(bytes);
+                }
                 if (!listed && holder != null && heldBytes >= LEAST_EVICTED_BYTES) {
                     listed = evictable.add(this);
                 }

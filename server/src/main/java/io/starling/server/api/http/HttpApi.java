@@ -4,16 +4,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
-import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.watch.StreamOwners;
@@ -56,13 +54,12 @@ public final class HttpApi {
     public void install(ChannelPipeline pipeline) {
         // A client may shut its side down after the request, and still wait for the answer.
         pipeline.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        Holdings holdings = Holdings.of(pipeline.channel());
+        var decoder = new RequestDecoder(holdings);
+        var connection = new HttpConnection((Connection) pipeline.channel(), routes, memory, workers, takers);
+        holdings.ask(decoder);
+        holdings.ask(connection);
         pipeline.addLast(
-                new IdleStateHandler(0, 0, Limits.IDLE_SECONDS),
-                new HttpRequestDecoder(new HttpDecoderConfig()
-                        .setMaxInitialLineLength(Limits.HEADER_BYTES)
-                        .setMaxHeaderSize(Limits.HEADER_BYTES)
-                        .setMaxChunkSize(LineOutput.PIECE_BYTES)),
-                new HttpResponseEncoder(),
-                new HttpConnection((Connection) pipeline.channel(), routes, memory, workers, takers));
+                new IdleStateHandler(0, 0, Limits.IDLE_SECONDS), decoder, new HttpResponseEncoder(), connection);
     }
 }

@@ -15,6 +15,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.watch.WebSocket;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives one connection's requests to exchanges, one at a time, and reads only while there is room for more. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdings.Gauge {
     /** How long a client may go on sending after its last answer. A close with unread input would lose the answer. */
     private static final int LINGER_SECONDS = 10;
 
@@ -40,6 +41,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
 
     private @Nullable Exchange exchange;
+    private long aheadBytes;
+    private long headBytes;
     private boolean inputEnded;
     private boolean lingering;
     private boolean pipelines;
@@ -68,6 +71,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (message instanceof HttpObject part) {
             pipelines |= exchange != null && part instanceof HttpRequest;
             ahead.add(part);
+            aheadBytes += RequestDecoder.bytesOf(part);
             advance(context);
         } else {
             ReferenceCountUtil.release(message);
@@ -98,6 +102,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         context.close();
     }
 
+    @Override
+    public long heldBytes() {
+        return aheadBytes + (exchange == null ? 0 : headBytes);
+    }
+
+    @Override
+    public boolean awaitsCaller() {
+        return exchange != null && (exchange.isSent() || exchange.waitingSince() != Budget.NOT_WAITING);
+    }
+
     /** Returns true if there is no response to wait for. */
     boolean closeAfterResponse() {
         if (exchange != null) {
@@ -109,6 +123,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void advance(ChannelHandlerContext context) {
         while (retire(context) && !ahead.isEmpty() && (exchange == null || !exchange.isReceived())) {
             HttpObject part = ahead.remove();
+            long bytes = RequestDecoder.bytesOf(part);
+            aheadBytes -= bytes;
+            headBytes = part instanceof HttpRequest ? bytes : headBytes;
             try {
                 take(context, part);
             } finally {

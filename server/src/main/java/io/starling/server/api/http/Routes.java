@@ -118,7 +118,7 @@ final class Routes {
         if (route.role() != null) {
             checkSite(exchange);
             checkRole(exchange, route.role());
-            exchange.channel.onAdmitted();
+            exchange.onAdmitted();
             if (route.role() == Role.WRITE) {
                 exchange.expectWrites(WriteBody.isLive(request));
             } else if (!isQuick(request)) {

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.QueryPort;
+import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Loops;
 import io.starling.server.net.Passage;
@@ -63,11 +64,26 @@ public final class Standby {
             gateway.pipeline()
                     .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::isLeaving));
             Passage.join(caller, caller::setReading, gateway);
+            caller.onAdmitted(); // Only the gateway can tell, and it ends the strangers who hold too much there.
+            Holdings.of(caller).ask(new Unsent(caller, gateway));
             return true;
         }
 
         public void close() {
             gateway.close();
+        }
+    }
+
+    /** A passage holds the last read of each side, until the other side takes it. */
+    private record Unsent(Channel caller, Channel gateway) implements Holdings.Gauge {
+        @Override
+        public long heldBytes() {
+            return Holdings.unsentBytes(caller) + Holdings.unsentBytes(gateway);
+        }
+
+        @Override
+        public boolean awaitsCaller() {
+            return Holdings.unsentBytes(caller) > 0;
         }
     }
 
