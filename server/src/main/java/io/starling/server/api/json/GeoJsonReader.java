@@ -94,7 +94,7 @@ final class GeoJsonReader {
         private void member(String name) throws IOException {
             switch (name) {
                 case "type" -> type = in.text();
-                case "coordinates" -> coordinates = nested();
+                case "coordinates" -> coordinates = in.token() == JsonToken.VALUE_NULL ? List.of() : nested();
                 case "geometry" -> {
                     if (in.token() != JsonToken.VALUE_NULL) {
                         new GeoObject().readArea();
@@ -125,8 +125,8 @@ final class GeoJsonReader {
         }
 
         private void addPolygon(Object rings) {
-            if (listOf(rings).isEmpty()) {
-                return; // The other way in which tools write a feature with no shape.
+            if (listOf(rings).stream().allMatch(List.of()::equals)) {
+                return; // The other ways in which tools write a feature with no shape.
             }
             Polygon.Builder polygon = Polygon.newBuilder();
             for (Object corners : listOf(rings)) {
@@ -183,7 +183,9 @@ final class GeoJsonReader {
             if (extra == 2) {
                 throw in.bad("is one number too many; a corner is [lon,lat], perhaps with a height and a measure");
             }
-            in.number();
+            if (in.token() != JsonToken.VALUE_NULL) {
+                in.number();
+            }
         }
         return new Position(lon, lat);
     }

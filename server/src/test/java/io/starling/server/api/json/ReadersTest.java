@@ -100,6 +100,10 @@ class ReadersTest {
             strings = {
                 "{'coordinates':[[[0,0,5],[1,0,5,2],[1.0,1e0,5],[0,0,6]]],'bbox':[0,0,1,1],'type':'Polygon'}",
                 "{'type':'MultiPolygon','coordinates':[[" + RING + "]]}",
+                "{'type':'MultiPolygon','coordinates':[[[]],[" + RING + "]]}",
+                "{'type':'Polygon','coordinates':[[[0,0,0,null],[1,0,null],[1,1],[0,0]]]}",
+                "{'type':'GeometryCollection','geometries':[{'type':'Polygon','coordinates':null},"
+                        + "{'type':'Polygon','coordinates':[[]]}," + POLYGON + "]}",
                 "{'type':'Feature','id':7,'properties':{'type':'x','filter':null},'geometry':" + POLYGON + "}",
                 "{'crs':{'type':'name'},'features':[{'geometry':" + POLYGON
                         + ",'type':'Feature'}],'type':'FeatureCollection'}",
