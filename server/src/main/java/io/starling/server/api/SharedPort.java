@@ -276,7 +276,7 @@ final class SharedPort {
         private void serve(boolean isGrpc) {
             Partings.onServed(connection);
             if (way != null) {
-                Standby.onGatewayFound(connection);
+                way.vouchTo(connection);
             }
             if (isGrpc) {
                 Http2Load.count(connection);

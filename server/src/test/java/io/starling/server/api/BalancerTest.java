@@ -188,17 +188,16 @@ class BalancerTest {
     }
 
     @Test
-    void aLinkThatIsTooSlowForAnyWriteMakesTheNodeHangUpAndUnready() throws Exception {
+    void aLinkThatIsTooSlowForAnyWriteMakesTheNodeUnready() throws Exception {
         near.self = NodeStatus.newBuilder().setCaughtUp(true).build();
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
             while (!get("/settledz").contains("200 OK")) {}
-            try (var reader = node.watch("")) {
-                cable.delayMs = Limits.STANDBY_WAIT_MS * 2 / 3;
-                assertThatThrownBy(reader::line).isInstanceOf(IOException.class);
-            }
-            assertThat(get("/readyz")).contains("503");
-            assertThat(get("/settledz")).contains("503", "reaches no gateway");
+            cable.delayMs = Limits.STANDBY_WAIT_MS * 2 / 3;
+            while (!get("/readyz").contains("503")) {}
+            assertThat(get("/settledz")).contains("503", "no quick link");
+            cable.delayMs = 0;
+            while (!get("/readyz").contains("200 OK")) {}
         }
     }
 

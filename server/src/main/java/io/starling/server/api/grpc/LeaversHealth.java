@@ -10,7 +10,7 @@ import io.grpc.ServerInterceptors;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.starling.server.api.standby.StampedBytes;
 
-/** Gives bad health to the callers of a node that stands by and is being drained, however well this gateway is. */
+/** Gives bad health to the callers of a node that stands by and wants them to leave, however well this gateway is. */
 final class LeaversHealth implements ServerInterceptor {
     private static final HealthCheckResponse NOT_SERVING = HealthCheckResponse.newBuilder()
             .setStatus(HealthCheckResponse.ServingStatus.NOT_SERVING)

@@ -106,7 +106,8 @@ final class Routes {
         Route route = WebSocket.isAskedFor(request) ? new Route(GET, Role.READ, this::watchOnWebSocket) : find(path);
         AdminPort.Duty duty = ports.admin().duty();
         if (!duty.gateways().isEmpty()
-                || (!duty.leaving() && ports.queries().unready().isPresent())) {
+                || (!duty.leaving()
+                        && Standby.unready(ports.queries(), exchange.channel).isPresent())) {
             exchange.response.closeAfterwards(); // The next connection is passed on, or balanced anew.
         }
         if (!route.method().equals(request.method().equals(HEAD) ? GET : request.method())) {

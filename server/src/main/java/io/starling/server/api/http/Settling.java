@@ -46,7 +46,7 @@ final class Settling {
                 throw Refusal.unavailable(reason);
             });
         } else if (!Standby.hasFoundGateway(exchange.channel)) {
-            throw Refusal.unavailable("this node stands by, and reaches no gateway that serves");
+            throw Refusal.unavailable("this node stands by, and has no quick link to a gateway that serves");
         }
         exchange.response.end("{\"settled\":true}\n".getBytes(StandardCharsets.UTF_8));
     }

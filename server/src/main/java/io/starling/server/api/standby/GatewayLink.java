@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection on which a node that stands by asks one gateway for its clock, again and again. When the answers stop,
- * or stay too slow for any write, it hangs up on the callers that it has passed there. It lives on the accepting loop.
+ * it hangs up on the callers that it has passed there. While they are too slow for any write it tells its callers to
+ * leave, but passes the writes of those who stay, whose refusals make results stale. It lives on the accepting loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
 public final class GatewayLink {
@@ -33,8 +34,8 @@ public final class GatewayLink {
     /** A write that takes longer to the gateway is refused. */
     private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
 
-    /** After so long without a quick answer, the link is of no use. */
-    private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** After so long without a quick answer the link is slow, and after ten times as long another gateway is tried. */
+    private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Longer than a network's usual pause, and short enough that a stream ends before it is 500 ms old. */
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(420);
@@ -74,6 +75,8 @@ public final class GatewayLink {
     private long askedNanos;
     private boolean asking = true;
     private boolean toldLeaving;
+    private boolean answered;
+    private volatile boolean slow;
     private volatile long idleNanos = KEEP_NANOS;
     private volatile Reading best = new Reading(0, 0);
     private boolean up;
@@ -137,9 +140,9 @@ public final class GatewayLink {
         return over;
     }
 
-    /** Any thread may ask. */
+    /** Whether callers should go to another node. Any thread may ask. */
     boolean isLeaving() {
-        return admin.duty().leaving();
+        return slow || admin.duty().leaving();
     }
 
     /** A caller is about to use it. */
@@ -179,7 +182,10 @@ public final class GatewayLink {
         if (!up || theirNanos >= best.leastAt(nowNanos)) {
             best = new Reading(theirNanos, nowNanos);
         }
-        if (!up && quick) {
+        slow = !quick && (slow || !up || heardNanos - quickNanos > SLOW_NANOS);
+        boolean mayBeCold = !quick && !answered;
+        answered = true;
+        if (!up && !mayBeCold) {
             up = true;
             loops.pollAll(); // Or the next callers' stamps would be older than the allowance.
             onUp.run();
@@ -191,7 +197,7 @@ public final class GatewayLink {
         usedNanos = carried.isEmpty() ? usedNanos : nowNanos;
         if (over
                 || nowNanos - heardNanos > (up ? SILENCE_NANOS : FIRST_SILENCE_NANOS)
-                || nowNanos - quickNanos > SLOW_NANOS
+                || nowNanos - quickNanos > 10 * SLOW_NANOS
                 || nowNanos - usedNanos > idleNanos) {
             end();
             return;

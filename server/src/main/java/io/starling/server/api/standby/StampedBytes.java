@@ -41,7 +41,7 @@ public final class StampedBytes {
         };
     }
 
-    /** Whether the connection was passed on by a node that is being drained. Any thread may ask. */
+    /** Whether the connection was passed on by a node that is being drained, or whose link is slow. Any thread may ask. */
     public static boolean isFromLeavingNode(Connection connection) {
         return Boolean.TRUE.equals(connection.attr(LEAVING).get());
     }

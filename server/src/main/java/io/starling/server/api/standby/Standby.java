@@ -69,6 +69,11 @@ public final class Standby {
             return true;
         }
 
+        /** The caller asks about this node itself, which could have passed it on. */
+        public void vouchTo(Connection caller) {
+            caller.attr(FOUND_GATEWAY).set(!link.isLeaving());
+        }
+
         public void close() {
             gateway.close();
         }
@@ -103,19 +108,14 @@ public final class Standby {
         return admin.cluster();
     }
 
-    /** The caller asks about this node itself, which could have passed it on. */
-    public static void onGatewayFound(Connection caller) {
-        caller.attr(FOUND_GATEWAY).set(true);
-    }
-
     public static boolean hasFoundGateway(Connection caller) {
-        return caller.hasAttr(FOUND_GATEWAY);
+        return Boolean.TRUE.equals(caller.attr(FOUND_GATEWAY).get());
     }
 
     /** Why the caller should go to another node: for this one's sake, or for that of the one that has passed it here. */
     public static Optional<String> unready(QueryPort queries, Connection caller) {
         return StampedBytes.isFromLeavingNode(caller)
-                ? Optional.of("The node is being drained. Try another node.")
+                ? Optional.of("The node is being drained, or its link to the gateways is slow. Try another node.")
                 : queries.unready();
     }
 
