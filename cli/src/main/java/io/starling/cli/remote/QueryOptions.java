@@ -95,7 +95,10 @@ final class QueryOptions {
         if (aheadSeconds != null) {
             query.setAheadSeconds(aheadSeconds);
         }
-        query.getFilterBuilder().addAllAll(all).addAllAny(any).addAllNone(none);
+        query.getFilterBuilder()
+                .addAllAll(unquoted(all))
+                .addAllAny(unquoted(any))
+                .addAllNone(unquoted(none));
         QueryRules.check(query.build());
         return query.build();
     }
@@ -117,6 +120,13 @@ final class QueryOptions {
                     .setWithin(QueryReader.parseArea(InputFile.read(within).content()));
         }
         return QueryReader.parse(Objects.requireNonNull(json).getBytes(StandardCharsets.UTF_8)).toBuilder();
+    }
+
+    /** A list is not split inside double quotes, but its tag keeps them. */
+    private static List<String> unquoted(List<String> tags) {
+        return tags.stream()
+                .map(tag -> tag.replaceFirst("(?s)^\"(.*,.*)\"$", "$1"))
+                .toList();
     }
 
     private static double[] numbers(String text, String form, int count) {

@@ -57,7 +57,8 @@ public final class ReplayCommand implements Callable<Integer> {
         if (maxGapSeconds != null && !(maxGapSeconds >= 0)) {
             throw BadInput.of("--max-gap takes seconds from 0, not %s", maxGapSeconds);
         }
-        List<Step> steps = Traces.read(file, csv, skipBadLines, System.err::println);
+        boolean live = factor <= 1;
+        List<Step> steps = Traces.read(file, csv, skipBadLines, live && !dryRun, System.err::println);
         var schedule = new Schedule(steps, factor, maxGapSeconds);
         if (dryRun) {
             try (var json = Output.json()) {
@@ -67,7 +68,7 @@ public final class ReplayCommand implements Callable<Integer> {
             }
             return 0;
         }
-        try (var client = server.connect(factor <= 1)) {
+        try (var client = server.connect(live)) {
             System.out.println(new Player(client, schedule, Output.progress()).play());
         }
         return 0;

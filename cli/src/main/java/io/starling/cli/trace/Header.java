@@ -76,6 +76,37 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
         return places.containsKey(column) ? places.get(column).get(0) : -1;
     }
 
+    /** Of a column that the file has. */
+    String name(Column column) {
+        return names.get(place(column));
+    }
+
+    /** Empty if the file or the row lacks the column. */
+    String cell(CSVRecord row, Column column) {
+        int place = place(column);
+        return place >= 0 && place < row.size() ? Cells.trim(row.get(place)) : "";
+    }
+
+    /** How many values a row must have. A separator at the header's end starts no column. */
+    int width() {
+        int width = names.size();
+        while (names.get(width - 1).isBlank()) {
+            width--;
+        }
+        return width;
+    }
+
+    static boolean isOne(CSVRecord row, CsvOptions options) {
+        return of(CSVFormat.DEFAULT, 0, row.toList(), options).missing().isEmpty();
+    }
+
+    /** Whether the row has this header's names, in all the columns that are used. */
+    boolean isRepeatedBy(CSVRecord other) {
+        return !Cells.isNumber(cell(other, Column.LAT))
+                && places.keySet().stream()
+                        .allMatch(column -> Column.plain(cell(other, column)).equals(Column.plain(name(column))));
+    }
+
     /** Whether the column at this place has no meaning. */
     boolean ignores(int place) {
         return places.values().stream().noneMatch(found -> found.contains(place));
@@ -85,13 +116,12 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
         if (options.speedUnit != null) {
             return options.speedUnit;
         }
-        int place = place(Column.SPEED);
-        return SpeedUnit.namedBy(place < 0 ? "" : names.get(place)).orElse(SpeedUnit.MPS);
+        return SpeedUnit.of(place(Column.SPEED) < 0 ? "" : name(Column.SPEED));
     }
 
     String describe(SpeedUnit unit) {
         return places.keySet().stream()
-                .map(column -> column.word() + "=" + BadInput.quote(names.get(place(column)))
+                .map(column -> column.word() + "=" + BadInput.quote(name(column))
                         + (column == Column.SPEED ? " in " + unit.symbol : ""))
                 .collect(Collectors.joining(", "));
     }
@@ -113,9 +143,7 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
         }
         if (!places.containsKey(Column.SPEED) && !options.columns.containsKey(Column.SPEED)) {
             IntStream.range(0, names.size())
-                    .filter(at -> plain.get(at).matches("(speed|sog).*")
-                            && !plain.get(at).contains("limit")
-                            && SpeedUnit.namedBy(plain.get(at)).isPresent())
+                    .filter(at -> SpeedUnit.namesPlainSpeed(names.get(at)))
                     .findFirst()
                     .ifPresent(at -> places.put(Column.SPEED, List.of(at)));
         }
@@ -150,6 +178,14 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
                 throw lacking(column, options);
             }
         });
+        if (place(Column.SPEED) < 0 && !options.columns.containsKey(Column.SPEED)) {
+            names.stream().filter(SpeedUnit::mayNameSpeed).findFirst().ifPresent(name -> {
+                throw BadInput.of(
+                        "Line %d: %s may be the speed, or something about it. Take it with --column speed=NAME, or"
+                                + " leave it out with --column speed=",
+                        row, BadInput.quote(name));
+            });
+        }
         return this;
     }
 

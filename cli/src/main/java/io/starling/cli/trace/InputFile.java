@@ -35,14 +35,21 @@ public final class InputFile {
     }
 
     public static InputFile read(Path file) throws IOException {
+        return read(file, new Room(Runtime.getRuntime().maxMemory()));
+    }
+
+    static InputFile read(Path file, Room room) throws IOException {
         try (var in = BOMInputStream.builder()
                 .setInputStream(open(file))
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get()) {
-            byte[] content = in.readNBytes(MAX_BYTES);
+            byte[] content = in.readNBytes((int) Math.min(MAX_BYTES, room.mostFileBytes()));
             if (in.read() >= 0) {
-                throw BadInput.of("%s is over the limit of 2 GB. Split it", file);
+                throw content.length < MAX_BYTES && Files.size(file) <= MAX_BYTES
+                        ? room.tooLarge()
+                        : BadInput.of("%s is over the limit of 2 GB. Split it", file);
             }
+            room.take((in.hasBOM() && !in.hasBOM(ByteOrderMark.UTF_8) ? 2L : 1L) * content.length);
             return new InputFile(content, in.getBOMCharsetName());
         }
     }
@@ -53,6 +60,15 @@ public final class InputFile {
             return content;
         }
         return new String(content, Charset.forName(markedCharset)).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Whether its last character, but for spaces, is a line break. */
+    boolean endsLine() {
+        int last = content.length - 1;
+        while (last >= 0 && (content[last] == 0 || content[last] == ' ')) {
+            last--;
+        }
+        return last >= 0 && (content[last] == '\n' || content[last] == '\r');
     }
 
     /** Bytes that make no character are read as U+FFFD. */

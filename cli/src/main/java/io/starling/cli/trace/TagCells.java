@@ -40,7 +40,7 @@ final class TagCells {
                 throw unreadable(cell);
             }
             String tag = matched(item).replaceAll("\\\\(.)", "$1").strip();
-            boolean noValue = item.group(3) != null && CsvTrace.isNoValue(tag);
+            boolean noValue = item.group(3) != null && Cells.isNoValue(tag);
             if (!tag.isEmpty() && !noValue) {
                 tags.addValues(tag);
             }

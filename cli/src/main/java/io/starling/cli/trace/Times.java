@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,15 @@ final class Times {
     /** A spreadsheet's day 0 is 1899-12-30. */
     private static final long EXCEL_START_MILLIS = -25_569 * 86_400_000L;
 
+    /** In 2001. Beside a date, a number that gives an earlier time counts from midnight, and not from 1970. */
+    private static final long LEAST_MILLIS_BESIDE_DATE = 1_000_000_000_000L;
+
+    private static final List<DateTimeFormatter> ZONE_NAMES = Stream.of("z", "zzzz", "v", "vvvv")
+            .map(letters -> DateTimeFormatter.ofPattern(letters, Locale.US))
+            .toList();
+
     private final CsvOptions options;
+    private final @Nullable DateTimeFormatter given;
     private final List<DateTimeFormatter> spellings = new ArrayList<>();
     private @Nullable String ambiguous;
     private @Nullable String dayFirst;
@@ -69,9 +78,12 @@ final class Times {
 
     Times(CsvOptions options) {
         this.options = options;
+        String format = options.timeFormat;
+        given = format == null || MILLIS_PER_UNIT.containsKey(format) ? null : given(format);
     }
 
-    void survey(String text, long line) {
+    void survey(String dateCell, String timeCell, long line) {
+        String text = joined(dateCell, timeCell);
         Matcher date = EITHER_ORDER.matcher(text);
         if (!date.lookingAt()) {
             return;
@@ -90,8 +102,8 @@ final class Times {
     /** Chooses the spellings to read, once every time has been surveyed. */
     void conclude() {
         if (options.timeFormat != null) {
-            if (!MILLIS_PER_UNIT.containsKey(options.timeFormat)) {
-                spellings.add(given(options.timeFormat));
+            if (given != null) {
+                spellings.add(given);
             }
             return;
         }
@@ -101,8 +113,31 @@ final class Times {
         spellings.add(finish(start("").appendValue(ChronoField.YEAR, 4).appendPattern("MMdd['T'][ ]HHmmss")));
     }
 
-    /** Milliseconds since 1970. */
-    long millis(String text) {
+    /** Milliseconds since 1970. The date is empty unless it has a column of its own. */
+    long millis(String date, String time) {
+        String text = joined(date, time);
+        boolean counts =
+                given == null && !date.isEmpty() && NUMBER.matcher(text).matches();
+        if (counts && ((options.timeFormat == null && text.length() < 10) || millis(text) < LEAST_MILLIS_BESIDE_DATE)) {
+            throw besideDate(date, time);
+        }
+        return millis(text);
+    }
+
+    private String joined(String date, String time) {
+        int colon = time.indexOf(':');
+        boolean isTimeOfDay = colon == 1 || colon == 2 || (given != null && parse(given, time) == null);
+        return isTimeOfDay && !date.isEmpty() ? date + " " + time : time;
+    }
+
+    private static BadInput besideDate(String date, String time) {
+        return BadInput.of(
+                "cannot read %s as a time on the date %s. Write it like 08:30:00, give the pattern of both as in"
+                        + " --time-format 'yyyy-MM-dd HHmmss', or leave the date out with --column date=",
+                BadInput.quote(time), BadInput.quote(date));
+    }
+
+    private long millis(String text) {
         if (text.isEmpty()) {
             throw new BadInput("the time is empty. Fill it in, or take out a row that is no fix, such as a total");
         }
@@ -159,11 +194,47 @@ final class Times {
                     BadInput.quote(text), hasOffset ? "an" : "no");
         }
         offsetsGiven = hasOffset;
-        return hasOffset ? ZonedDateTime.from(time).toInstant().toEpochMilli() : inZone(LocalDateTime.from(time));
+        LocalDateTime local = LocalDateTime.from(time);
+        ZoneOffset offset = time.query(TemporalQueries.offset());
+        ZoneId zone = time.query(TemporalQueries.zone());
+        if (zone == null) {
+            return inZone(local);
+        } else if (offset != null) {
+            return local.toInstant(offset).toEpochMilli();
+        } else if (zone.getId().matches(".*[/+-].*|Z") && text.contains(zone.getId())) {
+            return inZone(local, zone);
+        }
+        return inNamedZone(local, text);
+    }
+
+    /** A name such as CST or IST stands for several zones, so it must be one of the names of the user's zone. */
+    private long inNamedZone(LocalDateTime time, String text) {
+        List<ZonedDateTime> readings = Stream.of(options.zone, ZoneId.of("UTC"), ZoneId.of("GMT"))
+                .filter(Objects::nonNull)
+                .flatMap(zone -> zone.getRules().getValidOffsets(time).stream()
+                        .map(offset -> ZonedDateTime.ofStrict(time, offset, zone)))
+                .filter(reading -> ZONE_NAMES.stream().anyMatch(name -> hasWord(text, name.format(reading))))
+                .toList();
+        if (readings.stream().map(ZonedDateTime::toInstant).distinct().count() != 1) {
+            throw BadInput.of(
+                    "the zone's name in %s may mean several offsets. Give the zone that has this name at that time, as"
+                            + " in --zone America/New_York, or write the offset",
+                    BadInput.quote(text));
+        }
+        return readings.get(0).toInstant().toEpochMilli();
+    }
+
+    private static boolean hasWord(String text, String word) {
+        return Pattern.compile("(?i)(?<![a-z])" + Pattern.quote(word) + "(?![a-z])")
+                .matcher(text)
+                .find();
     }
 
     private long inZone(LocalDateTime time) {
-        ZoneId zone = Objects.requireNonNullElse(options.zone, ZoneOffset.UTC);
+        return inZone(time, Objects.requireNonNullElse(options.zone, ZoneOffset.UTC));
+    }
+
+    private static long inZone(LocalDateTime time, ZoneId zone) {
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
         if (offsets.size() != 1) {
             throw BadInput.of(

@@ -20,15 +20,23 @@ public final class Traces {
     /**
      * Returns the steps in order of time, and else in that of the file.
      *
+     * @param live whether its writes will be sent as live ones
      * @param notes hears how the file was understood, and which lines were skipped
      */
-    public static List<Step> read(Path path, CsvOptions csv, boolean skipBadLines, Consumer<String> notes)
+    public static List<Step> read(Path path, CsvOptions csv, boolean skipBadLines, boolean live, Consumer<String> notes)
             throws IOException {
-        InputFile file = InputFile.read(path);
+        return read(path, csv, skipBadLines, live, new Room(Runtime.getRuntime().maxMemory()), notes);
+    }
+
+    static List<Step> read(
+            Path path, CsvOptions csv, boolean skipBadLines, boolean live, Room room, Consumer<String> notes)
+            throws IOException {
+        InputFile file = InputFile.read(path, room);
         var badLines = new BadLines(skipBadLines, notes);
         byte[] content = file.content();
-        List<Step> steps =
-                isJson(content) ? jsonLines(content, badLines) : new CsvTrace(csv, badLines, notes).read(file);
+        List<Step> steps = isJson(content)
+                ? jsonLines(content, live, badLines, room)
+                : new CsvTrace(csv, badLines, room, notes).read(file);
         badLines.summarize();
         if (steps.isEmpty()) {
             throw BadInput.of("%s holds nothing to play", path);
@@ -45,7 +53,7 @@ public final class Traces {
         return true;
     }
 
-    private static List<Step> jsonLines(byte[] content, BadLines badLines) {
+    private static List<Step> jsonLines(byte[] content, boolean live, BadLines badLines, Room room) {
         List<Step> steps = new ArrayList<>();
         long line = 1;
         for (int start = 0, end = 0; start < content.length; start = ++end, line++) {
@@ -54,21 +62,26 @@ public final class Traces {
             }
             try {
                 if (!Lines.isBlank(content, start, end - start)) {
-                    double atMs = checkedTime(Lines.parse(content, start, end - start));
+                    double atMs = checkedTime(Lines.parse(content, start, end - start), live);
+                    room.take(Room.STEP_BYTES);
                     steps.add(new Step.JsonLine(atMs, line, content, start, end - start));
                 }
             } catch (BadInput bad) {
                 badLines.found(line, bad);
             }
+            room.check();
         }
         steps.sort(Comparator.comparingDouble(Step::atMs));
         return steps;
     }
 
-    private static double checkedTime(Line line) {
+    private static double checkedTime(Line line, boolean live) {
         double atMs;
         if (line instanceof Line.Writing writing) {
             WriteRules.check(writing.write());
+            if (live && writing.write().hasFixTime()) {
+                WriteRules.checkLiveFixTime(writing.write().getFixTime(), System.currentTimeMillis());
+            }
             atMs = writing.atMs();
         } else if (line instanceof Line.Watching watching) {
             WatchOp op = watching.op();

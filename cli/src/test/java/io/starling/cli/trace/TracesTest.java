@@ -40,7 +40,7 @@ class TracesTest {
                 "\uFEFFSpeed;LONGITUDE;Latitude;Vehicle ID;Timestamp\r\n4,5;-8,61;41,2;007;21.03.2024 16:00:05\r\n"
                         + ";;;;\r\n\r\nN/A;-8,6;41,15;Tram é;21.03.2024 16:00",
                 "Fixes, \"March\"\n\nid\tdate\ttime\tlat\tlng\tspeed\n007\t3/21/2024\t4:00:05 PM\t41.2\t-8.61\t4.5\n"
-                        + "id\tdate\ttime\tlat\tlng\tspeed\n Tram é \t3/21/2024\t4:00:00 PM\t41.15\t\u22128.6\n",
+                        + "id\tdate\ttime\tlat\tlng\tspeed\n Tram é \t3/21/2024\t4:00:00 PM\t41.15\t\u22128.6\t\n",
                 "id|ts|note|lat|lon|speed\n007|1711036805|\"two\nlines\"|41.2|-8.61|4.5\nTram é|1711036800||41.15|-8.6|\n"
             })
     @SuppressWarnings("StringConcatToTextBlock") // The tabs and line ends are the point.
@@ -232,6 +232,103 @@ class TracesTest {
         assertThat(notes).singleElement().asString().startsWith("Skipped line 4");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a,1711036805,1,2,"~b,1711036805,3,4,x~c,1711036805,5,6,"~ | Line 2: a quote opens and takes in the rows up to line 4
+            a,1711036805,1,2,"12\\""~b,1711036805,3,4,"x"~            | Line 2: a quote opens
+            a,1711036805,1,2,x~note,time,lat,lon,id~                   | Line 3 is a header with other columns
+            a,1711036805,1,2,x~lat,lon,time,id,note~                   | Line 3 is a header with other columns
+            """)
+    void damageThatSpoilsOtherRowsCannotBeSkipped(String rows, String message) {
+        assertThatThrownBy(() -> read("id,time,lat,lon,note\n" + rows.replace('~', '\n'), true))
+                .hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            id,time,lat,lon,tags~a,1711036805,1,-9                     | Line 2: it has 4 values, but the header has 5
+            id,time,lat,lon~a,1711036805,1,-97.74~a,1711036806,1,-9    | Line 3: the file ends at '-9'
+            id,time,lat,lon~NULL,1711036805,1,2                        | Line 2: the id is 'NULL'
+            id,time,lat,lon~3.58899E+14,1711036805,1,2                 | Line 2: the id is '3.58899E+14'
+            id,date,time,lat,lon~a,2024-05-01,86340,1,2                | Line 2: cannot read '86340' as a time on the date
+            id,date,time,lat,lon~a,2024-05-01,235900123,1,2            | Line 2: cannot read '235900123' as a time on the date
+            id,time,lat,lon,speed_wheel_kmh~a,1711036805,1,2,3         | Line 1: 'speed_wheel_kmh' may be the speed
+            """)
+    void refusesWhatItWouldMisread(String csv, String message) {
+        assertThatThrownBy(() -> read(csv.replace('~', '\n'), false)).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,time,lat,lon,note\nNan,1711036805,1,2,\"1, Main St, 2,\nFloor 3, 4, 5\"\n",
+                "id,time,lat,lon,\nNan,1711036805,1,2\n\uFEFFID,Time,Lat,Lon\n",
+                "id,time,lat,lon,late,way\nNan,1711036805,1,2,N,West\nb,1711036806,1,2,Y,North\n",
+                "id,date,time,lat,lon\nNan,2024-03-21,1711036805,1,2\n",
+                "id,time,lat,lon,speed_accuracy_mps\nNan,1711036805,1,2,3\n"
+            })
+    void readsWhatOnlyLooksDoubtful(String csv) throws IOException {
+        assertThat(dryRun(csv, StandardCharsets.UTF_8))
+                .startsWith("{\"at\":0,\"op\":\"update\",\"id\":\"Nan\",\"seq\":1711036805000,\"lon\":2,\"lat\":1}");
+    }
+
+    @Test
+    void aPatternSpansTheDateAndTheTime() throws IOException {
+        String csv = "id,date,time,lat,lon\na,20240321,160005,1,2\n";
+        options.timeFormat = "seconds";
+        assertThatThrownBy(() -> read(csv, false)).hasMessageContaining("as a time on the date '20240321'");
+        options.timeFormat = "yyyyMMdd HHmmss";
+        assertThat(dryRun(csv, StandardCharsets.UTF_8)).contains("\"seq\":1711036805000");
+    }
+
+    @Test
+    void aZonesNameMustBeOneOfTheGivenZone() throws IOException {
+        options.timeFormat = "yyyy-MM-dd HH:mm z";
+        assertThat(timeOf("2024-11-03 01:10 UTC")).isEqualTo("2024-11-03T01:10:00Z");
+        assertThat(timeOf("2024-11-03 01:10 GMT+02:00")).isEqualTo("2024-11-02T23:10:00Z");
+        assertThat(timeOf("2024-11-03 01:10 Asia/Kolkata")).isEqualTo("2024-11-02T19:40:00Z");
+        assertThatThrownBy(() -> timeOf("2024-11-03 01:10 IST")).hasMessageContainingAll("Line 2", "--zone");
+        options.zone = ZoneId.of("America/New_York");
+        assertThat(timeOf("2024-11-03 01:10 EDT")).isEqualTo("2024-11-03T05:10:00Z");
+        assertThat(timeOf("2024-11-03 01:10 EST")).isEqualTo("2024-11-03T06:10:00Z");
+        options.zone = ZoneId.of("Asia/Shanghai");
+        assertThat(timeOf("2024-11-03 09:00 CST")).isEqualTo("2024-11-03T01:00:00Z");
+    }
+
+    @Test
+    void inAFileThatRunsBackwardsTheEarlierRowWins() throws IOException {
+        List<Step> steps = read(HEADER + "a,1711036805,3,3\na,1711036805,2,2\na,1711036800,1,1\n", false);
+        assertThat(steps).extracting(Step::line).containsExactly(4L, 3L, 2L);
+    }
+
+    @Test
+    void takesTheSpeedAndNotItsAccuracyInTheUnitThatItsNameHas() throws IOException {
+        String csv =
+                "id,time,lat,lon,speed_accuracy_mps,speed_kmh_gps,speed_miles_per_hour,v_cmps\na,1711036805,1,2,1,36,100,7";
+        assertThat(dryRun(csv, StandardCharsets.UTF_8)).contains("\"speed\":10}");
+        options.columns.put(Column.SPEED, "speed_miles_per_hour");
+        assertThat(dryRun(csv, StandardCharsets.UTF_8)).contains("\"speed\":44.704}");
+        options.columns.put(Column.SPEED, "v_cmps");
+        assertThatThrownBy(() -> read(csv, false)).hasMessageContaining("in none of the units");
+    }
+
+    @Test
+    void aFixTimeThatTheClusterWouldRefuseIsABadLine() {
+        String trace =
+                "{\"at\":0,\"op\":\"update\",\"id\":\"a\",\"seq\":1,\"lon\":1,\"lat\":2,\"fixTime\":1714550400000000}";
+        assertThatThrownBy(() -> read(trace, false)).hasMessageContainingAll("Line 1", "microseconds");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6_000, 20_000})
+    void aFileThatDoesNotFitInMemoryIsRefused(int rows) throws IOException {
+        Path file = Files.writeString(folder.resolve("trace"), HEADER + "a,1711036805,1,2\n".repeat(rows));
+        assertThatThrownBy(() -> Traces.read(file, options, true, false, new Room(1 << 20), notes::add))
+                .hasMessageContainingAll("1 MB of memory", "-Xmx");
+        assertThat(Traces.read(file, options, true, false, new Room(8 << 20), notes::add))
+                .hasSize(rows);
+    }
+
     private List<String> tagsOf(String cell) throws IOException {
         String csv = "id,time,lat,lon,tags\na,1711036805,1,2,\"" + cell.replace("\"", "\"\"") + "\"";
         return ((Step.Fix) read(csv, false).get(0)).tags().getValuesList();
@@ -243,14 +340,14 @@ class TracesTest {
     }
 
     private List<Step> read(String text, boolean skipBadLines) throws IOException {
-        return Traces.read(Files.writeString(folder.resolve("trace"), text), options, skipBadLines, notes::add);
+        return Traces.read(Files.writeString(folder.resolve("trace"), text), options, skipBadLines, true, notes::add);
     }
 
     private String dryRun(String text, Charset charset) throws IOException {
         var out = new ByteArrayOutputStream();
         try (var json = Json.generator(out)) {
             for (Step step : Traces.read(
-                    Files.writeString(folder.resolve("trace"), text, charset), options, false, notes::add)) {
+                    Files.writeString(folder.resolve("trace"), text, charset), options, false, false, notes::add)) {
                 step.print(json);
             }
         }

@@ -1,0 +1,90 @@
+package io.starling.cli.trace;
+
+import io.starling.model.BadInput;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVRecord;
+
+/** Whatever their names, columns of N or S and of E or W must not pass for notes. It takes the whole file to tell. */
+final class UnnamedHemispheres {
+    private final Header header;
+    private final long[] filled;
+    private final Axis northSouth;
+    private final Axis eastWest;
+    private boolean signed;
+
+    /** How often each column has named one of two hemispheres. */
+    private final class Axis {
+        final Column column;
+        final String positive;
+        final String negative;
+        final long[] either = new long[filled.length];
+        final long[] negatives = new long[filled.length];
+
+        Axis(Column column, String positive, String negative) {
+            this.column = column;
+            this.positive = positive;
+            this.negative = negative;
+        }
+
+        void add(int place, String text) {
+            boolean isNegative = Cells.abbreviates(text, negative);
+            negatives[place] += isNegative ? 1 : 0;
+            either[place] += isNegative || Cells.abbreviates(text, positive) ? 1 : 0;
+        }
+
+        /** A few slips of the pen do not make a column something else. */
+        Optional<Integer> place() {
+            return IntStream.range(0, filled.length)
+                    .filter(at -> at == header.place(column)
+                            || (header.place(column) < 0 && header.ignores(at) && 10 * either[at] > 9 * filled[at]))
+                    .boxed()
+                    .max((one, other) -> Long.compare(negatives[one], negatives[other]));
+        }
+
+        boolean losesSigns(int place) {
+            return header.ignores(place) && negatives[place] > 0;
+        }
+    }
+
+    UnnamedHemispheres(Header header) {
+        this.header = header;
+        filled = new long[header.names().size()];
+        northSouth = new Axis(Column.NS, "north", "south");
+        eastWest = new Axis(Column.EW, "east", "west");
+    }
+
+    void survey(CSVRecord row) {
+        signed |= isNegative(header.cell(row, Column.LAT)) || isNegative(header.cell(row, Column.LON));
+        for (int place = 0; place < Math.min(row.size(), filled.length); place++) {
+            if (!row.get(place).isEmpty()) {
+                filled[place]++;
+                northSouth.add(place, row.get(place));
+                eastWest.add(place, row.get(place));
+            }
+        }
+    }
+
+    /** Once every row has been surveyed. */
+    void refuse(CsvOptions options) {
+        Optional<Integer> ns = northSouth.place();
+        Optional<Integer> ew = eastWest.place();
+        if (!signed
+                && !options.columns.containsKey(Column.NS)
+                && !options.columns.containsKey(Column.EW)
+                && ns.isPresent()
+                && ew.isPresent()
+                && (northSouth.losesSigns(ns.get()) || eastWest.losesSigns(ew.get()))) {
+            throw BadInput.of(
+                    "%s and %s look like hemispheres. Say so with --column ns=NAME --column ew=NAME, or leave them out"
+                            + " with --column ns= --column ew=",
+                    BadInput.quote(header.names().get(ns.get())),
+                    BadInput.quote(header.names().get(ew.get())));
+        }
+    }
+
+    /** The -1 and -999 of a missing position say nothing of the others. */
+    private static boolean isNegative(String text) {
+        return Cells.isNumber(text) && Cells.number(text) < 0 && Cells.number(text) % 1 != 0;
+    }
+}
