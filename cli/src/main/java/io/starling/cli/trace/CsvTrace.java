@@ -199,7 +199,7 @@ final class CsvTrace {
             Step.Fix previous = before.put(fix.id(), fix);
             trend += previous == null ? 0 : Long.signum(fix.seq() - previous.seq());
         }
-        return trend != 0 || fixes.isEmpty()
+        return (trend != 0 || fixes.isEmpty())
                 ? trend < 0
                 : fixes.get(fixes.size() - 1).seq() < fixes.get(0).seq();
     }
