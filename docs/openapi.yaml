@@ -368,6 +368,7 @@ components:
         version: {type: integer, format: int64}
         accepted: {const: true}
         leaving: {const: true}
+        noRoom: {const: true}
         count: {$ref: "#/components/schemas/Count"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}

@@ -9,7 +9,7 @@
 | A failover took 30 s. | The patience came back only when every watch had a result, which among moving riders is never. | It waits only for the watches that the connection began with, and for 10 s at most. |
 | In Python, a watch that was opened during `close` never ended. | The client counted as closed only at the end of `close`. | It counts from the start. |
 
-**Cost.** The clients know a lack of memory by the words "buffers for callers" in the node's line. If other callers keep every
+**Cost.** The clients know a lack of memory by the words "its limit of" or "their limit of" in the node's line. If other callers keep every
 node full for that long, an innocent watch can be the one that raises.
 
 **Tests.** `test_stream.py` and `stream.test.js`.

@@ -71,6 +71,18 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(first, retry)
         self.assertNotEqual(first, second)
 
+    async def test_calls_that_wait_their_turn_do_not_time_out(self):
+        async def slow_write(request):
+            await asyncio.sleep(0.5)
+            return web.Response(text=json.dumps({"id": "car", "outcome": "applied"}) + "\n")
+
+        app = web.Application()
+        app.add_routes([web.post("/v1/write", slow_write)])
+        server = await self.enterAsyncContext(test_utils.TestServer(app))
+        starling = await self.enterAsyncContext(Starling(str(server.make_url("")), patience=4, retry_for=0))
+        results = await asyncio.gather(*(starling.write([PLAIN]) for _ in range(1000)))
+        self.assertEqual({result["outcome"] for [result] in results}, {"applied"})
+
     async def test_results_turn_stale_unprompted_and_never_go_back(self):
         async def serve(snapshot, count):
             socket, pings = await self.sockets.get()

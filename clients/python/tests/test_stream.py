@@ -67,6 +67,25 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
             await until(lambda: large.result)
         await until(lambda: small.result and not small.result.stale)
 
+    async def test_a_running_watch_waits_for_room_and_a_new_one_raises(self):
+        script = ["leave", "full", "full", "result", "full"]
+
+        async def on_line(line, socket, _):
+            if line["op"] == "watch":
+                step = script.pop(0)
+                full = {"query": line["query"], "version": line["version"], "error": "full", "noRoom": True}
+                await socket.send_json(full if step == "full" else {**result_of(line), "snapshot": 5 - len(script)})
+                if step == "leave":
+                    await socket.send_json({"leaving": True})
+
+        starling = await self.connect(on_line, patience=60)
+        running = starling.watch(SMALL)
+        await until(lambda: running.result and running.result.snapshot == 4)
+        self.assertEqual(self.streams, 3)
+        new = starling.watch(AREA)
+        with self.assertRaisesRegex(StarlingError, "full"):
+            await until(lambda: new.result)
+
     async def test_the_patience_comes_back_though_some_watch_always_waits(self):
         state = {"speaks": False, "pongs": 0}
 

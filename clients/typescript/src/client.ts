@@ -21,13 +21,11 @@ export interface Options {
 export class Starling {
   readonly #nodes: Nodes;
   readonly #stream: Stream;
-  readonly #retryForMs: number;
 
   /** @param servers nodes or balancers, each as HOST:PORT or a URL */
   constructor(servers: readonly string[], { token, patienceMs = 1000, retryForMs = 10_000 }: Options = {}) {
-    this.#nodes = new Nodes(servers, token, patienceMs);
-    this.#stream = new Stream(this.#nodes, retryForMs);
-    this.#retryForMs = retryForMs;
+    this.#nodes = new Nodes(servers, token, patienceMs, retryForMs);
+    this.#stream = new Stream(this.#nodes);
   }
 
   /** Ends the standing queries. */
@@ -105,7 +103,7 @@ export class Starling {
 
   async #read<Answer>(path: string, body?: Query): Promise<Answer | undefined> {
     let cause: Unanswered | undefined;
-    for await (const silenceMs of this.#nodes.attempts(this.#retryForMs)) {
+    for await (const silenceMs of this.#nodes.attempts()) {
       try {
         const reply = await this.#nodes.request(path, body && JSON.stringify(body), silenceMs);
         return reply === undefined ? undefined : parse(reply);
@@ -120,7 +118,7 @@ export class Starling {
   async #settle(path: string, writes: Write[]): Promise<WriteResult[]> {
     const results = writes.map(({ id }): WriteResult => ({ id, outcome: 'refused' }));
     let places = [...writes.keys()];
-    for await (const silenceMs of this.#nodes.attempts(this.#retryForMs)) {
+    for await (const silenceMs of this.#nodes.attempts()) {
       const url = this.#nodes.current;
       const sent = places.map((place) => writes[place]!);
       for (const [index, result] of (await this.#attempt(path, sent, silenceMs)).entries()) {

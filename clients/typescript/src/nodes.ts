@@ -4,6 +4,7 @@ import { StarlingError } from './messages.js';
 
 export const PAUSE_MS = 50;
 export const LONGEST_PAUSE_MS = 1000;
+const MOST_OPEN_REQUESTS = 100;
 
 /** A node failed a request, which may still take effect. */
 export class Unanswered extends Error {}
@@ -12,10 +13,14 @@ export class Unanswered extends Error {}
 export class Nodes {
   readonly headers: Record<string, string>;
   readonly patienceMs: number;
+  readonly retryForMs: number;
   readonly #urls: string[];
+  readonly #queued = new Set<() => void>();
+  #open = 0;
+  #answeredAt = -Infinity;
   #at: number;
 
-  constructor(servers: readonly string[], token: string | undefined, patienceMs: number) {
+  constructor(servers: readonly string[], token: string | undefined, patienceMs: number, retryForMs: number) {
     if (servers.length === 0) throw new TypeError('Give at least one server, as HOST:PORT or a URL.');
     this.#urls = servers.map((server) =>
       new URL(server.includes('://') ? server : `http://${server}`).href.replace(/\/$/, ''),
@@ -23,6 +28,11 @@ export class Nodes {
     this.#at = Math.floor(Math.random() * servers.length);
     this.headers = Object.fromEntries(new Headers(token ? { Authorization: `Bearer ${token}` } : {}));
     this.patienceMs = patienceMs;
+    this.retryForMs = retryForMs;
+  }
+
+  get count(): number {
+    return this.#urls.length;
   }
 
   get current(): string {
@@ -33,9 +43,9 @@ export class Nodes {
     if (url === this.current) this.#at = (this.#at + 1) % this.#urls.length;
   }
 
-  /** Paces the attempts at a request for so long, and yields for each the silence after which it is given up. */
-  async *attempts(forMs: number): AsyncGenerator<number> {
-    const deadline = performance.now() + forMs;
+  /** Paces the attempts at a request for `retryForMs`, and yields for each the silence after which it is given up. */
+  async *attempts(): AsyncGenerator<number> {
+    const deadline = performance.now() + this.retryForMs;
     let silenceMs = this.patienceMs;
     for (let pauseMs = PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       const start = performance.now();
@@ -47,8 +57,28 @@ export class Nodes {
     }
   }
 
-  /** Returns the reply's body, or undefined if a GET finds nothing. */
+  /**
+   * Returns the reply's body, or undefined if a GET finds nothing.
+   * It waits its turn for as long as other requests are being answered, and that wait is no node's silence.
+   */
   async request(path: string, body: string | undefined, silenceMs: number): Promise<string | undefined> {
+    const queuedAt = performance.now();
+    if (this.#open++ >= MOST_OPEN_REQUESTS) await new Promise<void>((start) => this.#queued.add(start));
+    try {
+      if (performance.now() - Math.max(queuedAt, this.#answeredAt) > this.retryForMs + silenceMs) {
+        throw new Unanswered(`${this.current}: it has not answered the requests before this one`);
+      }
+      const text = await this.#send(path, body, silenceMs);
+      this.#answeredAt = performance.now();
+      return text;
+    } finally {
+      this.#open--;
+      const [next] = this.#queued;
+      if (next && this.#queued.delete(next)) next();
+    }
+  }
+
+  async #send(path: string, body: string | undefined, silenceMs: number): Promise<string | undefined> {
     const url = this.current;
     const { status, text } = await this.#exchange(url + path, body, silenceMs).catch((failure: Error) => {
       this.leave(url);

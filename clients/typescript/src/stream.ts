@@ -13,11 +13,15 @@ const MOST_PATIENCE_MS = 30_000;
 /** A fresh stream of this age has proved itself, though some query may have no result yet. */
 const PROVEN_MS = 10_000;
 /** In the last line of a stream whose results did not fit into the node's memory. */
-const NO_ROOM = 'buffers for callers';
+const NO_ROOM = /(its|their) limit of/;
 const LEAST_TRIES_FOR_ROOM = 3;
+/** In search of room for a watch, it goes round the servers once in this time. */
+const SEARCH_MS = 30_000;
 
 type ProgressLine = { progress: number; stale: boolean; except: string[]; pong?: number };
-type QueryLine = { query: string; version?: number } & (SentResult | { error: string } | { accepted: true });
+type QueryLine = { query: string; version?: number } & (
+  SentResult | { error: string; noRoom?: true } | { accepted: true }
+);
 type Line = ProgressLine | QueryLine | { stream: string } | { leaving: true } | { error: string };
 
 const log = debuglog('starling');
@@ -28,11 +32,11 @@ export class Stream {
   readonly #watches = new Map<string, WatchState>();
   readonly #pingTimes = new Map<number, number>();
   #progress: Progress = { snapshot: 0, freshUntil: -Infinity, lagging: new Set() };
-  readonly #retryForMs: number;
   /** The watches that this connection began with, and has not answered. */
   #awaited = new Set<string>();
   #openedAt = -Infinity;
   #noRoomTimes: number[] = [];
+  #searchTimes: number[] = [];
   #socket: WebSocket | undefined;
   #running = false;
   #names = 0;
@@ -40,8 +44,7 @@ export class Stream {
   #patienceMs: number;
   #pauseMs = PAUSE_MS;
 
-  constructor(nodes: Nodes, retryForMs: number) {
-    this.#retryForMs = retryForMs;
+  constructor(nodes: Nodes) {
     this.#nodes = nodes;
     this.#patienceMs = nodes.patienceMs;
   }
@@ -124,10 +127,13 @@ export class Stream {
         const line = this.#parse(data, url);
         if ('progress' in line) {
           if (this.#onProgress(line)) putOff();
+        } else if ('noRoom' in line && this.#maySearch()) {
+          socket.removeAllListeners('message');
+          end(line.error);
         } else if ('query' in line) {
           if (this.#onQueryLine(line)) putOff();
         } else if ('error' in line) {
-          if (line.error.includes(NO_ROOM)) this.#onNoRoom(`${url}: ${line.error}`);
+          if (NO_ROOM.test(line.error)) this.#onNoRoom(`${url}: ${line.error}`);
           end(line.error);
         } else if ('leaving' in line) end('the node is leaving');
       });
@@ -176,16 +182,30 @@ export class Stream {
   #onQueryLine(line: QueryLine): boolean {
     const state = this.#watches.get(line.query);
     if (!state || (line.version ?? state.version) !== state.version) return false;
-    if ('error' in line) state.fail(line.error);
+    if ('noRoom' in line && state.hasRun) this.#askAgainLater(state);
+    else if ('error' in line) state.fail(line.error);
     if (!('snapshot' in line)) return false;
     state.onResult(line, this.#progress);
     return this.#awaited.delete(state.name);
   }
 
+  /** Whether to try the next server, since this one is full. The round ends where it began. */
+  #maySearch(): boolean {
+    this.#searchTimes = this.#searchTimes.filter((at) => at > performance.now() - SEARCH_MS);
+    if (this.#searchTimes.length >= this.#nodes.count) return false;
+    this.#searchTimes.push(performance.now());
+    return true;
+  }
+
+  #askAgainLater(state: WatchState): void {
+    const socket = this.#socket;
+    setTimeout(() => socket === this.#socket && !state.answered && this.#publish(state), LONGEST_PAUSE_MS).unref();
+  }
+
   /** When it keeps happening, gives up the watches that are likeliest to be too large, so that the rest go on. */
   #onNoRoom(error: string): void {
     const tries = this.#noRoomTimes.push(performance.now());
-    if (tries < LEAST_TRIES_FOR_ROOM || performance.now() - this.#noRoomTimes[0]! < this.#retryForMs) return;
+    if (tries < LEAST_TRIES_FOR_ROOM || performance.now() - this.#noRoomTimes[0]! < this.#nodes.retryForMs) return;
     const watches = [...this.#watches.values()];
     const unanswered = watches.filter((state) => !state.answered);
     const largest = watches.sort((one, other) => other.size - one.size).slice(0, 1);

@@ -28,6 +28,7 @@ export class WatchState implements Watch {
   line = '';
   version = 0;
   isArea = false;
+  hasRun = false;
   answered = false;
   closed = false;
   readonly #moves: boolean;
@@ -88,6 +89,7 @@ export class WatchState implements Watch {
     this.line = line;
     this.isArea = changes;
     this.version++;
+    this.hasRun = false;
     this.onUnregistered();
     this.#publish(this);
   }
@@ -121,7 +123,7 @@ export class WatchState implements Watch {
     }
     if (line.stale) this.#freshUntil = -Infinity;
     else if (!this.answered && line.snapshot >= progress.snapshot) this.#freshUntil = progress.freshUntil;
-    this.answered = true;
+    this.answered = this.hasRun = true;
     this.#wake();
   }
 

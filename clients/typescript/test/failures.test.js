@@ -78,6 +78,15 @@ test('a number that JSON would change is invalid, and is not sent', async () => 
   assert.deepEqual(requests, []);
 });
 
+test('a burst of calls takes few connections', async () => {
+  replies = Array(1000).fill(['applied']);
+  let connections = 0;
+  server.on('connection', () => connections++);
+  const all = await Promise.all(replies.map(() => outcomes(PLAIN)));
+  assert.deepEqual(new Set(all.flat()), new Set(['applied']));
+  assert.ok(connections <= 300, `${connections} connections`);
+});
+
 test('results turn stale unprompted and never go back', { timeout: 60_000 }, async () => {
   const watch = starling.watch({ circle: { lon: 0, lat: 0, meters: 1 }, count: true });
   let progress;

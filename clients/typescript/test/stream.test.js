@@ -63,6 +63,25 @@ test('watches that never fit throw, and the others go on', async (context) => {
   await until(() => small.result?.stale === false);
 });
 
+test('a running watch waits for room, and a new one throws', async (context) => {
+  const script = ['leave', 'full', 'full', 'result', 'full'];
+  const node = await connect(context, { patienceMs: 60_000 }, (line, send) => {
+    if (line.op !== 'watch') return;
+    const step = script.shift();
+    const full = { query: line.query, version: line.version, error: 'full', noRoom: true };
+    send(step === 'full' ? full : { ...resultOf(line), snapshot: 5 - script.length });
+    if (step === 'leave') send({ leaving: true });
+  });
+  const running = node.starling.watch(SMALL);
+  await until(() => running.result?.snapshot === 4);
+  assert.equal(node.streams, 3);
+  const fresh = node.starling.watch(AREA);
+  await assert.rejects(
+    until(() => fresh.result),
+    /full/,
+  );
+});
+
 test('the patience comes back though some watch always waits', async (context) => {
   let [speaks, pongs] = [false, 0];
   const node = await connect(context, { patienceMs: 400 }, (line, send) => {

@@ -25,9 +25,8 @@ class Starling:
 
     def __init__(self, *servers: str, token: str | None = None, tls: ssl.SSLContext | None = None,
                  patience: float = 1, retry_for: float = 10) -> None:
-        self._nodes = Nodes(servers, token, tls, patience)
-        self._stream = Stream(self._nodes, retry_for)
-        self._retry_for = retry_for
+        self._nodes = Nodes(servers, token, tls, patience, retry_for)
+        self._stream = Stream(self._nodes)
 
     async def __aenter__(self) -> Self:
         return self
@@ -94,7 +93,7 @@ class Starling:
         return result
 
     async def _read(self, path: str, body: bytes | None) -> Any:
-        async for silence in self._nodes.attempts(self._retry_for):
+        async for silence in self._nodes.attempts():
             try:
                 reply = await self._nodes.request(path, body, silence)
                 return None if reply is None else json.loads(reply)
@@ -105,7 +104,7 @@ class Starling:
     async def _settle(self, path: str, writes: list[Write]) -> list[WriteResult]:
         results: list[WriteResult] = [{"id": write.get("id"), "outcome": "refused"} for write in writes]
         places = list(range(len(writes)))
-        async for silence in self._nodes.attempts(self._retry_for):
+        async for silence in self._nodes.attempts():
             url = self._nodes.current
             for place, result in zip(places, await self._attempt(path, [writes[at] for at in places], silence)):
                 if result["outcome"] == "refused" and results[place]["outcome"] == "unknown":

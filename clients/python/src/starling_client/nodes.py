@@ -1,5 +1,6 @@
 """Which node a request goes to, and when it goes to the next."""
 import asyncio
+import math
 import random
 import ssl
 import time
@@ -13,6 +14,7 @@ from .meter import Meter
 
 PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
+MOST_OPEN_REQUESTS = 100
 
 
 class Unanswered(Exception):
@@ -22,30 +24,37 @@ class Unanswered(Exception):
 class Nodes:
     """Keeps to one node until it fails. A balancer counts as a node."""
 
-    def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None, patience: float) -> None:
+    def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None, patience: float,
+                 retry_for: float) -> None:
         if not servers:
             raise ValueError("Give at least one server, as HOST:PORT or a URL.")
         scheme = "https" if tls else "http"
         self._urls = [server.rstrip("/") if "://" in server else f"{scheme}://{server}" for server in servers]
         random.shuffle(self._urls)
         self.patience = patience
+        self.retry_for = retry_for
+        self._turns = asyncio.Semaphore(MOST_OPEN_REQUESTS)
+        self._answered_at = -math.inf
         self.meter = Meter()
         self.session = aiohttp.ClientSession(
             trace_configs=[self.meter.tracing],
             headers={"Authorization": f"Bearer {token}"} if token else None,
-            connector=aiohttp.TCPConnector(ssl=tls) if tls else None)
+            connector=aiohttp.TCPConnector(ssl=tls, limit=0) if tls else aiohttp.TCPConnector(limit=0))
 
     @property
     def current(self) -> str:
         return self._urls[0]
 
+    def __len__(self) -> int:
+        return len(self._urls)
+
     def leave(self, url: str) -> None:
         if url == self.current:
             self._urls.append(self._urls.pop(0))
 
-    async def attempts(self, seconds: float) -> AsyncIterator[float]:
-        """Paces the attempts at a request for so long, and yields for each the silence after which it is given up."""
-        deadline = time.monotonic() + seconds
+    async def attempts(self) -> AsyncIterator[float]:
+        """Paces a request's attempts for `retry_for`, and yields for each the silence after which it is given up."""
+        deadline = time.monotonic() + self.retry_for
         silence, pause = self.patience, PAUSE_SECONDS
         while True:
             start = time.monotonic()
@@ -58,7 +67,19 @@ class Nodes:
             pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
 
     async def request(self, path: str, body: bytes | None, silence: float) -> bytes | None:
-        """Returns the reply's body, or None if a GET finds nothing. The path must be percent-encoded."""
+        """Returns the reply's body, or None if a GET finds nothing. The path must be percent-encoded.
+
+        It waits its turn for as long as other requests are being answered, and that wait is no node's silence.
+        """
+        queued_at = time.monotonic()
+        async with self._turns:
+            if time.monotonic() - max(queued_at, self._answered_at) > self.retry_for + silence:
+                raise Unanswered(f"{self.current}: it has not answered the requests before this one")
+            content = await self._exchange(path, body, silence)
+            self._answered_at = time.monotonic()
+            return content
+
+    async def _exchange(self, path: str, body: bytes | None, silence: float) -> bytes | None:
         url = self.current
         try:
             async with asyncio.timeout(silence) as timer, self.session.request(

@@ -5,6 +5,7 @@ import json
 import logging
 import math
 import random
+import re
 import time
 from typing import Any
 
@@ -20,8 +21,10 @@ MOST_PATIENCE_SECONDS = 30.0
 # A fresh stream of this age has proved itself, though some query may have no result yet.
 PROVEN_SECONDS = 10.0
 # In the last line of a stream whose results did not fit into the node's memory.
-NO_ROOM = "buffers for callers"
+NO_ROOM = re.compile("(its|their) limit of")
 LEAST_TRIES_FOR_ROOM = 3
+# In search of room for a watch, it goes round the servers once in this time.
+SEARCH_SECONDS = 30.0
 
 log = logging.getLogger(__package__)
 
@@ -29,13 +32,13 @@ log = logging.getLogger(__package__)
 class Stream:
     """Pings its node, and registers everything at the next one when this one has not been fresh for too long."""
 
-    def __init__(self, nodes: Nodes, retry_for: float) -> None:
+    def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
-        self._retry_for = retry_for
         self._closed = False
         self._opened_at = -math.inf
         self._awaited: set[str] = set()  # The watches that this connection began with, and has not answered.
         self._no_room_times: list[float] = []
+        self._search_times: list[float] = []
         self._names = map(str, itertools.count(1))
         self._watches: dict[str, WatchState] = {}
         self._outbox: dict[str, str] = {}
@@ -125,11 +128,13 @@ class Stream:
                     if "progress" in line:
                         if self._on_progress(line):
                             put_off()
+                    elif line.get("noRoom") and self._may_search():
+                        return log.info("%s: %s", url, line["error"])
                     elif "query" in line:
                         if self._on_query_line(line):
                             put_off()
                     elif "leaving" in line or "error" in line:
-                        if NO_ROOM in line.get("error", ""):
+                        if NO_ROOM.search(line.get("error", "")):
                             self._on_no_room(f"{url}: {line['error']}")
                         return log.info("%s: %s", url, line.get("error", "the node is leaving"))
             finally:
@@ -174,7 +179,9 @@ class Stream:
         state = self._watches.get(line["query"])
         if state is None or line.get("version", state.version) != state.version:
             return False
-        if "error" in line:
+        if line.get("noRoom") and state.has_run:
+            asyncio.get_running_loop().call_later(LONGEST_PAUSE_SECONDS, self._ask_again, state, self._opened_at)
+        elif "error" in line:
             self._fail(state, line["error"])
         elif "snapshot" in line:
             state.on_result(line, self._progress)
@@ -183,11 +190,24 @@ class Stream:
                 return True
         return False
 
+    def _may_search(self) -> bool:
+        """Whether to try the next server, since this one is full. The round ends where it began."""
+        now = time.monotonic()
+        self._search_times = [at for at in self._search_times if at > now - SEARCH_SECONDS]
+        if len(self._search_times) >= len(self._nodes):
+            return False
+        self._search_times.append(now)
+        return True
+
+    def _ask_again(self, state: WatchState, opened_at: float) -> None:
+        if opened_at == self._opened_at and not state.answered:
+            self._publish(state)
+
     def _on_no_room(self, error: str) -> None:
         """When it keeps happening, gives up the watches that are likeliest to be too large, so that the rest go on."""
         times = self._no_room_times
         times.append(time.monotonic())
-        if len(times) < LEAST_TRIES_FOR_ROOM or times[-1] - times[0] < self._retry_for or not self._watches:
+        if len(times) < LEAST_TRIES_FOR_ROOM or times[-1] - times[0] < self._nodes.retry_for or not self._watches:
             return
         unanswered = [state for state in self._watches.values() if not state.answered]
         largest = max(self._watches.values(), key=lambda state: state.size)

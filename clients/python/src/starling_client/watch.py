@@ -48,6 +48,7 @@ class WatchState:
         self.line = line
         self.is_area = changes
         self.version += 1
+        self.has_run = False
         self.on_unregistered()
 
     @property
@@ -74,7 +75,7 @@ class WatchState:
             self.fresh_until = -math.inf
         elif not self.answered and self._snapshot >= progress.snapshot:
             self.fresh_until = progress.fresh_until
-        self.answered = True
+        self.answered = self.has_run = True
         self.changed.set()
 
     def on_progress(self, progress: Progress) -> None:

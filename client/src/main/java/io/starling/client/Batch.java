@@ -75,6 +75,10 @@ final class Batch {
         return size;
     }
 
+    int bytes() {
+        return bytes;
+    }
+
     boolean isFull() {
         return size >= MAX_WRITES || bytes >= MAX_BYTES;
     }

@@ -2,6 +2,7 @@ package io.starling.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.KnownLength;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -24,6 +25,9 @@ abstract class Link {
 
     /** A buffer is kept for the next message up to this size, so that one huge result does not hold memory for ever. */
     private static final int MOST_KEPT_BYTES = 4 << 20;
+
+    /** A message that takes this long to arrive is large for its link. */
+    private static final long SLOW_MESSAGE_NANOS = 50 * Loop.MILLI;
 
     private static final byte[] NO_BYTES = {};
 
@@ -50,6 +54,7 @@ abstract class Link {
     private byte[] spare = NO_BYTES;
     private boolean heard;
     private long heardNanos;
+    private long deliveringUntilNanos;
     private boolean ended;
 
     Link(Loop loop, String gateway, MethodDescriptor<?, ?> method) {
@@ -58,7 +63,13 @@ abstract class Link {
         this.openedNanos = loop.now();
         this.heardNanos = openedNanos;
         this.channel = loop.channelTo(gateway);
-        this.call = channel.newCall(method.toBuilder(AS_IT_IS, new Reader()).build(), CallOptions.DEFAULT);
+        var options = CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
+            @Override
+            public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+                return new Arrivals();
+            }
+        });
+        this.call = channel.newCall(method.toBuilder(AS_IT_IS, new Reader()).build(), options);
     }
 
     /** The array is used again afterwards. If this throws, the link ends. */
@@ -119,7 +130,18 @@ abstract class Link {
         return heard;
     }
 
-    /** When the last message came, or the link was opened. */
+    /** Whether something large is arriving, behind which all else has to wait. */
+    final boolean isDelivering() {
+        return loop.now() < deliveringUntilNanos;
+    }
+
+    /** A part of something large has come. */
+    final void onBulk() {
+        heardNanos = loop.now();
+        deliveringUntilNanos = heardNanos + SILENCE_NANOS;
+    }
+
+    /** When the last message or part of a large one came, or the link was opened. */
     final long heardNanos() {
         return heardNanos;
     }
@@ -141,6 +163,28 @@ abstract class Link {
         } catch (IOException | RuntimeException e) {
             Loop.LOG.log(System.Logger.Level.ERROR, "Gateway " + gateway + " sent a message that makes no sense", e);
             end(Status.INTERNAL.withDescription("It sent a message that makes no sense: " + e));
+        }
+    }
+
+    /** Runs on the loop, which reads the socket. */
+    private final class Arrivals extends ClientStreamTracer {
+        private long startNanos = Long.MAX_VALUE;
+
+        @Override
+        public void inboundMessage(int number) {
+            startNanos = loop.now();
+        }
+
+        @Override
+        public void inboundWireSize(long bytes) {
+            if (bytes > 0 && loop.now() - startNanos >= SLOW_MESSAGE_NANOS) {
+                onBulk();
+            }
+        }
+
+        @Override
+        public void inboundMessageRead(int number, long wireBytes, long plainBytes) {
+            startNanos = Long.MAX_VALUE;
         }
     }
 

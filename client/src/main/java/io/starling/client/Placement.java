@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Decides which of a watcher's streams each query is on. A query that moves keeps its result, which stays fresh for far
@@ -20,6 +21,8 @@ final class Placement {
     /** Moves pause while a stream owes results to more queries than this, and a tenth of those that it has. */
     private static final int MOST_WAITING = 256;
 
+    final Rejects rejects;
+
     private final Watcher watcher;
     private final List<WatchStream> streams;
     private final Standings standings;
@@ -29,6 +32,7 @@ final class Placement {
         this.watcher = watcher;
         this.streams = streams;
         this.standings = standings;
+        rejects = new Rejects(watcher, this::placeElsewhere);
     }
 
     void add(StandingQuery query) {
@@ -59,8 +63,10 @@ final class Placement {
 
     /** Call once a tick. */
     void balance(List<String> wanted, long now) {
+        rejects.tick(wanted, now);
         List<WatchStream> targets = targets(wanted, now);
         targets.removeIf(target -> !wanted.contains(target.gateway)
+                || rejects.full.holds(target.gateway)
                 || !target.isFresh(now)
                 || target.waiting() > MOST_WAITING + target.queries.size() / 10);
         if (targets.isEmpty()) {
@@ -70,6 +76,9 @@ final class Placement {
         boolean steady = !standings.probation.holds(lightest.gateway);
         for (WatchStream stream : streams) {
             int load = stream.queries.size();
+            if (stream.isDelivering() && wanted.contains(stream.gateway)) {
+                continue; // A large result would start again.
+            }
             if (!wanted.contains(stream.gateway) || (steady && standings.lagNanos(stream) >= Link.SILENCE_NANOS)) {
                 stream.leavingPerTick = Math.max(stream.leavingPerTick, LEAST_LEAVING_PER_TICK + load / TICKS_TO_LEAVE);
                 move(stream, targets, stream.leavingPerTick);
@@ -82,16 +91,29 @@ final class Placement {
         }
     }
 
-    /** The streams that should get queries: the best kind that there is. */
+    private boolean placeElsewhere(StandingQuery query, Set<String> tried) {
+        List<WatchStream> targets = targets(watcher.wanted(), watcher.loop.now(), tried);
+        if (!targets.isEmpty()) {
+            leastLoaded(targets).register(query);
+        }
+        return !targets.isEmpty();
+    }
+
     private List<WatchStream> targets(List<String> wanted, long now) {
+        return targets(wanted, now, Set.of());
+    }
+
+    /** The streams that should get queries: the best kind that there is. */
+    private List<WatchStream> targets(List<String> wanted, long now, Set<String> leftOut) {
         List<WatchStream> best = new ArrayList<>();
         int bestScore = 0;
         for (WatchStream stream : streams) {
-            if (!stream.speaks(now)) {
+            if (!stream.speaks(now) || leftOut.contains(stream.gateway)) {
                 continue;
             }
-            int score = (stream.isFresh(now) && standings.lagNanos(stream) < Front.LOST_NANOS ? 2 : 0)
-                    + (wanted.contains(stream.gateway) ? 1 : 0);
+            int score = (stream.isFresh(now) && standings.lagNanos(stream) < Front.LOST_NANOS ? 4 : 0)
+                    + (wanted.contains(stream.gateway) ? 2 : 0)
+                    + (rejects.full.holds(stream.gateway) ? 0 : 1);
             if (score > bestScore) {
                 best.clear();
                 bestScore = score;

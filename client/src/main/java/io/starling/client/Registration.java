@@ -38,6 +38,9 @@ final class Registration {
     /** Its snapshot, or 0 while it lacks pieces. */
     long stagedAt;
 
+    /** It is a whole result that is being staged, and not a change. */
+    boolean stagedWhole;
+
     WatchStream stream() {
         return Objects.requireNonNull(stream);
     }

@@ -52,6 +52,7 @@ final class Results {
         }
         if (registration.staged == null) {
             registration.staged = reset ? new Members() : query.shown.copy();
+            registration.stagedWhole = reset;
         }
         registration.staged.apply(frame.changes, index);
         registration.stagedAt = frame.more[index] ? 0 : frame.snapshot;

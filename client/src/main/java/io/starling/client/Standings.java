@@ -26,14 +26,16 @@ final class Standings {
 
     final Probation probation;
 
+    private final Watcher watcher;
     private final Loop loop;
     private final List<WatchStream> streams;
     private final Front snapshots;
     private final Front pongs;
     private final Allowance flights = new Allowance();
 
-    Standings(Loop loop, List<WatchStream> streams) {
-        this.loop = loop;
+    Standings(Watcher watcher, List<WatchStream> streams) {
+        this.watcher = watcher;
+        this.loop = watcher.loop;
         this.streams = streams;
         probation = new Probation(loop);
         snapshots = new Front(loop);
@@ -50,8 +52,14 @@ final class Standings {
             if (!stream.isFresh(now) || lagNanos(stream) >= Front.LATE_NANOS) {
                 probation.impose(stream.gateway);
             }
-            if (hasFallenSilent(stream, now)
-                    || (!stream.queries.isEmpty() && isLeftBehind(stream, now) && mayFlee(stream, queries))) {
+            boolean leftBehind = !stream.queries.isEmpty() && isLeftBehind(stream, now);
+            if (leftBehind && stream.isDelivering()) {
+                // It lags behind a large result, which would take as long anywhere else.
+                List<StandingQuery> light = stream.lightQueries();
+                if (mayFlee(light.size(), queries)) {
+                    watcher.evacuate(stream, light);
+                }
+            } else if (hasFallenSilent(stream, now) || (leftBehind && mayFlee(stream.queries.size(), queries))) {
                 Loop.LOG.log(
                         Level.DEBUG,
                         "Leaving {0} with {1} queries, since it lags by {2} ms",
@@ -74,8 +82,7 @@ final class Standings {
     }
 
     /** One stream may always go, since with few gateways it has more than the share. */
-    private boolean mayFlee(WatchStream stream, int queries) {
-        int fleeing = stream.queries.size();
+    private boolean mayFlee(int fleeing, int queries) {
         return flights.spend(fleeing, Math.max(fleeing, MOST_FLEEING * queries) + FEW_QUERIES);
     }
 

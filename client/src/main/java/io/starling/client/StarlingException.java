@@ -1,10 +1,13 @@
 package io.starling.client;
 
 import io.grpc.Status;
+import java.util.regex.Pattern;
 
 /** A call or a standing query that failed. Writes do not fail: they have outcomes. */
 public final class StarlingException extends RuntimeException {
     private static final long serialVersionUID = 1;
+
+    private static final Pattern NO_ROOM = Pattern.compile("(its|their) limit of \\d+ (bytes|MiB)");
 
     private final Status.Code code;
 
@@ -19,7 +22,8 @@ public final class StarlingException extends RuntimeException {
     }
 
     /**
-     * {@code INVALID_ARGUMENT} for bad input, {@code UNAUTHENTICATED} or {@code PERMISSION_DENIED} for a token that does
+     * {@code INVALID_ARGUMENT} for bad input, {@code RESOURCE_EXHAUSTED} if no gateway has room for a new standing query,
+     * {@code UNAUTHENTICATED} or {@code PERMISSION_DENIED} for a token that does
      * not do, and {@code UNAVAILABLE} or {@code DEADLINE_EXCEEDED} when no gateway answered in time.
      */
     public Status.Code code() {
@@ -37,6 +41,11 @@ public final class StarlingException extends RuntimeException {
     /** Whether the token was turned away, which no other gateway or later attempt would change. */
     static boolean isDenial(Status status) {
         return status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
+    }
+
+    /** Whether a gateway has ended a stream to free its memory. */
+    static boolean isLackOfRoom(Status status) {
+        return NO_ROOM.matcher(String.valueOf(status.getDescription())).find();
     }
 
     static String describe(String gateway, Status status) {

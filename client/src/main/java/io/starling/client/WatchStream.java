@@ -27,6 +27,8 @@ final class WatchStream extends Link {
     /** Enough for a share of a lost gateway's queries, and few enough that pings do not wait long behind them. */
     private static final int MAX_WITHOUT_RECEIPT = 16_384;
 
+    private static final int MOST_LIGHT_MEMBERS = 1_000;
+
     /** One watch, as it was sent. */
     record Sent(StandingQuery query, int stay, long version, boolean idsOnly, boolean based) {}
 
@@ -81,6 +83,13 @@ final class WatchStream extends Link {
         return !coverage.isAllMarked() && now - pings.answeredNanos() < Freshness.NANOS;
     }
 
+    /** Those that lose little by a move. Any other may be the one whose result is on its way. */
+    List<StandingQuery> lightQueries() {
+        return queries.stream()
+                .filter(query -> query.shown.fed && query.shown.size() <= MOST_LIGHT_MEMBERS)
+                .toList();
+    }
+
     /** How many of its queries wait for a result. */
     int waiting() {
         return queries.size() - feeding;
@@ -121,6 +130,7 @@ final class WatchStream extends Link {
     }
 
     void onFed(StandingQuery query) {
+        watcher.onServed(query);
         feeding++;
         fed.set(query.registration.number);
         onTold(query);
@@ -227,8 +237,7 @@ final class WatchStream extends Link {
         }
         if (!receipt.getError().isEmpty()) {
             if (sent.version == query.askedVersion) {
-                var error = new StarlingException(Status.Code.INVALID_ARGUMENT, receipt.getError());
-                rejections.add(() -> watcher.fail(query, error));
+                rejections.add(() -> onRejected(sent, receipt));
             }
             return;
         }
@@ -248,6 +257,14 @@ final class WatchStream extends Link {
         registration.based = sent.based;
     }
 
+    private void onRejected(Sent sent, Receipt receipt) {
+        if (!receipt.getNoRoom()) {
+            watcher.fail(sent.query, StarlingException.invalid(receipt.getError()));
+        } else if (sent.query.registration.stay == sent.stay) {
+            watcher.onNoRoom(this, sent.query, receipt.getError());
+        }
+    }
+
     /** Stops before a query that has an untold result, whose members must stay as they are. Returns where it stopped. */
     private int apply(@Nullable ShownResult[] group, int first) {
         for (int index = first; index < group.length; index++) {
@@ -260,6 +277,9 @@ final class WatchStream extends Link {
             }
             if (!results.apply(shown, frame, index)) {
                 staged.add(shown.query);
+                if (frame.more[index] && shown.query.registration.stagedWhole) {
+                    onBulk();
+                }
             }
             if (frame.stale) {
                 coverage.setMarked(frame.numbers[index], true);

@@ -3,6 +3,7 @@ package io.starling.client;
 import io.grpc.Status;
 import io.starling.api.v1.Query;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ final class Watcher {
         this.progressListener = options.progressListener;
         this.streamIds = streamIds;
         this.results = new Results(loop, freshness);
-        this.standings = new Standings(loop, streams);
+        this.standings = new Standings(this, streams);
         this.placement = new Placement(this, streams, standings);
     }
 
@@ -156,6 +157,31 @@ final class Watcher {
         }
     }
 
+    List<String> wanted() {
+        return directory.addresses();
+    }
+
+    void onServed(StandingQuery query) {
+        placement.rejects.forget(query);
+    }
+
+    void onNoRoom(WatchStream stream, StandingQuery query, String error) {
+        synchronized (resultLock) {
+            stream.release(query);
+        }
+        placement.rejects.add(query, stream.gateway, error);
+    }
+
+    /** Takes these off their stream, to be placed anew. */
+    void evacuate(WatchStream stream, List<StandingQuery> queries) {
+        synchronized (resultLock) {
+            for (StandingQuery query : queries) {
+                stream.release(query);
+                placement.add(query);
+            }
+        }
+    }
+
     boolean isMonitored() {
         return progressListener != null;
     }
@@ -169,13 +195,16 @@ final class Watcher {
     void onEnd(WatchStream stream, Status status) {
         streams.remove(stream);
         backoff.failed(stream.gateway, loop.now(), 0);
-        synchronized (resultLock) {
-            while (!stream.queries.isEmpty()) {
-                StandingQuery query = stream.queries.get(stream.queries.size() - 1);
-                stream.release(query);
-                placement.add(query);
-            }
+        if (StarlingException.isLackOfRoom(status)) {
+            // Or an area that fits nowhere would end one stream after another.
+            List<StandingQuery> suspects = stream.queries.stream()
+                    .filter(query -> query.askedArea && query.shownVersion != query.askedVersion)
+                    .toList();
+            suspects.forEach(query -> onNoRoom(stream, query, StarlingException.describe(stream.gateway, status)));
         }
+        List<StandingQuery> lastFirst = new ArrayList<>(stream.queries);
+        Collections.reverse(lastFirst);
+        evacuate(stream, lastFirst);
         if (StarlingException.isDenial(status) && streams.stream().noneMatch(Link::wasHeard)) {
             var error = new StarlingException(stream.gateway, status);
             placement.homeless().forEach(query -> fail(query, error));
@@ -203,6 +232,9 @@ final class Watcher {
         }
         for (StandingQuery query : changed) {
             WatchStream stream = query.registration.stream;
+            if (query.shown.closed) {
+                placement.rejects.forget(query);
+            }
             if (stream != null && query.shown.closed) {
                 synchronized (resultLock) {
                     stream.release(query);
@@ -244,6 +276,7 @@ final class Watcher {
         List<String> wanted = directory.addresses();
         long useful = streams.stream()
                 .filter(stream -> wanted.contains(stream.gateway)
+                        && !placement.rejects.full.holds(stream.gateway)
                         && (stream.isFresh(now) || now - stream.openedNanos < Freshness.NANOS))
                 .count();
         long missing = queryCount == 0 ? 0 : LEAST_STREAMS + queryCount / QUERIES_PER_EXTRA_STREAM - useful;

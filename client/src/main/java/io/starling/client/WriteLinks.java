@@ -44,6 +44,12 @@ final class WriteLinks {
 
     private static final int MAX_UNANSWERED = 256;
 
+    /** A request this large may take long on a narrow uplink, and the heartbeat waits behind it. */
+    private static final int LARGE_BYTES = 16 << 10;
+
+    /** Once the others have answered so many times its bytes, it is not the uplink that holds a request up. */
+    private static final int WIDE_UPLINK_TIMES = 8;
+
     /** Each write earns a share of a hasty repeat. The most that is saved covers a lost gateway's part of a burst. */
     private static final double REPEATS_PER_WRITE = 0.05;
 
@@ -70,12 +76,20 @@ final class WriteLinks {
     private static final class Request {
         final long number;
         final long sentNanos;
+        final int bytes;
+        final int failures;
+
+        /** The bytes of all the requests that had been answered when it was sent. */
+        final long answeredBefore;
 
         /** Null once it has been taken elsewhere. */
         @Nullable
         Batch batch;
 
-        Request(long number, long sentNanos, Batch batch) {
+        Request(long number, long sentNanos, Batch batch, long answeredBefore) {
+            this.bytes = batch.bytes();
+            this.failures = batch.failures;
+            this.answeredBefore = answeredBefore;
             this.number = number;
             this.sentNanos = sentNanos;
             this.batch = batch;
@@ -98,6 +112,7 @@ final class WriteLinks {
 
     private final BooleanSupplier isBehind;
     private boolean behind;
+    private long answeredBytes;
     private long lastNumber;
     private int turn;
     private String trouble = "No gateway took it in time";
@@ -187,7 +202,7 @@ final class WriteLinks {
         void sendBatch(Batch batch, long now) {
             expectReply(now);
             newestNumber = ++lastNumber;
-            unanswered.put(newestNumber, new Request(newestNumber, now, batch));
+            unanswered.put(newestNumber, new Request(newestNumber, now, batch, answeredBytes));
             repeats.earn(REPEATS_PER_WRITE * batch.size());
             send(batch.encode(newestNumber));
         }
@@ -209,7 +224,9 @@ final class WriteLinks {
                 }
                 probation.impose(gateway);
                 Batch batch = request.batch;
-                if (overdue && batch != null && mayRepeat(batch, now)) {
+                // Further copies of a large request would only share a narrow uplink with the first two.
+                boolean crowds = request.failures >= 2 && mayBeOnItsWay(request);
+                if (overdue && batch != null && !crowds && mayRepeat(batch, now)) {
                     request.batch = null;
                     batch.failedAt = gateway;
                     listener.onLost(batch, gateway + " did not answer in time");
@@ -218,9 +235,12 @@ final class WriteLinks {
         }
 
         void tick(long now, boolean anyLive, boolean wanted) {
-            long patience = wasHeard() && anyLive ? SILENCE_NANOS : PATIENCE_NANOS;
             Request oldest =
                     unanswered.isEmpty() ? null : unanswered.values().iterator().next();
+            long patience = wasHeard() && anyLive ? SILENCE_NANOS : PATIENCE_NANOS;
+            if (oldest != null && mayBeOnItsWay(oldest)) {
+                patience = PATIENCE_NANOS << Math.min(oldest.failures, 3);
+            }
             if (oldest == null && !wanted && anyLive) {
                 end(Status.OK);
             } else if ((owes() && loop.awakeNanosSince(quietSinceNanos()) >= patience)
@@ -251,6 +271,7 @@ final class WriteLinks {
                 throw new IOException(reply.getOutcomesCount() + " outcomes for " + batch.size() + " writes");
             }
             unanswered.remove(reply.getNumber());
+            answeredBytes += request == null ? 0 : request.bytes;
             beating &= request != null;
             if (batch != null) {
                 onReply(batch, reply);
@@ -298,6 +319,11 @@ final class WriteLinks {
                 done.reach(reply.getNumber());
             }
             listener.onReply(batch, reply, failed && batch.failures == 0 && mayRepeat(batch, now));
+        }
+
+        private boolean mayBeOnItsWay(Request request) {
+            return request.bytes >= LARGE_BYTES
+                    && answeredBytes - request.answeredBefore < (long) WIDE_UPLINK_TIMES * request.bytes;
         }
 
         private boolean hasWaitedAlone(Request request) {

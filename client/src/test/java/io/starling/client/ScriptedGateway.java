@@ -182,7 +182,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     }
 
     /** One watch stream. */
-    static final class Subscriber {
+    final class Subscriber {
         final List<Watch> watches = new ArrayList<>();
         final List<String> unwatches = new ArrayList<>();
         final List<WatchOp> ops = new ArrayList<>();
@@ -197,6 +197,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
         synchronized void send(WatchFrame.Builder frame) {
             frames.onNext(frame.build());
+        }
+
+        void fail(String cause) {
+            subscribers.remove(this);
+            frames.onError(Status.UNAVAILABLE.withDescription(cause).asException());
         }
 
         Progress.Builder progress(long snapshot) {

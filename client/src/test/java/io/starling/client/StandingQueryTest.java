@@ -382,6 +382,74 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         assertThat(streamOf(home).unwatches).containsExactly("rider");
     }
 
+    @Test
+    void aRunningQueryOutlastsFullGateways() {
+        streamOf(home).fail("gone");
+        passUntil("the move", 500, () -> !streamOf(spare).watches.isEmpty());
+        streamOf(spare).send(noRoom(1));
+        passUntil(
+                "the return",
+                2000,
+                () -> !home.subscribers.isEmpty() && !streamOf(home).watches.isEmpty());
+        streamOf(home).send(noRoom(1));
+        passUntil(
+                "another round",
+                5000,
+                () -> both.stream().anyMatch(each -> streamOf(each).watches.size() == 2));
+        Subscriber asked = streamOf(streamOf(home).watches.size() == 2 ? home : spare);
+        asked.send(accepted(1, snapshot, reset("a", "b")));
+        pass(100);
+
+        expect("stale", "fresh");
+    }
+
+    @Test
+    void aNewQuestionFailsOnlyOnceEveryGatewayIsFull() {
+        query.replace(QUERY);
+        pass(50);
+        streamOf(home).send(noRoom(2));
+        pass(50);
+        expect();
+        streamOf(spare).send(noRoom(2));
+        pass(300);
+
+        assertThat(heard).contains("full");
+    }
+
+    @Test
+    void anAreaThatEndsEveryStreamFails() {
+        query.replace(Queries.circle(13.4, 52.5, 1e6).build());
+        for (ScriptedGateway gateway : List.of(home, spare)) {
+            pass(50);
+            streamOf(gateway).fail("this node is at its limit of 9 bytes of buffers for callers");
+        }
+        pass(400);
+
+        assertThat(heard).anyMatch(event -> event.contains("at its limit"));
+    }
+
+    @Test
+    void aGatewayThatLagsBehindALargeResultIsNotLeft() {
+        query.replace(QUERY);
+        pass(50);
+        Subscriber delivering = streamOf(home);
+        WatchFrame.Builder piece = accepted(2, snapshot, reset("c"));
+        stuck.add(home);
+        for (int round = 0; round < 40; round++) {
+            piece.getResultsBuilder(0).setMore(true);
+            delivering.send(piece);
+            piece = frame(snapshot, Change.newBuilder());
+            pass(100);
+        }
+
+        assertThat(home.subscribers).containsExactly(delivering);
+        assertThat(streamOf(spare).watches).isEmpty();
+        passUntil(
+                "the move once the pieces stop",
+                800,
+                () -> !streamOf(spare).watches.isEmpty());
+    }
+
     @Override
     public void onResult(StandingQuery query, Changes changes) {
         heard.add("+" + ids(changes.entered()) + " ~" + ids(changes.moved()) + " -" + ids(changes.left())
@@ -457,6 +525,11 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     private static Receipt.Builder receipt(long version) {
         return Receipt.newBuilder().setName("rider").setVersion(version).setNumber(NUMBER);
+    }
+
+    private static WatchFrame.Builder noRoom(long version) {
+        return WatchFrame.newBuilder()
+                .addReceipts(receipt(version).setError("full").setNoRoom(true));
     }
 
     private static WatchFrame.Builder frame(long snapshot, Change.Builder change) {

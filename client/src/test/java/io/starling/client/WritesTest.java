@@ -10,6 +10,7 @@ import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -258,6 +259,24 @@ class WritesTest extends TwoGateways {
         answer.run();
         assertThat(time.await(earlier).isApplied()).isTrue();
         assertThat(time.await(later).outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void waitsForALargeRequestThatMayStillBeOnItsWay() {
+        List<Runnable> held = new ArrayList<>();
+        both.forEach(gateway -> gateway.onWrite = (request, replies) -> {
+            gateway.silent = true;
+            held.add(() -> replies.onNext(reply(request, Outcome.APPLIED)));
+        });
+        StarlingClient client = connect(options(first, second).live(false));
+        var settled = new CompletableFuture<WriteResults>();
+
+        client.write(Collections.nCopies(4000, CAR), settled::complete);
+        time.advance(3000);
+
+        assertThat(held).hasSize(1);
+        held.get(0).run();
+        assertThat(time.await(settled).wasUnknown(0)).isFalse();
     }
 
     @Test

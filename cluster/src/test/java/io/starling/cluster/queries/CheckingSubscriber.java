@@ -46,6 +46,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
 
     final QueryPort.Stream stream;
     final List<String> errors = new ArrayList<>();
+    int withoutRoom;
     Progress progress = Progress.getDefaultInstance();
     long backlogBytes;
     String ending = "";
@@ -174,6 +175,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
             byNumber.put(receipt.getNumber(), watched);
         } else {
             errors.add(receipt.getError());
+            withoutRoom += receipt.getNoRoom() ? 1 : 0;
         }
     }
 

@@ -645,6 +645,7 @@ final class QueryGatewayTest {
         }
         assertThat(rig.world.runUntil(first::allFresh, millis(200))).isTrue();
         assertThat(first.errors).hasSizeBetween(1, 15).allMatch(error -> error.contains("limit of 4 MiB"));
+        assertThat(first.errors).hasSize(first.withoutRoom);
 
         first.errors.clear();
         first.watch("q0", nearest(Town.STEP_E7, 1000, 1), false, 0);

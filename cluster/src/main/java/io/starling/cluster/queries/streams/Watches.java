@@ -37,7 +37,8 @@ final class Watches {
     void watch(WatchStream stream, CheckedOp op) {
         StandingQuery query = stream.find(op.name());
         Request request = op.request();
-        String error = request == null ? op.error() : refusal(stream, query, op.number(), request);
+        String fault = request == null ? op.error() : fault(stream, query, op.number());
+        String error = request == null || !fault.isEmpty() ? fault : lackOfRoom(query, request);
         Receipt.Builder receipt =
                 Receipt.newBuilder().setName(op.name()).setVersion(op.number()).setError(error);
         if (request != null && error.isEmpty()) {
@@ -51,7 +52,7 @@ final class Watches {
             stream.forget(query);
             receipt.setNumber(query.number);
         }
-        stream.outlet.add(receipt.build());
+        stream.outlet.add(receipt.setNoRoom(fault.isEmpty() && !error.isEmpty()).build());
     }
 
     void unwatch(WatchStream stream, String name) {
@@ -73,7 +74,7 @@ final class Watches {
         queries--;
     }
 
-    private String refusal(WatchStream stream, @Nullable StandingQuery present, long version, Request request) {
+    private static String fault(WatchStream stream, @Nullable StandingQuery present, long version) {
         if (present != null && Long.compareUnsigned(version, present.version) < 0) {
             return "version " + Long.toUnsignedString(version) + " is lower than the present version "
                     + Long.toUnsignedString(present.version) + ". Send that or a higher one.";
@@ -81,6 +82,10 @@ final class Watches {
         if (present == null && stream.queries() >= Limits.WATCHES_PER_STREAM) {
             return "The stream has reached its limit of " + Limits.WATCHES_PER_STREAM + " watches. Open another.";
         }
+        return "";
+    }
+
+    private String lackOfRoom(@Nullable StandingQuery present, Request request) {
         if (present == null && queries >= MOST_QUERIES) {
             return "The node has reached its limit of " + MOST_QUERIES + " watches. Use another node.";
         }

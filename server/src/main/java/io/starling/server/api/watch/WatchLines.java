@@ -35,6 +35,7 @@ final class WatchLines {
     private static final byte[] VERSION = ascii(",\"version\":");
     private static final byte[] ACCEPTED = ascii(",\"accepted\":true}\n");
     private static final byte[] ERROR = ascii(",\"error\":");
+    private static final byte[] NO_ROOM = ascii(",\"noRoom\":true}\n");
     private static final byte[] PROGRESS = ascii("{\"progress\":");
     private static final byte[] STALE = ascii(",\"stale\":true,\"except\":[");
     private static final byte[] FRESH = ascii(",\"stale\":false,\"except\":[");
@@ -168,6 +169,8 @@ final class WatchLines {
             results[number] = held;
             heldBytes += held.bytes();
             output.next().add(lineStart).add(ACCEPTED);
+        } else if (receipt.getNoRoom()) {
+            output.next().add(lineStart).add(ERROR).quoted(receipt.getError()).add(NO_ROOM);
         } else {
             tellError(output, lineStart, receipt.getError());
         }
