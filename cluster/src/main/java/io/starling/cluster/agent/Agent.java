@@ -40,6 +40,7 @@ public final class Agent implements Actor {
     private final Border border;
     private final NodeRecord record;
     private final Reports reports = new Reports();
+    private final VotersFile votersFile;
     private final Leadership leadership;
     private final AdminCalls admin;
     private final LedgerReach reach;
@@ -70,7 +71,8 @@ public final class Agent implements Actor {
                 .setMayVote(settings.roles().contains(NodeSettings.Role.VOTER))
                 .setMayKeepCopies(settings.roles().contains(NodeSettings.Role.LEDGER))
                 .build();
-        leadership = new Leadership(env, settings.seeds());
+        votersFile = new VotersFile(env);
+        leadership = new Leadership(env, settings.seeds(), votersFile.voters());
         admin = new AdminCalls(env, leadership, reports::describe);
         reach = new LedgerReach(env);
         if (settings.gateway()) {
@@ -134,6 +136,9 @@ public final class Agent implements Actor {
         }
         poll = next.toBuilder().clearView().build();
         reach.onPoll(next);
+        if (border.cluster() != 0) {
+            votersFile.save(next.getVotersList());
+        }
         urgent = true;
         if (next.getTime() != 0) {
             knowsTime = true;

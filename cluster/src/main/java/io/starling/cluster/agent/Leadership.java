@@ -25,7 +25,7 @@ final class Leadership {
     private final Map<String, Hint> hints = new HashMap<>();
     private final Map<String, Long> seekerNanos = new TreeMap<>();
 
-    private List<String> voters = List.of();
+    private List<String> voters;
     private @Nullable String leader;
     private boolean polled;
     private long polledNanos;
@@ -34,7 +34,9 @@ final class Leadership {
     /** Whom another node follows, if anyone. */
     private record Hint(String leader, long heardNanos) {}
 
-    Leadership(Env env, List<String> seeds) {
+    /** @param voters as the node last knew them */
+    Leadership(Env env, List<String> seeds, List<String> voters) {
+        this.voters = voters;
         this.env = env;
         this.seeds = seeds;
         polledNanos = env.nanos();

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Term {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
     private static final long STATUS_NANOS = MILLISECONDS.toNanos(100);
+    private static final long LOST_POLL_NANOS = MILLISECONDS.toNanos(5_000);
     /** The status takes a tenth of the thread's time at most. */
     private static final int REST_PER_STATUS = 10;
 
@@ -59,6 +60,7 @@ final class Term {
     private boolean hurried;
     private @Nullable ByteString status;
     private long statusDueNanos;
+    private long lostDueNanos;
     private boolean stopped;
 
     private record Caller(String node, long id) {}
@@ -73,6 +75,7 @@ final class Term {
         news = elected.getNews();
         roll = new Roll(configuration, env.random(), id, now);
         roll.onReconfigured(now);
+        lostDueNanos = now + LOST_POLL_NANOS;
         time = new ClusterTime(roll, news, now);
         views = new Views(configuration);
         soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
@@ -229,10 +232,16 @@ final class Term {
     }
 
     private void poll() {
-        // A restarted node knows only the seeds, so a sole seed has nobody to ask.
+        // An emptied node knows only the seeds, so a sole seed has nobody to ask.
         Set<String> others = new HashSet<>(settings.seeds());
         others.addAll(news.getVotersList());
-        for (String node : roll.takeDue(others, env.nanos())) {
+        Set<String> due = new LinkedHashSet<>(roll.takeDue(others, env.nanos()));
+        if (env.nanos() - lostDueNanos >= 0) {
+            // All the seeds and voters that a lost node knows of may have gone since.
+            lostDueNanos = env.nanos() + LOST_POLL_NANOS;
+            configuration.losses().forEach(loss -> due.add(Configuration.name(loss.getNode())));
+        }
+        for (String node : due) {
             var poll = Poll.newBuilder()
                     .setCluster(configuration.cluster())
                     .setTerm(id)

@@ -343,12 +343,19 @@ class ManagerTest {
 
     @Test
     void aLateHeartbeatDoesNotLetAMinorityRemoveTheOthers() {
-        var cluster = new TestCluster(7);
+        var cluster = new TestCluster(7, TestCluster::name, node -> "", 7);
         ClusterStatus before = cluster.await(s -> voters(s).size() == 5);
-        List<String> side = List.of(name(0), name(1), name(2));
-        assertThat(side).contains(before.getLeader()).isSubsetOf(voters(before));
+        List<String> side = Stream.concat(Stream.of(before.getLeader()), voters(before).stream())
+                .distinct()
+                .limit(3)
+                .toList();
+        String late = before.getNodesList().stream()
+                .filter(node -> !node.getVoter())
+                .findFirst()
+                .orElseThrow()
+                .getName();
         Network network = cluster.world.network();
-        network.hold(name(6), before.getLeader());
+        network.hold(late, before.getLeader());
         cluster.world.runFor(World.millis(90));
         network.isolate(side);
         cluster.world.runFor(World.millis(280));
@@ -357,7 +364,7 @@ class ManagerTest {
         network.isolate(side);
         cluster.world.runFor(World.millis(720));
 
-        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+        assertThat(cluster.place(before.getLeader(), 10, 10)).containsOnly(Outcome.REFUSED);
     }
 
     @Test
@@ -393,6 +400,29 @@ class ManagerTest {
 
         assertThat(cluster.await(s -> true).getSnapshot() - before.getSnapshot())
                 .isBetween(4_500_000L, 5_600_000L);
+    }
+
+    @ParameterizedTest(name = "emptied: {0}")
+    @ValueSource(booleans = {false, true})
+    void aNodeRejoinsOnceTheSeedsAreGone(boolean emptied) {
+        var cluster = new TestCluster(7, TestCluster::name, node -> "", 7);
+        IntStream.range(0, 3).forEach(cluster::drain);
+        cluster.await(
+                s -> IntStream.range(0, 3).allMatch(node -> s.getNodes(node).getDrained()));
+        IntStream.range(0, 3).forEach(node -> cluster.world.node(name(node)).wipe());
+        SimNode node = cluster.world.node(name(6));
+        if (emptied) {
+            node.wipe();
+        } else {
+            node.powerLoss();
+        }
+        // The leader calls a lost node for ten minutes. After that only the node's own folder can help.
+        cluster.world.runFor(World.millis(emptied ? 30_000 : 630_000));
+
+        cluster.start(6);
+
+        cluster.world.runFor(World.millis(7_000));
+        assertThat(cluster.status(3).orElseThrow().getNodesCount()).isEqualTo(4);
     }
 
     private static boolean isEven(ClusterStatus status, int objects) {

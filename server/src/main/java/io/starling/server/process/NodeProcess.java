@@ -56,7 +56,7 @@ public final class NodeProcess {
         platform.listen(config.listeners().nodes());
         if (folder.isOfEarlierFormat()) {
             List<String> voters = RaftConsensus.votersOn(folder.diskOf("sequencer"));
-            new UpgradeGate(settings.name(), settings.seeds(), voters, transport.versions()).await();
+            new UpgradeGate(settings.name(), settings.seeds(), voters, platform, transport.versions()).await();
             folder.adoptFormat();
         }
         node = Node.start(settings, platform);

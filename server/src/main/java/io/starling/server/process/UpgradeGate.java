@@ -1,5 +1,8 @@
 package io.starling.server.process;
 
+import io.starling.cluster.agent.Lookout;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Platform;
 import io.starling.server.transport.WireVersions;
 import io.starling.server.transport.WireVersions.Answer;
 import java.util.List;
@@ -30,16 +33,19 @@ final class UpgradeGate {
     private final Set<String> asked = new TreeSet<>();
 
     /** The cluster cannot serve without a majority of these, so waiting for one costs nothing. */
-    private final List<String> deciding;
+    private final List<String> voters;
+
+    private final Lookout lookout;
 
     /** @param voters as the node's folder has them, or none if it was no voter */
-    UpgradeGate(String self, List<String> seeds, List<String> voters, WireVersions versions) {
+    UpgradeGate(String self, List<String> seeds, List<String> voters, Platform platform, WireVersions versions) {
         this.self = self;
         this.versions = versions;
-        deciding = voters.isEmpty() ? seeds : voters;
+        this.voters = voters;
         asked.addAll(seeds);
         asked.addAll(voters);
         asked.remove(self);
+        lookout = platform.spawn(Address.AGENT, env -> new Lookout(env, asked));
     }
 
     /** Blocks until the folder may be converted. */
@@ -71,11 +77,15 @@ final class UpgradeGate {
             return Optional.of(
                     "another release runs on " + (others.isEmpty() ? caller.orElseThrow() : String.join(", ", others)));
         }
-        List<String> silent = deciding.stream()
-                .filter(node -> answers.get(node) == Answer.NONE)
-                .toList();
-        // Only a node that has passed its own gate has actors.
-        return silent.isEmpty() || 2 * silent.size() < deciding.size() || versions.wasCalledBySame()
+        // A member of this cluster that runs has passed its own gate, or was admitted by one that has.
+        if (lookout.hasFoundMember() || (voters.isEmpty() && !lookout.hasCluster())) {
+            return Optional.empty();
+        } else if (voters.isEmpty()) {
+            return Optional.of("it has no vote, and no member of its cluster has been heard to run this release");
+        }
+        List<String> silent =
+                voters.stream().filter(node -> answers.get(node) == Answer.NONE).toList();
+        return 2 * silent.size() < voters.size()
                 ? Optional.empty()
                 : Optional.of("it cannot tell which release its cluster runs, with no answer from "
                         + String.join(", ", silent));

@@ -49,6 +49,11 @@ final class ActorLoop extends SingleThreadIoEventLoop {
         actors.sort(Comparator.comparingInt(each -> Slots.urgency(each.self.slot())));
     }
 
+    /** Gives no more turns to an actor that another has replaced. It must not be apart. */
+    void remove(ActorRunner actor) {
+        actors.remove(actor);
+    }
+
     /** Whether the loop's actors must share its thread, however busy they are. */
     boolean isOnlyThread() {
         return sharing == null;

@@ -72,7 +72,10 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
         ActorLoop loop = loopOf(slot);
         return loop.submit(() -> {
                     var runner = new ActorRunner(this, new Address(transport.node(), slot), loop);
-                    actors.put(slot, runner);
+                    ActorRunner former = actors.put(slot, runner);
+                    if (former != null) {
+                        loop.remove(former);
+                    }
                     A actor = constructor.apply(new ActorEnv(this, runner));
                     runner.start(actor);
                     if (!loop.isOnlyThread()) {

@@ -21,12 +21,9 @@ public final class WireVersions {
     }
 
     private final AtomicReference<@Nullable String> otherCaller = new AtomicReference<>();
-    private volatile boolean calledBySame;
 
     void onCall(String host, int version) {
-        if (version == Preface.VERSION) {
-            calledBySame = true;
-        } else {
+        if (version != Preface.VERSION) {
             otherCaller.set(host);
         }
     }
@@ -34,11 +31,6 @@ public final class WireVersions {
     /** A host from which another version has called since this was last asked. */
     public Optional<String> takeOtherCaller() {
         return Optional.ofNullable(otherCaller.getAndSet(null));
-    }
-
-    /** Whether an actor of this version has ever called. */
-    public boolean wasCalledBySame() {
-        return calledBySame;
     }
 
     /** Blocks for two seconds at most, besides the look-up of the name. */

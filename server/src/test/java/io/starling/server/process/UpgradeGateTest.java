@@ -2,20 +2,36 @@ package io.starling.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.MemberMessage;
+import io.starling.server.disk.FileDisk;
+import io.starling.server.net.HostPort;
 import io.starling.server.runtime.TestNode;
-import io.starling.server.transport.WireVersions;
+import io.starling.server.runtime.ThreadPlatform;
+import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(TestNode.PATIENCE_SECONDS)
 class UpgradeGateTest {
     private static final String SELF = "127.0.0.1:1";
+    private static final long CLUSTER = 7;
+
+    @TempDir
+    Path folder;
+
+    private String name;
+    private Transport transport;
 
     @Test
     void oneNodeOfAnEarlierReleaseHoldsItBack() throws IOException {
@@ -29,23 +45,67 @@ class UpgradeGateTest {
     }
 
     @Test
-    void itWaitsForAMajorityOfTheVotersOrElseOfTheSeeds() throws IOException {
+    void aVoterWaitsForAMajorityOfTheVoters() throws IOException {
         List<String> three = List.of(SELF, TestNode.freeName(), TestNode.freeName());
         assertThat(obstacle(List.of(SELF), three).orElseThrow()).contains("no answer from");
-        assertThat(obstacle(three, List.of())).isPresent();
+
         try (var unused = new TestNode("test", three.get(1), null)) {
             assertThat(obstacle(List.of(SELF), three)).isEmpty();
-            assertThat(obstacle(three, List.of())).isEmpty();
         }
     }
 
     @Test
-    void aClusterOfOneNeedsNobody() {
+    void aNodeWithoutAVoteDoesNotTakeItsOwnWordOrThatOfWaitingSeeds() throws IOException {
+        assertThat(obstacle(List.of(), List.of())).isPresent();
+        try (var one = new TestNode("test", TestNode.freeName(), null);
+                var other = new TestNode("test", TestNode.freeName(), null)) {
+            assertThat(obstacle(List.of(SELF, one.name, other.name), List.of())).isPresent();
+        }
+    }
+
+    @Test
+    void onlyARunningMemberOfItsOwnClusterLetsItPass() throws Exception {
+        try (var seed = new TestNode("test", TestNode.freeName(), null);
+                var platform = platform()) {
+            TestNode.Probe agent = seed.spawn(Address.AGENT);
+            List<String> seeds = List.of(seed.name, TestNode.freeName(), TestNode.freeName());
+            var gate = new UpgradeGate(name, seeds, List.of(), platform, transport.versions());
+            Address lookout = agent.next().from();
+            var hint =
+                    Envelope.newBuilder().setMember(MemberMessage.newBuilder().setLeader(""));
+
+            // A new node, another cluster's, and one that waits in its own gate.
+            agent.send(lookout, hint.setCluster(0).build());
+            agent.send(lookout, hint.setCluster(CLUSTER + 2).build());
+            agent.send(lookout, agent.next().message());
+            agent.next();
+            assertThat(gate.obstacle()).isPresent();
+
+            agent.send(lookout, hint.setCluster(CLUSTER).build());
+            gate.await();
+        }
+    }
+
+    @Test
+    void aClusterOfOneNeedsNobody() throws IOException {
         assertThat(obstacle(List.of(), List.of(SELF))).isEmpty();
     }
 
-    private static Optional<String> obstacle(List<String> seeds, List<String> voters) {
-        return new UpgradeGate(SELF, seeds, voters, new WireVersions()).obstacle();
+    private Optional<String> obstacle(List<String> seeds, List<String> voters) throws IOException {
+        try (var platform = platform()) {
+            return new UpgradeGate(SELF, seeds, voters, platform, transport.versions()).obstacle();
+        }
+    }
+
+    /** Of a node that has been a member. */
+    private ThreadPlatform platform() throws IOException {
+        name = TestNode.freeName();
+        transport = new Transport("test", name, null);
+        var disk = new FileDisk(folder);
+        disk.open("cluster-" + Long.toHexString(CLUSTER)).close();
+        var platform = new ThreadPlatform(transport, 1, actor -> disk, actor -> new NoMeters(), (actor, cause) -> {});
+        platform.listen(HostPort.parse(name).resolve());
+        return platform;
     }
 
     private static void hangUpAfterPreface(ServerSocket listener) {
