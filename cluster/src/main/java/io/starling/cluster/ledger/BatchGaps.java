@@ -13,6 +13,8 @@ import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriteBatches;
 import io.starling.cluster.wire.WriterRun;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,12 +41,14 @@ final class BatchGaps {
     private final DoubleConsumer pulled;
 
     private Map<BatchName, Ask> asks = new HashMap<>();
-    /** Which of each shard's peers to ask. It moves on whenever one has not answered. */
-    private int turn;
+    /** For each peer that has left an ask unanswered, the number of that failure. The oldest is asked first. */
+    private final Map<String, Long> failures = new HashMap<>();
+
+    private long failed;
 
     private boolean scheduled;
 
-    private record Ask(long nanos, int times) {
+    private record Ask(long nanos, int times, Map<String, Long> shardsByPeer) {
         boolean isDue(long nowNanos) {
             return nowNanos - nanos >= ASK_AGAIN_NANOS << Math.min(MOST_PATIENCE_DOUBLINGS, (times - 1) / 2);
         }
@@ -110,9 +114,7 @@ final class BatchGaps {
         Map<BatchName, Long> missing = missing();
         Map<BatchName, Ask> before = asks;
         asks = new HashMap<>();
-        if (missing.keySet().stream().map(before::get).anyMatch(ask -> ask != null && ask.isDue(now))) {
-            turn++;
-        }
+        noteFailures(missing, before, now);
         Map<String, BatchesWanted.Builder> byPeer = new TreeMap<>();
         missing.forEach((name, shards) -> {
             Ask last = before.get(name);
@@ -120,24 +122,39 @@ final class BatchGaps {
                 asks.put(name, last);
                 return;
             }
-            asks.put(name, new Ask(now, last == null ? 1 : last.times + 1));
+            var ask = new Ask(now, last == null ? 1 : last.times + 1, shardsByPeer(shards));
+            asks.put(name, ask);
             pulled.accept(1);
-            shardsByPeer(shards)
-                    .forEach((peer, own) -> byPeer.computeIfAbsent(peer, key -> BatchesWanted.newBuilder())
-                            .addBatches(HeldBatch.newBuilder()
-                                    .setWriter(name.writer())
-                                    .setNumber(name.number())
-                                    .setShards(own)));
+            ask.shardsByPeer.forEach((peer, own) -> byPeer.computeIfAbsent(peer, key -> BatchesWanted.newBuilder())
+                    .addBatches(HeldBatch.newBuilder()
+                            .setWriter(name.writer())
+                            .setNumber(name.number())
+                            .setShards(own)));
         });
         byPeer.forEach((peer, wanted) ->
                 Mail.toLedger(env, peer, LedgerMessage.newBuilder().setWanted(wanted)));
+    }
+
+    private void noteFailures(Map<BatchName, Long> missing, Map<BatchName, Ask> asked, long nowNanos) {
+        missing.forEach((name, shards) -> {
+            Ask ask = asked.get(name);
+            if (ask != null && ask.isDue(nowNanos)) {
+                ask.shardsByPeer.forEach((peer, own) -> {
+                    if ((own & shards) != 0) {
+                        failures.put(peer, ++failed);
+                    }
+                });
+            }
+        });
     }
 
     private Map<String, Long> shardsByPeer(long shards) {
         Map<String, Long> byPeer = new TreeMap<>();
         for (ShardCopy copy : copies) {
             if (Masks.has(shards, copy.shard) && !copy.peers.isEmpty()) {
-                byPeer.merge(copy.peers.get(Math.floorMod(turn, copy.peers.size())), Masks.of(copy.shard), Masks::or);
+                String peer =
+                        Collections.min(copy.peers, Comparator.comparing(each -> failures.getOrDefault(each, 0L)));
+                byPeer.merge(peer, Masks.of(copy.shard), Masks::or);
             }
         }
         return byPeer;

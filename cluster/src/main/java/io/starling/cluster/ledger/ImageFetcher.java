@@ -32,8 +32,10 @@ final class ImageFetcher {
     /** Larger images go quicker, so that a node still has them within a minute or two. */
     private static final long MOST_PACED_BYTES = 10 << 20;
 
-    private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A fetch is given up after so many times the patience. */
+    private static final int MOST_ASKS = 3;
 
     private final Env env;
     private final Env.Lane lane;
@@ -49,6 +51,8 @@ final class ImageFetcher {
     private long failed;
     private int nextShard;
     private long nextFetchNanos;
+    /** How long it waits before it asks again. On a slow link, repeats would crowd out the chunks that are awaited. */
+    private long patienceNanos = LEAST_PATIENCE_NANOS;
 
     private static final class Fetch {
         final ShardCopy copy;
@@ -96,6 +100,9 @@ final class ImageFetcher {
                 .findAny()
                 .orElse(null);
         if (fetch == null) {
+            // It was only late, so it was asked for again or given up too soon.
+            patienceNanos =
+                    Math.min(MOST_PATIENCE_NANOS, chunk.getPartsCount() > 0 ? 2 * patienceNanos : patienceNanos);
             return;
         } else if (chunk.getPartsCount() == 0
                 || contradictsSteps(chunk)
@@ -106,6 +113,8 @@ final class ImageFetcher {
         fetch.parts.addAll(chunk.getPartsList());
         fetch.step = chunk.getStep();
         fetch.snapshot = chunk.getSnapshot();
+        long enoughNanos = Math.max(patienceNanos * 7 / 8, 2 * (env.nanos() - fetch.heardNanos));
+        patienceNanos = Math.max(LEAST_PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, enoughNanos));
         fetch.heardNanos = env.nanos();
         fetch.whole = chunk.getLast();
         pace(fetch, chunk.getSerializedSize());
@@ -128,9 +137,9 @@ final class ImageFetcher {
     void tick() {
         long now = env.nanos();
         for (Fetch fetch : List.copyOf(fetches)) {
-            if (!fetch.whole && now - fetch.heardNanos > GIVE_UP_NANOS) {
+            if (!fetch.whole && now - fetch.heardNanos > MOST_ASKS * patienceNanos) {
                 giveUp(fetch);
-            } else if (!fetch.whole && now - fetch.askedNanos > ASK_AGAIN_NANOS) {
+            } else if (!fetch.whole && now - fetch.askedNanos > patienceNanos) {
                 ask(fetch);
             }
         }
@@ -188,6 +197,7 @@ final class ImageFetcher {
                 .setShard(fetch.copy.shard)
                 .setLeastStep(fetch.copy.fetchingFrom)
                 .setToken(fetch.token)
+                .setPatienceNanos(MOST_ASKS * patienceNanos)
                 .setAfter(fetch.parts.size());
         Mail.toLedger(env, fetch.source, LedgerMessage.newBuilder().setImageAsk(ask));
     }

@@ -16,13 +16,14 @@ import java.util.concurrent.TimeUnit;
 final class ImageServer {
     private static final int MOST_TRANSFERS = 4;
     private static final int CHUNK_BYTES = 512 << 10;
-    private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LEAST_KEPT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     private final Env env;
     private final ShardCopies copies;
     private final Map<Long, Transfer> transfers = new HashMap<>();
 
-    private record Transfer(long step, long snapshot, TableImage image, long askedNanos) {}
+    private record Transfer(long step, long snapshot, TableImage image, long abandonedNanos) {}
 
     ImageServer(Env env, ShardCopies copies) {
         this.env = env;
@@ -52,7 +53,9 @@ final class ImageServer {
             if (chunk.getLast()) {
                 image.close();
             } else {
-                transfers.put(ask.getToken(), new Transfer(transfer.step, transfer.snapshot, image, env.nanos()));
+                long keptNanos = LEAST_KEPT_NANOS + Math.max(0, Math.min(MOST_PATIENCE_NANOS, ask.getPatienceNanos()));
+                transfers.put(
+                        ask.getToken(), new Transfer(transfer.step, transfer.snapshot, image, env.nanos() + keptNanos));
             }
         }
         Mail.send(env, from, LedgerMessage.newBuilder().setImageChunk(chunk));
@@ -61,7 +64,7 @@ final class ImageServer {
     void tick() {
         for (Iterator<Transfer> all = transfers.values().iterator(); all.hasNext(); ) {
             Transfer transfer = all.next();
-            if (env.nanos() - transfer.askedNanos > ABANDONED_NANOS) {
+            if (env.nanos() - transfer.abandonedNanos > 0) {
                 transfer.image.close();
                 all.remove();
             }

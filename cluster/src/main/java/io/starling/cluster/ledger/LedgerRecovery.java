@@ -53,6 +53,9 @@ final class LedgerRecovery {
                 var segment = new Segment(number);
                 segments.add(segment);
                 replay(segment, name);
+                // By the steps of their own time. By the first new step, all would be needed until the next
+                // checkpoints.
+                segments.forEach(each -> each.review(backlog.head()));
             }
         }
         for (ShardCopy copy : copies) {

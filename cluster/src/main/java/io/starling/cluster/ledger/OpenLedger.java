@@ -30,6 +30,9 @@ final class OpenLedger {
     /** A copy that has lacked something for this long will not get it from a socket or a peer's first answer. */
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
 
+    /** A node that gets no view for this long is no longer a member. */
+    private static final long LEFTOVER_NANOS = MILLISECONDS.toNanos(10_000);
+
     private final Env env;
     private final ShardCopies copies;
     private final StepBacklog backlog;
@@ -52,6 +55,10 @@ final class OpenLedger {
     private long cluster;
     private boolean heardStep;
     private boolean ticking;
+    /** Whether the backlog and the log may hold batches that no copy needs, and when the last such came or was left. */
+    private boolean hasLeftovers;
+
+    private long leftNanos;
 
     OpenLedger(Env env, Env.Lane lane, LedgerRecovery recovery, ShardWatcher watcher, long mostBacklogBytes) {
         this.env = env;
@@ -82,7 +89,7 @@ final class OpenLedger {
             case BATCHES -> {
                 intake.onBatches(from, envelope);
                 stepper.onNews();
-                keepTicking();
+                keepLeftovers();
             }
             case WANTED -> gaps.onWanted(from, message.getWanted());
             case IMAGE_ASK -> imageServer.onAsk(from, message.getImageAsk());
@@ -187,7 +194,19 @@ final class OpenLedger {
         copies.set(copy.shard, null);
         watcher.closed(copy.shard);
         checkpoints.delete(copy.shard);
-        if (copies.count() == 0) {
+        keepLeftovers();
+    }
+
+    private void keepLeftovers() {
+        hasLeftovers = true;
+        leftNanos = env.nanos();
+        keepTicking();
+    }
+
+    /** A batch may come before the view that gives this node its shard, and the node vouches for it all the same. */
+    private void dropLeftovers() {
+        if (hasLeftovers && copies.count() == 0 && env.nanos() - leftNanos > LEFTOVER_NANOS) {
+            hasLeftovers = false;
             backlog.clear();
             checkpoints.deleteLogThrough(Long.MAX_VALUE);
         }
@@ -203,7 +222,8 @@ final class OpenLedger {
 
     private void tick() {
         ticking = false;
-        if (copies.count() > 0) {
+        dropLeftovers();
+        if (copies.count() > 0 || hasLeftovers) {
             keepTicking();
         }
         copies.forEach(this::reviewProgress);
@@ -230,6 +250,11 @@ final class OpenLedger {
         }
     }
 
+    /** On a quiet cluster, a copy may be only a few steps behind what its peers have already dropped. */
+    private boolean canCatchUp(ShardCopy copy) {
+        return copy.step >= backlog.head().getKept() || backlog.ready(copy.step + 1, copy.shard) != null;
+    }
+
     private boolean isStuck(ShardCopy copy) {
         return copy.stranded || env.nanos() - copy.movedNanos > STUCK_NANOS;
     }
@@ -249,7 +274,7 @@ final class OpenLedger {
                     .setStuck(isStuck(copy))
                     .setSize(copy.table.size())
                     .setIds(copy.table.ids());
-            if (heardStep) {
+            if (heardStep && canCatchUp(copy)) {
                 state.setBehind(Math.max(0, backlog.head().getNumber() - copy.step));
             }
             report.addCopies(state);

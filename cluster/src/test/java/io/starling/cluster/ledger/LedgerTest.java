@@ -389,6 +389,22 @@ class LedgerTest {
     }
 
     @Test
+    void restartsDoNotMakeTheLogGrow() {
+        var cluster = new LedgerCluster(5);
+        SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
+        cluster.run(15_000);
+        long level = disk.bytes();
+
+        for (int restart = 0; restart < 10; restart++) {
+            LEDGERS.forEach(name -> cluster.world.node(name).crash());
+            LEDGERS.forEach(cluster::boot);
+            cluster.run(3_000);
+        }
+
+        assertThat(disk.bytes()).isLessThan(level * 3 / 2);
+    }
+
+    @Test
     void recoveryOutlivesRecordsThatAreWrongBehindARightChecksum() {
         var cluster = new LedgerCluster(6);
         cluster.run(2000);
