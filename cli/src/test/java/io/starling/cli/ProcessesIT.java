@@ -63,6 +63,31 @@ class ProcessesIT extends EndToEnd {
     }
 
     @Test
+    void upPassesOverADrainedNodeAndRestartsOneThatIsStopping() throws Exception {
+        String up = "up --nodes 4 --dir cluster --port " + port;
+        starling.run(up);
+        starling.run("drain 127.0.0.1:" + (port + 3) + " --timeout 60 --server 127.0.0.1:" + port);
+        LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"), null, null);
+        ProcessHandle stopping = cluster.process(1).orElseThrow();
+        String server = "http://127.0.0.1:" + (port + 1);
+
+        // A subscriber that does not move keeps its gateway from stopping for three seconds.
+        HttpRequest watch = HttpRequest.newBuilder(URI.create(server + "/v1/watch"))
+                .POST(HttpRequest.BodyPublishers.noBody())
+                .build();
+        try (var unused =
+                http.send(watch, HttpResponse.BodyHandlers.ofInputStream()).body()) {
+            stopping.destroy();
+            while (isReady(server)) {
+                Thread.sleep(10);
+            }
+            starling.run(up);
+        }
+
+        assertThat(cluster.process(1).orElseThrow().pid()).isNotEqualTo(stopping.pid());
+    }
+
+    @Test
     void securedNodesServeOnlyTheRightTokensAndStopCleanly() throws Exception {
         starling.run("certs 127.0.0.1");
         var trust = (JdkSslContext) SslContextBuilder.forClient()

@@ -4,7 +4,6 @@ import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
-import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
@@ -16,8 +15,8 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -44,30 +43,41 @@ final class Readiness implements AutoCloseable {
         }
     }
 
-    /** What is still missing, or empty once every gateway is ready and every node is a member. */
+    /** What is still missing, or empty once every node is a member, and every gateway that is not drained is ready. */
     Optional<String> obstacle() {
-        for (String gateway : layout.gateways()) {
-            Optional<String> refusal = refusalOf(gateway);
+        Map<String, NodeStatus> members;
+        try {
+            // The channel would else wait out its backoff from when the gateway was starting.
+            channel.resetConnectBackoff();
+            members = StarlingGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .status(StatusRequest.getDefaultInstance())
+                    .getNodesList()
+                    .stream()
+                    .collect(Collectors.toMap(NodeStatus::getName, member -> member));
+        } catch (StatusRuntimeException e) {
+            return Optional.of("the cluster gives no status: " + e.getMessage());
+        }
+        for (int node = 0; node < layout.nodes(); node++) {
+            NodeStatus member = members.get(layout.name(node));
+            if (member == null) {
+                return Optional.of(
+                        members.size() + " of " + layout.nodes() + " nodes are members, but not node-" + node);
+            } else if (member.getStopping()) {
+                return Optional.of("node-" + node + " is stopping");
+            }
+        }
+        for (int node = 0; node < layout.gateways().size(); node++) {
+            String gateway = layout.gateways().get(node);
+            Optional<String> refusal = members.getOrDefault(layout.name(node), NodeStatus.getDefaultInstance())
+                            .getDraining()
+                    ? Optional.empty()
+                    : refusalOf(gateway);
             if (refusal.isPresent()) {
                 return Optional.of("the gateway " + gateway + " is not ready: " + refusal.get());
             }
         }
-        try {
-            ClusterStatus status = StarlingGrpc.newBlockingStub(channel)
-                    .withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                    .status(StatusRequest.getDefaultInstance());
-            Set<String> members =
-                    status.getNodesList().stream().map(NodeStatus::getName).collect(Collectors.toSet());
-            for (int node = 0; node < layout.nodes(); node++) {
-                if (!members.contains(layout.name(node))) {
-                    return Optional.of(
-                            members.size() + " of " + layout.nodes() + " nodes are members, but not node-" + node);
-                }
-            }
-            return Optional.empty();
-        } catch (StatusRuntimeException e) {
-            return Optional.of("the cluster gives no status: " + e.getMessage());
-        }
+        return Optional.empty();
     }
 
     private static Optional<String> refusalOf(String gateway) {

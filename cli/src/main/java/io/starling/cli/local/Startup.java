@@ -36,12 +36,7 @@ final class Startup {
     void run() throws IOException, InterruptedException {
         requireFreePorts();
         layout.write(folder);
-        List<Integer> down = new ArrayList<>();
-        for (int node = 0; node < layout.nodes(); node++) {
-            if (LocalNode.of(folder, node).process().isEmpty()) {
-                down.add(node);
-            }
-        }
+        List<Integer> down = down();
         String archiveFlag = down.size() < ClassArchive.WORTHWHILE_NODES
                 ? ""
                 : ClassArchive.make(
@@ -61,10 +56,26 @@ final class Startup {
                     obstacle.isPresent();
                     obstacle = readiness.obstacle()) {
                 pause(obstacle.get());
+                // These were still stopping when the others were started.
+                for (int node : down()) {
+                    start(node, "");
+                }
+                awaitListening(0);
                 Thread.sleep(layout.nodes()); // A large cluster's status is costly.
             }
         }
         requireAlive();
+    }
+
+    private List<Integer> down() throws IOException {
+        List<Integer> down = new ArrayList<>();
+        for (int node = 0; node < layout.nodes(); node++) {
+            if (!started.containsKey(node)
+                    && LocalNode.of(folder, node).process().isEmpty()) {
+                down.add(node);
+            }
+        }
+        return down;
     }
 
     /** Otherwise another cluster on the same ports could be taken for this one. */

@@ -117,6 +117,7 @@ final class StatusReport {
                 .setDrained(planner.drains.isDrained(member, news, leader))
                 .setProcess((int) member.getPeer().getIncarnation())
                 .setCaughtUp(isCaughtUp(member))
+                .setStopping(member.getDrain() == NodeRecord.Drain.BRIEF || member.getLeaving())
                 .setSilentMs((int) NANOSECONDS.toMillis(roll.silentNanos(name, nowNanos)));
         if (member.getDrain() == NodeRecord.Drain.FULL && !status.getDrained()) {
             planner.drains.obstacle(member, news).ifPresent(status::setDrainObstacle);
