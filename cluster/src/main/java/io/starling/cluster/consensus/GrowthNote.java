@@ -27,6 +27,7 @@ final class GrowthNote {
     /** The roster must be on disk, so that only a rolled-back disk is behind the note. */
     void write(long group, Roster grown) {
         notes.write(name(group), grown.getIndex());
+        notes.write(founderName(), grown.getIndex());
         current = true;
         if (soleSeed) {
             warnings.once("This node was once the whole cluster, and has no other seed. Keep " + place(group)
@@ -48,6 +49,22 @@ final class GrowthNote {
                     + " to go on alone from this disk.");
         }
         return outdated;
+    }
+
+    /** Whether this node has founded a cluster that grew, and so must not found another. It then tells the operator. */
+    boolean forbidsFounding() {
+        boolean founded = notes.read(founderName()).isPresent();
+        if (founded) {
+            warnings.once("This node has --found and an empty folder, but has founded a cluster that grew. It waits for"
+                    + " that one to call. To make a new cluster instead, delete " + notes.place(founderName())
+                    + " and start it again.");
+        }
+        return founded;
+    }
+
+    /** An empty folder names no group. */
+    private String founderName() {
+        return "founder-" + notes.owner();
     }
 
     private String place(long group) {

@@ -48,6 +48,7 @@ public final class RaftConsensus implements Consensus {
     private final String self;
     private final List<String> seeds;
     private final boolean mayVote;
+    private final boolean mayFound;
     private final Machine machine;
     private final RaftFile file;
     private final GrowthNote growth;
@@ -79,6 +80,8 @@ public final class RaftConsensus implements Consensus {
         SecondCluster.checkUnmarked(env.disk(), "a node that it has met");
         this.file = new RaftFile(env.disk());
         this.growth = new GrowthNote(env.notes(), warnings, seeds.stream().allMatch(self::equals));
+        this.mayFound =
+                this.seeds.contains(self) && !(group() == 0 && this.seeds.size() == 1 && growth.forbidsFounding());
         this.founders = new Founders(self, this.seeds, warnings);
         this.alarm = new Timer(env, this::tick);
         this.startedNanos = env.nanos();
@@ -493,7 +496,7 @@ public final class RaftConsensus implements Consensus {
     }
 
     private boolean founding() {
-        return group() == 0 && seeds.contains(self);
+        return group() == 0 && mayFound;
     }
 
     private long group() {

@@ -22,6 +22,11 @@ public interface Disk {
         return open(name);
     }
 
+    /** Where the folder is, if it is a real one. */
+    default String place() {
+        return "";
+    }
+
     default int blockBytes() {
         return 1;
     }

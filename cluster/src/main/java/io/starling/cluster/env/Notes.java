@@ -12,6 +12,9 @@ public interface Notes {
     /** The note is durable on return, if the machine has a place for it. */
     void write(String name, long number);
 
+    /** The same at each start of one node with one folder and cluster name, and else different. Fit for a note's name. */
+    String owner();
+
     /** Where an operator finds the note. */
     String place(String name);
 }

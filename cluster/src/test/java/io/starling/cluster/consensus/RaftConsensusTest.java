@@ -140,11 +140,28 @@ class RaftConsensusTest {
     }
 
     @Test
+    void aSoleSeedWhoseClusterHasGrownFoundsNoOther() {
+        Group group = running(1, 1);
+        group.wanted = THREE;
+        assertThat(group.settlesWithin(2_000)).isTrue();
+        group.world.node("a").wipe();
+        group.world.network().isolate(List.of("a"));
+        group.start("a");
+
+        group.world.runFor(millis(2_000));
+
+        assertThat(group.replicas.get("a").leading).isFalse();
+        group.world.network().heal();
+        assertThat(group.settlesWithin(3_000)).isTrue();
+    }
+
+    @Test
     void aSoleSeedThatFoundsASecondClusterStopsWhenItHearsOfTheFirst() {
         Group group = running(1, 1);
         group.wanted = THREE;
         assertThat(group.settlesWithin(2_000)).isTrue();
         group.world.node("a").wipe();
+        group.world.node("a").notes.lose();
         group.world.network().isolate(List.of("a"));
         group.world.node("a").boot().spawn(Address.SEQUENCER, env -> new Group(1, List.of("a")).new Replica(env));
         group.world.runFor(millis(1_000));

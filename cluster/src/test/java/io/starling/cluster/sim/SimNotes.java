@@ -25,6 +25,11 @@ public final class SimNotes implements Notes {
         return name;
     }
 
+    @Override
+    public String owner() {
+        return "node";
+    }
+
     public void lose() {
         numbers.clear();
     }

@@ -208,4 +208,9 @@ public final class FileDisk implements Disk {
     private interface Query<T> {
         T get() throws IOException;
     }
+
+    @Override
+    public String place() {
+        return folder.normalize().toString();
+    }
 }

@@ -1,6 +1,7 @@
 package io.starling.server.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.starling.cluster.env.Notes;
 import java.io.IOException;
@@ -8,18 +9,21 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.UUID;
 import org.slf4j.LoggerFactory;
 
 /** One small file for each note. The folder is made only when the first is written. */
-public record NoteFiles(Path folder) implements Notes {
+public record NoteFiles(Path folder, String owner) implements Notes {
     /** In the user's folder for state, as the XDG Base Directory Specification places it. */
-    public static NoteFiles ofUser() {
+    public static NoteFiles ofUser(String identity) {
         Path state = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
         if (!state.isAbsolute()) {
             // Java calls the home of an unknown user "?", which must not become a folder beside the data.
             state = Path.of("/").resolve(System.getProperty("user.home")).resolve(".local/state");
         }
-        return new NoteFiles(state.resolve("starling"));
+        return new NoteFiles(
+                state.resolve("starling"),
+                UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString());
     }
 
     @Override

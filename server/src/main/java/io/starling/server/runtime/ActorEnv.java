@@ -178,7 +178,7 @@ final class ActorEnv implements Env {
 
     @Override
     public Notes notes() {
-        return NoteFiles.ofUser();
+        return NoteFiles.ofUser(String.join("\n", platform.transport.cluster(), self.node(), disk().place()));
     }
 
     @Override

@@ -62,6 +62,10 @@ public final class Transport {
         return endpoint;
     }
 
+    public String cluster() {
+        return cluster;
+    }
+
     public String node() {
         return node;
     }
