@@ -11,6 +11,7 @@ import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -177,7 +178,11 @@ public final class StarlingClient implements AutoCloseable {
     }
 
     private CompletableFuture<ClusterStatus> drain(String node, boolean undo) {
-        var request = DrainRequest.newBuilder().setNode(node).setUndo(undo).build();
+        var request = DrainRequest.newBuilder()
+                .setNode(node)
+                .setUndo(undo)
+                .setRequestId(UUID.randomUUID().toString())
+                .build();
         return calls.call(StarlingGrpc.getDrainMethod(), request, StarlingClient::only);
     }
 

@@ -14,6 +14,7 @@ public final class WriteRules {
     private static final int HALF_TURN_E7 = 1_800_000_000;
 
     private static final long TEN_YEARS_MILLIS = Duration.ofDays(3653).toMillis();
+    private static final long EARLY_1970_MILLIS = 10_000_000_000L;
     /** GPS receivers count weeks in ten bits. */
     private static final long GPS_ERA_MILLIS = Duration.ofDays(7 * 1024).toMillis();
 
@@ -69,6 +70,18 @@ public final class WriteRules {
             throw BadInput.of(
                     "fixTime must be in milliseconds since 1970 and within ten years of the cluster's time, %d, but is %d; %s",
                     nowMillis, millis, likelyCause(millis, nowMillis));
+        }
+    }
+
+    /** For any other report. It may be old, but early 1970 is what a device without a time sends. */
+    public static void checkPastFixTime(long millis, long nowMillis) {
+        if (millis < EARLY_1970_MILLIS || millis - nowMillis > TEN_YEARS_MILLIS) {
+            throw BadInput.of(
+                    "fixTime must be in milliseconds since 1970, from %d to ten years past the cluster's time, %d, but is %d; %s",
+                    EARLY_1970_MILLIS,
+                    nowMillis,
+                    millis,
+                    millis < EARLY_1970_MILLIS ? "leave it out if unknown" : "is that in a smaller unit?");
         }
     }
 
@@ -136,7 +149,7 @@ public final class WriteRules {
 
     /** A time in seconds would fall in early 1970, and the object would expire at once without a word. */
     private static void checkFixTime(long millis) {
-        if (millis < 0 || (millis >= 1_000_000_000L && millis < 10_000_000_000L)) {
+        if (millis < 0 || (millis >= 1_000_000_000L && millis < EARLY_1970_MILLIS)) {
             throw BadInput.of(
                     "fixTime must be in milliseconds since 1970, but is %d%s",
                     millis, millis < 0 ? "" : "; is that in seconds?");

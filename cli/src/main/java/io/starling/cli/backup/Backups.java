@@ -2,15 +2,14 @@ package io.starling.cli.backup;
 
 import io.grpc.Status;
 import io.starling.api.v1.ExportPart;
-import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cli.trace.Tally;
 import io.starling.client.StarlingClient;
 import io.starling.client.StarlingException;
-import io.starling.client.Writes;
 import io.starling.model.BadInput;
+import io.starling.model.Limits;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -20,12 +19,17 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Copies a cluster to a backup file and back. */
 public final class Backups {
     private static final int ATTEMPTS = 5;
+
+    /** A gateway whose machine is gone or frozen gives no error, so the client runs out of patience. */
+    private static final Set<Status.Code> BROKEN_OFF = Set.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED);
 
     private Backups() {}
 
@@ -44,7 +48,7 @@ public final class Backups {
             try {
                 return saveOnce(client, file, folder, progress);
             } catch (StarlingException e) {
-                if (e.code() != Status.Code.UNAVAILABLE || attempt == ATTEMPTS) {
+                if (!BROKEN_OFF.contains(e.code()) || attempt == ATTEMPTS) {
                     throw e;
                 }
                 progress.accept("Starting again, because the export broke off. " + e.getMessage());
@@ -90,9 +94,6 @@ public final class Backups {
             progress.accept("Restored " + tally.settled() + " of " + checked.objects() + " objects");
         });
         String outcomes = tally.finish();
-        if (addMarks) {
-            leftOut.forEach(object -> others.write(List.of(marking(object, checked)), index -> name(object)));
-        }
         others.finish();
         if (leftOut.isEmpty()) {
             return outcomes;
@@ -101,8 +102,24 @@ public final class Backups {
                 + " which of the file's still hold, such as "
                 + BadInput.quote(leftOut.element().getId())
                 + (addMarks
-                        ? ". The file's marks were added."
+                        ? ". " + addMarks(client, leftOut, outcomes)
                         : ". The file's marks were left out; to add them, run it again with --add-marks.");
+    }
+
+    private static String addMarks(StarlingClient client, Queue<StoredObject> leftOut, String outcomes) {
+        var tally = new Tally(client);
+        Queue<StoredObject> full = new ConcurrentLinkedQueue<>();
+        leftOut.forEach(object -> write(tally, List.of(insisting(object)), full::add));
+        tally.finish();
+        if (!full.isEmpty()) {
+            throw new IllegalStateException("These objects would have over " + Limits.TAGS
+                    + " marks, so they got none of the file's; drop some and run it again: "
+                    + full.stream()
+                            .map(object -> BadInput.quote(object.getId()))
+                            .collect(Collectors.joining(", "))
+                    + ". All else was restored (" + outcomes + ")");
+        }
+        return "The file's marks that do not expire were added, where those objects had none of that name.";
     }
 
     private static void write(Tally tally, List<StoredObject> stored, Consumer<StoredObject> leftOut) {
@@ -123,12 +140,13 @@ public final class Backups {
     }
 
     /** A mark that expires is left to the service that renews it. */
-    private static Write marking(StoredObject stored, BackupFile.Summary backup) {
-        var mark = Mark.newBuilder().setKey("restore-" + backup.snapshot());
+    private static StoredObject insisting(StoredObject stored) {
+        var lasting = stored.toBuilder().setInsist(true).clearMarks().clearMarkExpires();
         stored.getMarksList().stream()
                 .filter(name -> !stored.containsMarkExpires(name))
-                .forEach(mark::addAdd);
-        return Writes.mark(stored.getId(), mark);
+                .forEach(lasting::addMarks);
+        stored.getMarkExpiresMap().keySet().forEach(lasting::removeMarkHolders);
+        return lasting.build();
     }
 
     private static Write restoring(StoredObject stored) {

@@ -1,9 +1,11 @@
 package io.starling.cli.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.TextFormat;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.StoredObject;
 import io.starling.cli.backup.BackupFile;
@@ -15,9 +17,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +103,45 @@ class FormatsTest {
             assertThat(marksOf(marked, node)).isEmpty();
             Backups.restore(node.client, file, summary, true, progress -> {});
             assertThat(marksOf(marked, node)).isEqualTo(marked.getMarksList());
+        }
+    }
+
+    @Test
+    void addingMarksKeepsTheirHoldersAndNamesAnObjectThatHasNoRoomForThem(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve(BACKUP);
+        try (var old = new FixtureNode(folder.resolve("old"))) {
+            for (String id : List.of("busy", "full")) {
+                old.client
+                        .write(Writes.mark(
+                                id,
+                                Mark.newBuilder()
+                                        .addAdd("claimed")
+                                        .setHolder("a")
+                                        .setKey("a")))
+                        .join();
+            }
+            Backups.save(old.client, file, progress -> {});
+        }
+        List<String> names =
+                IntStream.range(0, Limits.TAGS).mapToObj(i -> "ride-" + i).toList();
+        try (var node = new FixtureNode(data)) {
+            node.client
+                    .write(Writes.mark(
+                            "full", Mark.newBuilder().addAllAdd(names).setKey("1")))
+                    .join();
+            node.client
+                    .write(Writes.mark(
+                            "busy", Mark.newBuilder().addAllDrop(names).setKey("1")))
+                    .join();
+            node.client.write(Writes.release("busy", "more", "2")).join();
+
+            assertThatThrownBy(() ->
+                            Backups.restore(node.client, file, BackupFile.read(file, part -> {}), true, progress -> {}))
+                    .hasMessageContainingAll("over 64 marks", "full")
+                    .hasMessageNotContaining("busy");
+            assertThat(node.export().getObjectsList())
+                    .extracting(StoredObject::getMarkHoldersMap)
+                    .containsExactlyInAnyOrder(Map.of("claimed", "a"), Map.of());
         }
     }
 

@@ -28,6 +28,8 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One spell of managing: polls the members, advises the cutter, and has one change of configuration under way at most. */
@@ -63,7 +65,18 @@ final class Term {
     private long lostDueNanos;
     private boolean stopped;
 
-    private record Caller(String node, long id) {}
+    /** All copies of one request have the same {@code requestId}, through whichever nodes they come. */
+    private record Caller(String node, long id, long requestId) {
+        static Caller of(String node, AdminCall call) {
+            byte[] given = call.getDrain().getRequestIdBytes().toByteArray();
+            return new Caller(
+                    node,
+                    call.getId(),
+                    given.length == 0
+                            ? call.getId()
+                            : UUID.nameUUIDFromBytes(given).getLeastSignificantBits());
+        }
+    }
 
     Term(Env env, NodeSettings settings, long id, Elected elected, ClusterMeters meters) {
         this.env = env;
@@ -134,7 +147,7 @@ final class Term {
 
     /** A call that gets no answer is made again. */
     private void onCall(String node, AdminCall call) {
-        var caller = new Caller(node, call.getId());
+        var caller = Caller.of(node, call);
         long now = env.nanos();
         Optional<NodeRecord> named = planner.membership.named(call.getDrain());
         if (majorityNanos.isEmpty()) {
@@ -142,9 +155,10 @@ final class Term {
                     .obstacle()
                     .orElseGet(() -> Problems.ofNoMajority(configuration, roll, recentSize(now), settings.name(), now));
             answer(caller, AdminAnswer.newBuilder().setRefusal(refusal));
-        } else if (drainsAsked.contains(caller) || drainsProposed.contains(caller)) {
+        } else if (Stream.concat(drainsAsked.stream(), drainsProposed.stream())
+                .anyMatch(waiting -> waiting.requestId == caller.requestId)) {
             return;
-        } else if (named.isPresent()) {
+        } else if (named.isPresent() && !configuration.hasTaken(caller.requestId)) {
             onDrain(caller, named.get(), call.getDrain());
         } else if (news.hasTimeOffsetMicros()) {
             answerWithStatus(caller);
@@ -160,7 +174,7 @@ final class Term {
         }
         Optional<String> refusal = begins ? planner.drains.refusal(member, news) : Optional.empty();
         if (refusal.isEmpty()) {
-            planner.membership.drain(member, request);
+            planner.membership.drain(member, request, caller.requestId);
             drainsAsked.add(caller);
             hurried = true;
             return;

@@ -14,6 +14,7 @@ import io.starling.cluster.wire.ShardRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,8 +28,13 @@ import org.jspecify.annotations.Nullable;
 public final class Configuration {
     public static final String STARTING = "The cluster is starting.";
 
+    private static final int MOST_DRAIN_REQUESTS = 1_000;
+
     private final Map<String, NodeRecord> members = new TreeMap<>();
     private final Map<Long, RegionRecord> regions = new TreeMap<>();
+
+    /** Oldest first. */
+    private final Set<Long> drainRequests = new LinkedHashSet<>();
 
     private List<Shard> shards = Collections.nCopies(Shards.COUNT, Shard.getDefaultInstance());
     private Set<String> keepers = Set.of();
@@ -78,6 +84,7 @@ public final class Configuration {
                 .setLosses(losses)
                 .setFormat1(format1)
                 .setRelays(relays)
+                .addAllDrainRequests(drainRequests)
                 .addAllJoined(members.values())
                 .addAllRegions(regions.values());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -96,6 +103,10 @@ public final class Configuration {
         losses = change.hasLosses() ? change.getLosses() : losses;
         format1 = change.hasFormat1() ? change.getFormat1() : format1;
         relays = change.hasRelays() ? change.getRelays() : relays;
+        drainRequests.addAll(change.getDrainRequestsList());
+        while (drainRequests.size() > MOST_DRAIN_REQUESTS) {
+            drainRequests.remove(drainRequests.iterator().next());
+        }
         change.getDroppedRegionsList().forEach(regions::remove);
         change.getRegionsList().forEach(region -> regions.put(region.getRegion().getId(), region));
         if (change.getRemovedCount() + change.getJoinedCount() > 0) {
@@ -111,6 +122,11 @@ public final class Configuration {
             keepers = new TreeSet<>();
             shards.forEach(shard -> keepers.addAll(shard.getReplicasList()));
         }
+    }
+
+    /** Whether this request to drain a node, or to undo that, is one of the latest that were carried out. */
+    public boolean hasTaken(long drainRequest) {
+        return drainRequests.contains(drainRequest);
     }
 
     void setFormat1(Format1End end) {

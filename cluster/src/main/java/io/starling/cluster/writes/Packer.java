@@ -30,7 +30,7 @@ final class Packer {
     /**
      * Notes the invalid writes in the reply.
      *
-     * @param snapshot the newest, by which the fix times of live writes are judged
+     * @param snapshot the newest, by which fix times are judged
      */
     void pack(Writes request, boolean live, long snapshot, SortedRows into, EncodedReply reply) {
         if (shards.length < request.count()) {
@@ -44,6 +44,8 @@ final class Packer {
                 WriteRules.check(write);
                 if (live && write.hasFixTime()) {
                     WriteRules.checkLiveFixTime(write.getFixTime(), snapshot / 1000);
+                } else if (write.hasFixTime()) {
+                    WriteRules.checkPastFixTime(write.getFixTime(), snapshot / 1000);
                 }
                 shards[index] = (byte) rows.add(write);
             } catch (BadInput bad) {

@@ -45,8 +45,8 @@ final class LedgerCluster {
     static final List<String> LEDGERS = List.of("a", "b", "c", "d");
 
     final World world;
-    final WritePort router;
-    final AdminPort admin;
+    WritePort router;
+    AdminPort admin;
     final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
     int objects = 300;
     String idPrefix = "object-";
@@ -76,14 +76,18 @@ final class LedgerCluster {
         world = new World(seed);
         world.network().tap(this::pass);
         LEDGERS.forEach(this::boot);
+        bootGateway();
+        awaitHealth();
+        run(300);
+        load();
+    }
+
+    void bootGateway() {
         Node gateway = Node.start(
                 settings("gateway", "api", EnumSet.of(Role.REGIONS)),
                 world.node("gateway").boot());
         router = gateway.ports().orElseThrow().writes();
         admin = gateway.admin();
-        awaitHealth();
-        run(300);
-        load();
     }
 
     void boot(String name) {

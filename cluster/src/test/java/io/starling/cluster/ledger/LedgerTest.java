@@ -31,26 +31,31 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerTest {
     /** {@code -Dledger.seeds=N} runs more. */
-    static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("ledger.seeds", 6));
+    static Stream<Arguments> seeds() {
+        return LongStream.range(0, Long.getLong("ledger.seeds", 6))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
     }
 
-    @ParameterizedTest(name = "seed {0}")
+    @ParameterizedTest(name = "seed {0}, long ids: {1}")
     @MethodSource("seeds")
-    void outcomesStayTrueUnderFaults(long seed) {
+    void outcomesStayTrueUnderFaults(long seed, boolean longIds) {
         var cluster = new LedgerCluster(seed);
         SplittableRandom random = cluster.world.random();
-        cluster.idPrefix = seed % 2 == 0 ? cluster.idPrefix : "long-".repeat(12); // Their rows are shortened.
+        cluster.idPrefix = longIds ? "long-".repeat(12) : cluster.idPrefix; // Their rows are shortened.
         double cutLoss = random.nextDouble(0.3);
         cluster.tap = (from, to, message) -> message.hasCuts() && random.nextDouble() < cutLoss ? null : message;
         cluster.world.network().loss(random.nextDouble(0.01));
@@ -58,11 +63,14 @@ class LedgerTest {
         for (int fault = 0; fault < 6; fault++) {
             SimNode node = cluster.world.node(LEDGERS.get(random.nextInt(LEDGERS.size())));
             node.laneDelay(100_000, World.millis(random.nextInt(1, 30)));
-            inject(cluster, node, random);
+            boolean corrupted = inject(cluster, node, random);
             cluster.run(random.nextInt(3) == 0 ? 2500 : random.nextInt(200));
             cluster.world.network().heal();
             node.resume();
-            LEDGERS.stream().filter(name -> !cluster.world.node(name).up()).forEach(name -> bootAsTold(cluster, name));
+            if (corrupted) {
+                bootAsTold(cluster, node.name());
+            }
+            LEDGERS.stream().filter(name -> !cluster.world.node(name).up()).forEach(cluster::boot);
             cluster.run(random.nextInt(20, 300));
         }
         cluster.world.network().loss(0);
@@ -83,7 +91,8 @@ class LedgerTest {
         }
     }
 
-    private static void inject(LedgerCluster cluster, SimNode node, SplittableRandom random) {
+    /** Returns whether it has corrupted the node's disk. */
+    private static boolean inject(LedgerCluster cluster, SimNode node, SplittableRandom random) {
         switch (random.nextInt(10)) {
             case 0 -> node.crash();
             case 1 -> node.powerLoss();
@@ -96,11 +105,12 @@ class LedgerTest {
                 // Only one disk at a time may forget.
                 Runnable rollBack = node.backUp();
                 cluster.awaitHealth();
-                List.<Runnable>of(rollBack, node::wipe, node::corrupt)
-                        .get(random.nextInt(3))
-                        .run();
+                int kind = random.nextInt(3);
+                List.<Runnable>of(rollBack, node::wipe, node::corrupt).get(kind).run();
+                return kind == 2;
             }
         }
+        return false;
     }
 
     @Test
@@ -217,25 +227,50 @@ class LedgerTest {
     }
 
     @Test
-    void onlyALiveReportNeedsAFixTimeNearTheClusters() {
+    void aClaimKeepsItsFirstOutcomeWhenTheClocksAreAheadAfterAPowerCut() {
         var cluster = new LedgerCluster(3);
-        Write update = Write.newBuilder()
-                .setId("car")
-                .setSeq(1)
-                .setLon(1)
-                .setLat(2)
-                .setFixTime(0)
-                .setTtlSeconds(60)
-                .build();
-        assertThat(cluster.write(update).getOutcomesList()).containsExactly(Outcome.INVALID);
+        cluster.loaded = false;
+        WriteReply first = cluster.write(report().build(), claim("ride"));
+
+        restartWithClocksAnHourAhead(cluster);
+        LEDGERS.forEach(name -> cluster.world.node(name).powerLoss()); // The next start replays that step.
+        LEDGERS.forEach(cluster::boot);
+        cluster.awaitHealth();
+
+        WriteReply again = cluster.write(claim("ride"));
+        assertThat(again.getOutcomesList()).containsExactly(Outcome.APPLIED);
+        assertThat(again.getSnapshots(0)).isEqualTo(first.getSnapshots(1));
+    }
+
+    private static void restartWithClocksAnHourAhead(LedgerCluster cluster) {
+        cluster.world.node("gateway").powerLoss();
+        for (String name : LEDGERS) {
+            cluster.world.node(name).powerLoss();
+            cluster.world.node(name).jumpClock(TimeUnit.HOURS.toMicros(1));
+        }
+        LEDGERS.forEach(cluster::boot);
+        cluster.bootGateway();
+        cluster.awaitHealth();
+    }
+
+    @Test
+    void onlyAReportThatIsNotLiveMayBeOldAndNoneMayHaveAnImpossibleFixTime() {
+        var cluster = new LedgerCluster(3);
+        long year = TimeUnit.DAYS.toMillis(365);
+        long now = SimNode.EPOCH_MICROS / 1000;
+        Write[] updates = LongStream.of(0, 60_000, now + 11 * year, now - 11 * year)
+                .mapToObj(time -> report().setFixTime(time).setTtlSeconds(60).build())
+                .toArray(Write[]::new);
+        assertThat(cluster.write(updates).getOutcomesList()).containsOnly(Outcome.INVALID);
 
         List<WriteReply> replies = new ArrayList<>();
         cluster.router.write(
-                WriteRequest.newBuilder().addWrites(update).build(),
+                WriteRequest.newBuilder().addAllWrites(List.of(updates)).build(),
                 new Arrival(cluster.router.nanos(), Arrival.Kind.BULK),
                 replies::add);
         cluster.run(200);
-        assertThat(replies.get(0).getOutcomesList()).containsExactly(Outcome.APPLIED);
+        assertThat(replies.get(0).getOutcomesList())
+                .containsExactly(Outcome.INVALID, Outcome.INVALID, Outcome.INVALID, Outcome.APPLIED);
     }
 
     @Test
@@ -461,6 +496,10 @@ class LedgerTest {
             }
             offset = Records.append(to, offset, record);
         }
+    }
+
+    private static Write.Builder report() {
+        return Write.newBuilder().setId("car").setSeq(1).setLon(1).setLat(2);
     }
 
     private static Write claim(String key) {

@@ -5,6 +5,7 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.sim.SimNode;
@@ -56,6 +57,22 @@ class DrainTest {
 
         assertThat(second.getDraining()).isFalse();
         assertThat(second.getDrainObstacle()).contains("two other nodes that may vote", "has one");
+    }
+
+    @Test
+    void aLateCopyOfADrainDoesNothingEvenUnderAnotherLeader() {
+        var cluster = new TestCluster(4);
+        var drain = DrainRequest.newBuilder().setNode(name(3)).setRequestId("1").build();
+        assertThat(cluster.ask(name(0), drain).orElseThrow().getNodes(3).getDraining())
+                .isTrue();
+        cluster.undoDrain(3);
+        IntStream.range(0, 4).forEach(node -> cluster.world.node(name(node)).crash());
+        IntStream.range(0, 4).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
+
+        assertThat(cluster.ask(name(1), drain).orElseThrow().getNodes(3).getDraining())
+                .isFalse();
+        assertThat(cluster.drain(3).orElseThrow().getNodes(3).getDraining()).isTrue();
     }
 
     @Test

@@ -211,7 +211,7 @@ final class TestCluster {
         throw new AssertionError("The cluster never got there: " + status);
     }
 
-    private Optional<ClusterStatus> ask(String node, DrainRequest request) {
+    Optional<ClusterStatus> ask(String node, DrainRequest request) {
         List<Optional<ClusterStatus>> answers = new ArrayList<>();
         nodes.get(node).admin().drain(request, collectInto(answers));
         world.runUntil(() -> !answers.isEmpty(), World.millis(10_000));

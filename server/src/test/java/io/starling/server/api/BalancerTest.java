@@ -338,6 +338,12 @@ class BalancerTest {
         assertThat(node.post("/v1/write", UPDATE).body()).contains("\"refused\"");
         assertThat(node.post("/v1/write", UPDATE, "Starling-May-Repeat", "true").body())
                 .contains("\"unknown\"", "\"retryAfterMs\":250", "cut off");
+        assertThat(node.post("/v1/write", UPDATE, "X-Forwarded-For", "192.0.2.1")
+                        .body())
+                .contains("\"unknown\"");
+        assertThat(node.post("/v1/write", UPDATE, "Via", "1.1 proxy", "Starling-May-Repeat", "false")
+                        .body())
+                .contains("\"refused\"");
         var headers = new Metadata();
         headers.put(WriteHeaders.MAY_REPEAT, "true");
         var call = StarlingGrpc.newBlockingV2Stub(node.grpc())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -50,10 +51,12 @@ class FrameDecoderTest {
                 bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             }
             Throwable failure = catchThrowable(() -> decode(bytes, random));
-            if (failure != null) {
-                assertThat(failure).isInstanceOfAny(CorruptedFrameException.class, IllegalArgumentException.class);
-                refused++;
+            if (failure != null && !(failure instanceof CorruptedFrameException)) {
+                assertThat(failure)
+                        .hasMessage("it sent a broken message")
+                        .hasCauseInstanceOf(InvalidProtocolBufferException.class);
             }
+            refused += failure == null ? 0 : 1;
         }
         assertThat(refused).isPositive();
     }

@@ -71,11 +71,15 @@ public final class EarlierRows {
     /** A restore's payload, without what its release did not know. That kept such fields in its log, and ignored them. */
     public static StoredObject stored(Row row, byte[] bytes) {
         StoredObject stored = row.payload(bytes, StoredObject.parser());
-        if (row.format >= Row.FIRST_FORMAT) {
+        if (row.format >= 4) {
             return stored;
         }
-        var known = stored.toBuilder().clearMarkHolders();
-        var key = stored.getKey().toBuilder().clearReason();
+        var known = stored.toBuilder().clearInsist();
+        var key = stored.getKey().toBuilder();
+        if (row.format <= 2) {
+            known.clearMarkHolders();
+            key.clearReason();
+        }
         if (row.format == 1) {
             known.clearDerivedSpeedMicros().clearFixTime().clearMarkExpires();
             key.clearOperation();

@@ -35,6 +35,9 @@ final class Effects {
         exceptions.beginRow(number);
         try {
             Malformed.unless(row.isInRange(), "a field is out of range");
+            if (row.format >= 4 && (row.op == Write.Op.MARK_VALUE || row.op == Write.Op.RESTORE_VALUE)) {
+                table.keys.clock.skipOutages();
+            }
             switch (row.op) {
                 case Write.Op.UPDATE_VALUE -> reports.update(table, slot, row, bytes);
                 case Write.Op.REMOVE_VALUE -> reports.remove(table, slot, row, bytes);

@@ -134,7 +134,7 @@ final class LabelDraft {
     }
 
     /** No restore may add these marks any more. */
-    private void noteDrops(List<String> names) {
+    void noteDrops(List<String> names) {
         if (drops == Drops.LISTED && dropped.addAll(names) && dropped.size() > Limits.TAGS) {
             dropped.clear();
             drops = Drops.UNKNOWN;
@@ -143,6 +143,7 @@ final class LabelDraft {
 
     /** Adds a backup's marks, but for those that were dropped. Returns false, and adds none, if it cannot. */
     boolean addMarksOf(StoredObject stored, long snapshot) {
+        boolean doubtful = drops == Drops.UNKNOWN && !stored.getInsist();
         Map<String, Tenure> missing = new TreeMap<>();
         for (String mark : stored.getMarksList()) {
             long expires = stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER);
@@ -150,10 +151,16 @@ final class LabelDraft {
                 missing.put(mark, new Tenure(expires, stored.getMarkHoldersOrDefault(mark, "")));
             }
         }
-        if (!missing.isEmpty() && (drops == Drops.UNKNOWN || marks.size() + missing.size() > Limits.TAGS)) {
+        if (!missing.isEmpty() && (doubtful || marks.size() + missing.size() > Limits.TAGS)) {
             return false;
         }
         marks.putAll(missing);
+        if (drops == Drops.UNKNOWN && stored.getInsist()) {
+            // Their next drop will leave no trace, and the same restore may run again.
+            stored.getMarksList().stream()
+                    .takeWhile(mark -> dropped.size() < Limits.TAGS)
+                    .forEach(dropped::add);
+        }
         return true;
     }
 

@@ -101,6 +101,9 @@ final class MarkEffects {
         long expires = mark.getRenew()
                 ? labels.renew(renewed(mark, labels), expiry(row, table.snapshot))
                 : labels.add(mark.getAddList(), mark.getHolder(), expiry(row, table.snapshot));
+        if (row.format >= 4) {
+            noteEnds(mark, labels, present, expires);
+        }
         if (labels.markCount() > Limits.TAGS) {
             return Verdict.of(Growth.allowsKey(table, row, keyWeight) ? Outcome.INVALID : Outcome.REFUSED);
         }
@@ -116,6 +119,18 @@ final class MarkEffects {
         }
         table.relabel(table.slotFor(found, row, bytes), after, table.snapshot, watcher);
         return new Verdict(Outcome.APPLIED, Reason.NO_REASON, expires);
+    }
+
+    /**
+     * A backup may hold a mark that this one ends without taking it away: its holder has released it while another had
+     * the name, or it expires sooner now. An expiry leaves no trace when it comes, so the name is noted here.
+     */
+    private static void noteEnds(Mark mark, LabelDraft labels, boolean present, long expires) {
+        labels.noteDrops(mark.getDropList());
+        if (!mark.getRenew() && expires != ObjectState.NEVER) {
+            labels.noteDrops(mark.getAddList());
+            labels.keepFrom(present ? 0 : expires);
+        }
     }
 
     /** The condition sees the labels of an absent object too, so that its claim can be renewed or released. */

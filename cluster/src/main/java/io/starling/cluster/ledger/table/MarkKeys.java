@@ -13,7 +13,6 @@ import io.starling.model.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,6 @@ final class MarkKeys implements IdIndex.Names {
     /** In place of the hash, which format 1 lacks. Every mark with such a key counts as a retry, as it did there. */
     static final long ANY_OPERATION = 0;
 
-    /** Ten real minutes, even while snapshot time runs 5% fast to meet the clocks. */
-    private static final long KEPT_MICROS = TimeUnit.SECONDS.toMicros(630);
-
     private static final int PAGE_BYTES = 4096;
     private static final int OPERATION = 8;
     private static final int OUTCOME = 16;
@@ -39,6 +35,8 @@ final class MarkKeys implements IdIndex.Names {
 
     /** A record's slot is its page's number and its offset. The numbers wrap around, so that slots fit an int. */
     private static final int PAGE_NUMBERS = Integer.MAX_VALUE / PAGE_BYTES;
+
+    final KeyClock clock = new KeyClock();
 
     /** A page's records end at its position. Written bytes never change, so an image can share them. */
     private final List<ByteBuffer> pages = new ArrayList<>();
@@ -150,11 +148,11 @@ final class MarkKeys implements IdIndex.Names {
         return claims.build();
     }
 
-    /** The claims of a run that still hold at this snapshot, as an export gives them. */
-    static List<StoredObject> export(ByteString run, long snapshot) {
+    /** The claims of a run from this snapshot on, as an export gives them. */
+    static List<StoredObject> export(ByteString run, long oldestHeld) {
         List<StoredObject> keys = new ArrayList<>();
         for (ClaimRecord claim : decode(run).getClaimsList()) {
-            if (snapshot - claim.getSnapshot() <= KEPT_MICROS) {
+            if (claim.getSnapshot() >= oldestHeld) {
                 ByteString name = claim.getName();
                 int idEnd = 1 + name.byteAt(0);
                 var key = MarkKey.newBuilder()
@@ -207,6 +205,6 @@ final class MarkKeys implements IdIndex.Names {
     }
 
     private boolean isExpired(int slot, long snapshot) {
-        return snapshot - page(slot).getLong(slot % PAGE_BYTES) > KEPT_MICROS;
+        return page(slot).getLong(slot % PAGE_BYTES) < clock.oldestHeld(snapshot);
     }
 }

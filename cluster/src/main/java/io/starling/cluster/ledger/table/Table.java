@@ -103,6 +103,11 @@ public final class Table implements ShardWatcher.Contents {
         }
     }
 
+    /** Comes before each step, with or without rows. Takes the snapshots of the step before it, and its own. */
+    public void onStep(long last, long next) {
+        keys.clock.onStep(last, next);
+    }
+
     /** How many objects lose a mark when the table reaches this snapshot. */
     public int expiring(long committed) {
         return markExpiry.countDue(committed);

@@ -42,6 +42,7 @@ public final class TableImage implements AutoCloseable {
                 .setSnapshot(table.snapshot)
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
+                .setKeyTime(table.keys.clock.save())
                 .setParts(labelParts + pageParts + keys.size())
                 .build();
     }
@@ -70,7 +71,8 @@ public final class TableImage implements AutoCloseable {
 
     /** One run of the keys of marks, without those that have expired by this snapshot. */
     public List<StoredObject> keys(int run, long snapshot) {
-        return MarkKeys.export(keys.get(run), snapshot);
+        return MarkKeys.export(
+                keys.get(run), new KeyClock().load(head.getKeyTime()).oldestHeld(snapshot));
     }
 
     public int partCount() {
@@ -131,6 +133,7 @@ public final class TableImage implements AutoCloseable {
         for (int page = pages.size() - 1; page >= 0; page--) {
             table.pages.load(page, pages.get(page).getRecords());
         }
+        table.keys.clock.load(head.getKeyTime());
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
         table.slots = head.getSlots();

@@ -34,6 +34,7 @@ public final class Membership {
     private Map<String, NodeRecord.Drain> proposedDrains = Map.of();
 
     private final Set<String> leavers = new HashSet<>();
+    private final Map<String, List<Long>> requestIds = new TreeMap<>();
 
     public Membership(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
@@ -57,8 +58,9 @@ public final class Membership {
      * Has the next change say so, even if the member is like that already: only its commit shows that no later leader
      * has said otherwise. A brief drain of a node that is fully drained is its word that it stops.
      */
-    public void drain(NodeRecord member, DrainRequest request) {
+    public void drain(NodeRecord member, DrainRequest request, long requestId) {
         String name = Configuration.name(member);
+        requestIds.computeIfAbsent(name, unused -> new ArrayList<>()).add(requestId);
         if (request.getUndo()) {
             drains.put(name, NodeRecord.Drain.NONE);
         } else if (request.getBrief() && drainOf(member) == NodeRecord.Drain.FULL) {
@@ -134,6 +136,7 @@ public final class Membership {
         proposedDrains = Map.copyOf(drains);
         drains.clear();
         leavers.clear();
+        requestIds.clear();
     }
 
     /** A drain outlasts a restart, unless it was finished and the node had said that it stops. */
@@ -175,6 +178,7 @@ public final class Membership {
         if (drains.containsKey(name) || now != member.getHealth() || leaving != member.getLeaving()) {
             LOG.info("{} is {}, and its drain is {}{}", name, now, drain, leaving ? ". It stops" : "");
             change.addJoined(member.toBuilder().setDrain(drain).setHealth(now).setLeaving(leaving));
+            change.addAllDrainRequests(requestIds.getOrDefault(name, List.of()));
         }
     }
 }

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GrowthTest {
@@ -41,12 +42,14 @@ class GrowthTest {
     }
 
     /** A replay must refuse what the first run refused. */
-    @Test
-    void weightsNeverChange() {
+    @ParameterizedTest(name = "format {0}")
+    @CsvSource({"3, 899", "4, 917"})
+    void weightsNeverChange(int format, int weight) {
+        table.format = format;
         table.write(
                 CAR + "seq:1 tags{values:['free','van']}",
                 "id:'car' op:MARK mark{add:'claimed' drop:'x' key:'k'} ttl_seconds:9");
-        assertThat(table.table.weight()).isEqualTo(899);
+        assertThat(table.table.weight()).isEqualTo(weight);
     }
 
     @Test

@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MarksTest {
     private static final String REPORT = "id:'car' lon:1 lat:2 seq:";
@@ -193,6 +195,73 @@ class MarksTest {
         assertThat(marks()).containsExactly("banned");
     }
 
+    @ParameterizedTest(name = "it had the marks: {0}")
+    @ValueSource(booleans = {true, false})
+    void aRestoreBringsBackNoMarkThatLapsedAfterTheBackup(boolean hadMarks) {
+        if (hadMarks) {
+            table.write(MARK + "mark{add:['banned','claimed'] key:'1'}");
+        }
+        table.write(MARK + "mark{add:'claimed' key:'2'} ttl_seconds:1");
+        table.snapshot += 2 * SECOND;
+        IntStream.range(0, 100).forEach(i -> table.write("id:'other' seq:1 lon:1 lat:2"));
+
+        table.write(RESTORE);
+        assertThat(marks()).containsExactly("banned");
+    }
+
+    @Test
+    void aReleaseThatMetAnothersMarkKeepsItsOwnOutOfARestore() {
+        table.write(
+                "id:'car' op:RESTORE stored{seq:9 placed:true marks:'claimed' mark_holders{key:'claimed' value:'b'}"
+                        + " mark_expires{key:'claimed' value:" + (table.snapshot + SECOND) + "}}",
+                RELEASE.formatted("1"));
+        table.snapshot += 2 * SECOND;
+
+        table.write(RESTORE);
+        assertThat(marks()).containsExactly("banned");
+    }
+
+    @Test
+    void aRestoreThatInsistsAddsEachMarkOnceWithItsHolder() {
+        String insist = "id:'car' op:RESTORE stored{insist:true marks:['banned','claimed','m0']"
+                + " mark_holders{key:'claimed' value:'a'}}";
+        table.write(
+                REPORT + 1,
+                MARK + "mark{key:'1' drop:" + names(0, Limits.TAGS) + "}",
+                MARK + "mark{key:'2' drop:'more' add:'m0' holder:'b'}");
+
+        assertThat(table.write(insist)).containsExactly(SUPERSEDED);
+        assertThat(table.object("car").getMarkHoldersMap()).isEqualTo(Map.of("claimed", "a", "m0", "b"));
+        table.write(RELEASE.formatted("3"), insist);
+        assertThat(marks()).containsExactly("banned", "m0");
+    }
+
+    @Test
+    void aKeyAgesOnlyWhileTheClusterRuns() {
+        table.write(REPORT + 1, HOLD.formatted("1"), RELEASE.formatted("2"));
+        for (int outage = 0; outage < 2; outage++) {
+            step(3600);
+            IntStream.range(0, 300).forEach(second -> step(1));
+            table.reload();
+        }
+        table.write(HOLD.formatted("1"));
+        assertThat(marks()).isEmpty();
+        assertThat(table.keys()).hasSize(2);
+
+        IntStream.range(0, 30).forEach(second -> step(1));
+        table.write(HOLD.formatted("1"));
+        assertThat(marks()).containsExactly("claimed");
+    }
+
+    @Test
+    void aKeyOfFormatThreeAgesDuringAnOutageAsItDidThere() {
+        table.format = 3;
+        table.write(REPORT + 1, HOLD.formatted("1"), RELEASE.formatted("2"));
+        step(3600);
+        table.write(HOLD.formatted("1"));
+        assertThat(marks()).containsExactly("claimed");
+    }
+
     @Test
     void aRemovalKeepsOutAllOfAFilesMarksButAFilesRemovalTakesNone() {
         table.write("id:'car' op:REMOVE seq:6", REPORT + 7, MARK + "mark{add:'own' key:'1'}", RESTORE);
@@ -232,6 +301,12 @@ class MarksTest {
         table.snapshot += 400 * SECOND;
         table.write(ride);
         assertThat(marks()).containsExactly("claimed");
+    }
+
+    private void step(int seconds) {
+        table.table.onStep(table.snapshot, table.snapshot + seconds * SECOND);
+        table.snapshot += seconds * SECOND;
+        table.table.reach(table.snapshot, null);
     }
 
     private List<String> marks() {

@@ -155,12 +155,16 @@ class TableTest {
         for (int step = 1; step < 30; step++) {
             one.snapshot += Table.TOMBSTONE_MICROS / 3;
             twin.snapshot = one.snapshot;
-            // Some steps outgrow the applier's buffer, and some hold more broken entries than its group has rows.
+            // Some steps outgrow the applier's buffer, and some hold more broken or empty entries than its group has
+            // rows.
             List<ByteString> entries = new ArrayList<>();
             for (int i = random.nextInt(step % 5 == 0 ? 300 : 10); i >= 0; i--) {
                 ByteString whole = step % 10 == 0 && i > 3
                         ? ByteString.copyFromUtf8("broken")
                         : TestTable.pack(inputs.entry(step * 10, one.snapshot));
+                if (step % 10 == 5 || random.nextInt(8) == 0) {
+                    entries.add(ByteString.EMPTY);
+                }
                 entries.add(random.nextInt(8) == 0 ? whole.substring(0, whole.size() / 2) : whole);
             }
             assertThat(exceptionsOf(one, entries))

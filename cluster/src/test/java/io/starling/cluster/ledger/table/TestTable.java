@@ -8,6 +8,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.model.Invariant;
@@ -27,6 +28,7 @@ final class TestTable implements ShardWatcher {
     Table table = new Table(0, 1);
     long snapshot = 1_800_000_000 * SECOND;
     int limit = GrowthLimit.ANY;
+    int format = Row.FORMAT;
 
     private final Applier applier = new Applier(this);
 
@@ -60,7 +62,7 @@ final class TestTable implements ShardWatcher {
     List<Result> apply(List<Write> writes) {
         List<Result> results =
                 new ArrayList<>(Collections.nCopies(writes.size(), Result.of(Outcome.APPLIED, snapshot)));
-        var entries = new TestEntries(List.of(pack(writes)), limit);
+        var entries = new TestEntries(List.of(pack(writes)), format, limit, new ArrayList<>());
         int rows = applier.apply(table, entries, snapshot);
         byte[] exceptions = entries.exceptions().get(0).toByteArray();
         var result = new RowResult();

@@ -48,7 +48,8 @@ final class WriteCall extends RepliedCall<Writes> {
         super(start, MOST_UNANSWERED);
         this.writes = writes;
         this.roles = roles;
-        mayRepeat = Repeats.arePossible(start.headers().get(WriteHeaders.MAY_REPEAT));
+        mayRepeat = Repeats.arePossible(
+                name -> start.headers().get(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER)));
         writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
     }
 

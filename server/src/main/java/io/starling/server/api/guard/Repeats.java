@@ -8,6 +8,8 @@ import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.Encodings;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ public final class Repeats {
     /** The header that is the same in all copies of one request, and differs for any other. */
     public static final String REQUEST_ID = "starling-request-id";
 
+    private static final List<String> SIGNS_OF_A_PROXY =
+            List.of("via", "forwarded", "x-forwarded-for", "x-forwarded-proto", "x-real-ip");
+
     private Repeats() {}
 
     /** Empty if it has none. */
@@ -25,9 +30,15 @@ public final class Repeats {
         return request.headers().get(REQUEST_ID, "");
     }
 
-    /** Reads the header {@link WriteHeaders#MAY_REPEAT}. Any doubt counts as yes, since that is the safe answer. */
-    public static boolean arePossible(@Nullable String header) {
-        return header != null && !header.equalsIgnoreCase("false");
+    /**
+     * Takes a request's headers by name. Any doubt counts as yes, since that is the safe answer. So does any sign of a
+     * proxy, unless {@link WriteHeaders#MAY_REPEAT} says no.
+     */
+    public static boolean arePossible(Function<String, @Nullable String> headers) {
+        String said = headers.apply(WriteHeaders.MAY_REPEAT.name());
+        return said == null
+                ? SIGNS_OF_A_PROXY.stream().anyMatch(name -> headers.apply(name) != null)
+                : !said.equalsIgnoreCase("false");
     }
 
     /** The same encoded {@link WriteReply}, with {@code UNKNOWN} for each {@code REFUSED}. */

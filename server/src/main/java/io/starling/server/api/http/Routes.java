@@ -27,6 +27,7 @@ import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.json.DrainReader;
@@ -293,7 +294,9 @@ final class Routes {
 
     private void drain(Exchange exchange) {
         exchange.read(new WholeBody(exchange, json -> {
-            DrainRequest request = DrainReader.parse(json);
+            DrainRequest request = DrainReader.parse(json).toBuilder()
+                    .setRequestId(Repeats.idOf(exchange.request))
+                    .build();
             Drains.check(request);
             ports.admin().drain(request, exchange.reply(status -> {
                 Drains.checkKnown(request, status);

@@ -4,7 +4,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.concurrent.FastThreadLocal;
-import io.starling.api.WriteHeaders;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Encodings;
@@ -101,7 +100,7 @@ final class WriteBody implements Body, Lines.Taker {
         this.exchange = exchange;
         this.writes = writes;
         this.disk = disk;
-        mayRepeat = Repeats.arePossible(exchange.request.headers().get(WriteHeaders.MAY_REPEAT.name()));
+        mayRepeat = Repeats.arePossible(exchange.request.headers()::get);
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
         held = HttpUtil.isContentLengthSet(exchange.request);

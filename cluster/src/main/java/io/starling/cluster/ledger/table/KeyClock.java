@@ -1,0 +1,63 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.cluster.wire.KeyTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells which keys of marks still hold. They age only while the cluster runs, since the length of an outage is known
+ * from nothing but wall clocks, and those may be wrong.
+ */
+final class KeyClock {
+    /** Ten real minutes, even while snapshot time runs 5% fast to meet the clocks. */
+    private static final long KEPT_MICROS = TimeUnit.SECONDS.toMicros(630);
+
+    /** The most that one step ages a key. So there are no more outages to remember than a key has seconds. */
+    private static final long MOST_STEP_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    /** Oldest first. */
+    private final List<KeyTime.Outage> outages = new ArrayList<>();
+
+    /** Until a mark or restore of format 4 has applied, a step may be one that an earlier release has taken. */
+    private boolean skipsOutages;
+
+    void skipOutages() {
+        skipsOutages = true;
+    }
+
+    /** Takes the snapshots of the table's last step and of its next. */
+    void onStep(long last, long next) {
+        if (skipsOutages && next - last > MOST_STEP_MICROS) {
+            outages.add(KeyTime.Outage.newBuilder()
+                    .setFrom(last + MOST_STEP_MICROS)
+                    .setTo(next)
+                    .build());
+        }
+        while (!outages.isEmpty() && outages.get(0).getTo() <= oldestHeld(next)) {
+            outages.remove(0);
+        }
+    }
+
+    /** The earliest snapshot whose keys hold at this one. */
+    long oldestHeld(long snapshot) {
+        long oldest = snapshot - KEPT_MICROS;
+        for (int i = outages.size() - 1; i >= 0 && outages.get(i).getTo() > oldest; i--) {
+            oldest -= outages.get(i).getTo() - outages.get(i).getFrom();
+        }
+        return oldest;
+    }
+
+    KeyTime save() {
+        return KeyTime.newBuilder()
+                .setSkipsOutages(skipsOutages)
+                .addAllOutages(outages)
+                .build();
+    }
+
+    KeyClock load(KeyTime saved) {
+        skipsOutages = saved.getSkipsOutages();
+        outages.addAll(saved.getOutagesList());
+        return this;
+    }
+}
