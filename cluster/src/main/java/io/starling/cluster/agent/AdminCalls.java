@@ -30,6 +30,7 @@ final class AdminCalls implements AdminPort {
     private final Map<Long, String> refusals = new HashMap<>();
     private volatile Duty duty = Duty.SERVING;
     private volatile long cluster;
+    private volatile String complaint = "";
 
     /** @param ownView says what this node holds, for when no leader gives a status */
     AdminCalls(Env env, Leadership leadership, Supplier<String> ownView) {
@@ -61,6 +62,15 @@ final class AdminCalls implements AdminPort {
     @Override
     public int process() {
         return (int) env.incarnation();
+    }
+
+    @Override
+    public void complain(String words) {
+        complaint = words;
+    }
+
+    String complaint() {
+        return complaint;
     }
 
     void onView(View view) {

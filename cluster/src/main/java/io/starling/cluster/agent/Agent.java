@@ -210,6 +210,7 @@ public final class Agent implements Actor {
                 .setResidentBytes(usage.residentBytes())
                 .setMessagesSent(usage.messagesSent())
                 .setHeapBytes(platform.heapBytes())
+                .setComplaint(admin.complaint())
                 .setLateNanos(Math.max(0, lateNanos));
         reports.addTo(beat, now);
         return beat;

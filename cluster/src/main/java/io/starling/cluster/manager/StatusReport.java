@@ -64,9 +64,18 @@ final class StatusReport {
                 .of(
                         status,
                         wantedVoters,
-                        Stream.concat(planner.fullness.problems().stream(), planner.regions.round.problems().stream())
+                        Stream.of(planner.fullness.problems(), planner.regions.round.problems(), complaints())
+                                .flatMap(List::stream)
                                 .toList());
         return status.addAllProblems(problems).build();
+    }
+
+    private List<String> complaints() {
+        return roll.answering(nowNanos).stream()
+                .filter(contact -> !contact.beat().getVitals().getComplaint().isEmpty())
+                .map(contact -> "Node " + Configuration.name(contact.node()) + " "
+                        + contact.beat().getVitals().getComplaint() + ".")
+                .toList();
     }
 
     private ShardStatus describe(int shard) {

@@ -19,6 +19,9 @@ public interface AdminPort {
         return 0;
     }
 
+    /** Has the status list these words after this node's name, until they are replaced by none. Any thread may call. */
+    default void complain(String words) {}
+
     /** What the status gives as this node's {@code process}. */
     default int process() {
         return 0;

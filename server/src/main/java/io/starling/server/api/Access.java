@@ -1,27 +1,37 @@
 package io.starling.server.api;
 
+import com.google.common.collect.Sets;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.starling.cluster.port.AdminPort;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
+import io.starling.server.api.standby.LinkEnd;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The bearer tokens that a node accepts, and the other sites whose pages may call it. */
+/**
+ * The bearer tokens that a node accepts, and the other sites whose pages may call it. A caller whom a node that stands by
+ * has passed here gets only what both nodes grant.
+ */
 public final class Access implements Authority {
     private static final String SCHEME = "Bearer ";
-    private static final Set<Role> ALL_ROLES = Set.copyOf(EnumSet.allOf(Role.class));
 
-    /** The good tokens that a connection has shown, with the roles that they had then. */
+    /** The digests of the good tokens that a connection has shown, with every role that they had at such a time. */
     private static final AttributeKey<Map<String, Set<Role>>> SHOWN = AttributeKey.valueOf("shownTokens");
 
     private final @Nullable TokenFile tokens;
@@ -53,26 +63,48 @@ public final class Access implements Authority {
     }
 
     @Override
-    public Set<String> origins() {
-        return origins;
+    public boolean allowsOrigin(String origin, Channel connection) {
+        Grants passer = LinkEnd.grantsOf(connection);
+        return origins.contains(origin) && (passer == null || passer.origins().contains(origin));
     }
 
     @Override
     public Set<Role> rolesOf(@Nullable String authorization, Channel connection) {
-        if (tokens == null) {
-            return ALL_ROLES;
-        } else if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            return Set.of();
+        if (tokens == null && LinkEnd.grantsOf(connection) == null) {
+            return grants().rolesOf("");
         }
-        String token = authorization.substring(SCHEME.length()).strip();
-        Set<Role> roles = tokens.rolesOf(token);
-        if (!roles.isEmpty()) {
-            if (connection.attr(SHOWN).get() == null) {
-                connection.attr(SHOWN).setIfAbsent(new ConcurrentHashMap<>());
-            }
-            connection.attr(SHOWN).get().put(token, roles);
+        String digest = authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+                ? Grants.digest(authorization.substring(SCHEME.length()).strip())
+                : "";
+        Set<Role> roles = rolesOfDigest(digest, connection);
+        // Where both nodes are open, any text passes for a token, and none can be revoked.
+        if (roles.isEmpty() || !rolesOfDigest("", connection).isEmpty()) {
+            return roles;
         }
-        return roles;
+        if (connection.attr(SHOWN).get() == null) {
+            connection.attr(SHOWN).setIfAbsent(new ConcurrentHashMap<>());
+        }
+        connection
+                .attr(SHOWN)
+                .get()
+                .merge(digest, roles, (old, now) -> Sets.union(old, now).immutableCopy());
+        // The look for revoked tokens may have passed this connection by since the first line.
+        return Sets.intersection(roles, rolesOfDigest(digest, connection)).immutableCopy();
+    }
+
+    /** Looks at the tokens file each second, until the result is shut down, and complains while it is not in force. */
+    public ScheduledExecutorService reportTo(AdminPort admin) {
+        var timer = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tokens", true));
+        Runnable look = () -> admin.complain(Optional.ofNullable(tokens)
+                .flatMap(TokenFile::complaint)
+                .map(cause -> "keeps its earlier tokens, revoked ones too: " + cause)
+                .orElse(""));
+        var unused = timer.scheduleWithFixedDelay(look, 1, 1, TimeUnit.SECONDS);
+        return timer;
+    }
+
+    Grants grants() {
+        return new Grants(tokens == null ? null : tokens.roles(), origins);
     }
 
     /** Rises whenever the tokens change. */
@@ -83,10 +115,15 @@ public final class Access implements Authority {
     /** Whether it has shown a token that has since lost a role, so that an open call may have no right to go on. */
     boolean isRevoked(Channel connection) {
         Map<String, Set<Role>> shown = connection.attr(SHOWN).get();
-        TokenFile now = tokens;
-        return now != null
-                && shown != null
+        return shown != null
                 && shown.entrySet().stream()
-                        .anyMatch(old -> !now.rolesOf(old.getKey()).containsAll(old.getValue()));
+                        .anyMatch(
+                                old -> !rolesOfDigest(old.getKey(), connection).containsAll(old.getValue()));
+    }
+
+    private Set<Role> rolesOfDigest(String digest, Channel connection) {
+        Grants passer = LinkEnd.grantsOf(connection);
+        Set<Role> roles = grants().rolesOf(digest);
+        return passer == null ? roles : Sets.intersection(roles, passer.rolesOf(digest));
     }
 }

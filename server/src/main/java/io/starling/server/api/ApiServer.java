@@ -94,16 +94,9 @@ public final class ApiServer implements AutoCloseable {
         var owners = new StreamOwners(setup.publicAddress(), ports.admin(), tls);
         HttpApi http =
                 new HttpApi(ports, setup.access(), memory, workers, owners, setup.metricsText(), grpc::overHttp1);
-        Standby standby = new Standby(ports.admin(), toNodes, workers, loops);
+        Standby standby = new Standby(ports.admin(), setup.access()::grants, toNodes, workers, loops);
         SharedPort port = new SharedPort(
-                tls == null ? null : tls.fromClients(),
-                mostConnections,
-                http::install,
-                standby,
-                new Partings(ports),
-                loops::nanos,
-                setup.access(),
-                () -> {
+                tls, mostConnections, http::install, standby, new Partings(ports), loops::nanos, setup.access(), () -> {
                     grpc.followReadiness();
                     fullness.accept(memory.fullness());
                 });

@@ -10,14 +10,15 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.grpc.Http2Load;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
+import io.starling.server.api.standby.LinkEnd;
 import io.starling.server.api.standby.StampedBytes;
 import io.starling.server.api.standby.Standby;
+import io.starling.server.net.Tls;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -46,12 +47,12 @@ final class SharedPort {
     private static final String STREAM_POST = "POST /v1/watch ";
 
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
-    private final @Nullable SslContext tls;
+    private final @Nullable Tls tls;
     private final int mostConnections;
     private final Consumer<ChannelPipeline> http;
     private final Standby standby;
     private final Partings partings;
-    private final LongSupplier clock;
+    private final LinkEnd.All links;
     private final Runnable whileCalled;
     private final Access access;
     private final Semaphore scrapers = new Semaphore(MOST_SURPLUS_SCRAPERS);
@@ -60,7 +61,7 @@ final class SharedPort {
     private boolean accepted;
 
     SharedPort(
-            @Nullable SslContext tls,
+            @Nullable Tls tls,
             int mostConnections,
             Consumer<ChannelPipeline> http,
             Standby standby,
@@ -70,7 +71,7 @@ final class SharedPort {
             Runnable whileCalled) {
         this.access = access;
         this.whileCalled = whileCalled;
-        this.clock = clock;
+        links = new LinkEnd.All(clock, standby::cluster, this::endIfRevoked);
         this.standby = standby;
         this.partings = partings;
         this.tls = tls;
@@ -98,12 +99,18 @@ final class SharedPort {
         int version = access.version();
         if (version != tokensVersion) {
             tokensVersion = version;
-            connections.stream().filter(access::isRevoked).forEach(revoked -> ((Connection) revoked).abortAfter(0));
+            connections.forEach(connection -> endIfRevoked((Connection) connection));
         }
         ticking = !connections.isEmpty() || accepted;
         accepted = false;
         if (ticking) {
             loop.schedule(() -> tick(loop), TICK_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void endIfRevoked(Connection connection) {
+        if (access.isRevoked(connection)) {
+            connection.abortAfter(0);
         }
     }
 
@@ -117,6 +124,10 @@ final class SharedPort {
         private boolean surplus;
         private boolean refused;
         private boolean passedHere;
+
+        /** Without TLS nodes trust whoever reaches them, on their own port too. */
+        private boolean mayBeNode = tls == null;
+
         private boolean setAside;
         private Standby.@Nullable Way way;
 
@@ -134,7 +145,7 @@ final class SharedPort {
             }
             surplus = connections.size() > mostConnections;
             if (tls != null && !passedHere) {
-                context.pipeline().addBefore(context.name(), null, tls.newHandler(context.alloc()));
+                context.pipeline().addBefore(context.name(), null, new TlsChoice(tls, () -> mayBeNode = true));
             }
             timeout =
                     context.executor().schedule(() -> context.close(), surplus ? 1 : SILENT_SECONDS, TimeUnit.SECONDS);
@@ -199,12 +210,13 @@ final class SharedPort {
                 return;
             }
             int opening = in.getInt(in.readerIndex());
-            if (!passedHere && opening == StampedBytes.OPENING) {
+            if (mayBeNode && opening == StampedBytes.OPENING) {
+                if (in.readableBytes() >= Integer.BYTES + Long.BYTES) {
+                    takePassed(context, in.skipBytes(Integer.BYTES).readLong(), in);
+                }
+            } else if (mayBeNode && opening == GatewayLink.OPENING) {
                 in.skipBytes(Integer.BYTES);
-                takePassed(context);
-            } else if (!passedHere && opening == GatewayLink.OPENING) {
-                in.skipBytes(Integer.BYTES);
-                takeLink(context);
+                takeLink(context, in);
             } else if (surplus) {
                 takeSurplus(context, in);
             } else if (way == null && connection.isCrowded() && opensStream(in)) {
@@ -250,26 +262,34 @@ final class SharedPort {
         }
 
         /** The caller's own first bytes follow, inside the stamps. */
-        private void takePassed(ChannelHandlerContext context) {
+        private void takePassed(ChannelHandlerContext context, long link, ByteBuf rest) {
+            if (!links.carry(link, connection)) {
+                drop(rest);
+                return;
+            }
             var inside = new FirstBytes(connection);
             inside.passedHere = true;
+            inside.mayBeNode = false;
             context.pipeline().addLast(StampedBytes.decoder(connection), inside);
             context.pipeline().remove(this);
         }
 
         /** A node that stands by takes none, so no two can pass to each other. Nor does one that refuses. */
-        private void takeLink(ChannelHandlerContext context) {
+        private void takeLink(ChannelHandlerContext context, ByteBuf rest) {
             if (surplus || standby.isOn() || partings.isOn()) {
-                context.close();
+                drop(rest);
                 return;
             }
             Partings.onLinked(connection);
-            connection.holdAllowance();
-            connection.endPacing();
-            connection.onAdmitted();
-            context.pipeline()
-                    .addLast(GatewayLink.answerer(clock, standby::cluster))
-                    .remove(this);
+            links.take(connection);
+            context.pipeline().remove(this);
+        }
+
+        /** What follows an opening must not be taken for a request. */
+        private void drop(ByteBuf rest) {
+            rest.skipBytes(rest.readableBytes());
+            setAside = true;
+            connection.close();
         }
 
         /** A node that stands by and has found no gateway refuses the caller in its own words. */

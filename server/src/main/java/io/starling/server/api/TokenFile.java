@@ -1,16 +1,18 @@
 package io.starling.server.api;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import io.starling.model.BadInput;
+import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Role;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -26,18 +28,15 @@ final class TokenFile {
     private static final Pattern TOKEN = Pattern.compile("[!-~]{16,512}");
 
     /** Between two looks. A file that changed more recently may be half written, and must show the same twice. */
-    private static final long PERIOD_MS = 1000;
-
-    @SuppressWarnings("ArrayRecordComponent") // Grants are never compared as records.
-    private record Grant(byte[] token, Set<Role> roles) {}
+    private static final long PERIOD_MS = 500;
 
     private final Path file;
-    private volatile List<Grant> grants;
+    private volatile Map<String, Set<Role>> grants;
     private volatile int version;
     private volatile long lookedNanos = System.nanoTime();
     private List<String> taken;
     private List<String> seen;
-    private String complaint = "";
+    private volatile String complaint = "";
 
     /** Throws {@link BadInput} for a bad line. */
     TokenFile(Path file) throws IOException {
@@ -56,17 +55,15 @@ final class TokenFile {
         return version;
     }
 
-    Set<Role> rolesOf(String token) {
+    /** By each token's {@link Grants#digest}. */
+    Map<String, Set<Role>> roles() {
         version();
-        byte[] offered = token.getBytes(StandardCharsets.UTF_8);
-        Set<Role> roles = EnumSet.noneOf(Role.class);
-        for (Grant grant : grants) {
-            // The time of this comparison depends on its first argument's length alone.
-            if (MessageDigest.isEqual(offered, grant.token())) {
-                roles.addAll(grant.roles());
-            }
-        }
-        return roles;
+        return grants;
+    }
+
+    Optional<String> complaint() {
+        version();
+        return Optional.of(complaint).filter(text -> !text.isEmpty());
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only this method writes it.
@@ -80,23 +77,26 @@ final class TokenFile {
                 grants = parse(lines);
                 taken = lines;
                 version++;
-                complaint = "";
                 LOG.info("Read {} tokens from {}", grants.size(), file);
             }
+            complaint = settled ? "" : complaint;
         } catch (IOException | BadInput failure) {
-            if (!failure.toString().equals(complaint)) {
-                complaint = failure.toString();
+            String cause = failure instanceof BadInput
+                    ? String.valueOf(failure.getMessage())
+                    : file + " cannot be read (" + failure.getClass().getSimpleName() + ")";
+            if (!cause.equals(complaint)) {
+                complaint = cause;
                 LOG.warn("Keeping the earlier tokens, since their file cannot be used: {}", complaint);
             }
         }
     }
 
-    private List<Grant> parse(List<String> lines) {
-        List<Grant> parsed = new ArrayList<>();
+    private Map<String, Set<Role>> parse(List<String> lines) {
+        Map<String, Set<Role>> parsed = new HashMap<>();
         for (int i = 0; i < lines.size(); i++) {
             String line = lines.get(i).strip();
             if (!line.isEmpty() && !line.startsWith("#")) {
-                parsed.add(grant(line, file + ", line " + (i + 1)));
+                grant(line, file + ", line " + (i + 1), parsed);
             }
         }
         if (parsed.isEmpty()) {
@@ -105,7 +105,7 @@ final class TokenFile {
         return parsed;
     }
 
-    private static Grant grant(String line, String where) {
+    private static void grant(String line, String where, Map<String, Set<Role>> parsed) {
         List<String> words = Splitter.onPattern("\\s+").splitToList(line);
         if (words.size() != 2) {
             throw BadInput.of("%s: write the roles, a space and the token, as in 'read,write TOKEN'", where);
@@ -122,6 +122,6 @@ final class TokenFile {
         if (!TOKEN.matcher(words.get(1)).matches()) {
             throw BadInput.of("%s: a token has 16 to 512 printable ASCII characters", where);
         }
-        return new Grant(words.get(1).getBytes(StandardCharsets.UTF_8), roles);
+        parsed.merge(Grants.digest(words.get(1)), roles, Sets::union);
     }
 }

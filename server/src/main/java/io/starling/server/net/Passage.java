@@ -1,6 +1,7 @@
 package io.starling.server.net;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Passes what one connection reads to another on the same event loop, and no faster than that one takes it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends both connections.
 public final class Passage extends ChannelInboundHandlerAdapter {
+    /** Sent in the clear before TLS. It has a public port demand a node's certificate, which it never asks of a browser. */
+    public static final int FROM_NODE = 0x4e4f4445;
+
     /** Far longer than a round trip within a cluster. After it, the next address is tried. */
     private static final int CONNECT_MS = 500;
 
@@ -90,6 +94,7 @@ public final class Passage extends ChannelInboundHandlerAdapter {
                         return;
                     }
                     SslHandler secure = tls.newHandler(server.alloc(), target.bareHost(), target.port());
+                    server.writeAndFlush(Unpooled.copyInt(FROM_NODE));
                     server.pipeline().addFirst(secure);
                     server.read();
                     secure.handshakeFuture().addListener(shaken -> then.accept(shaken.isSuccess() ? server : null));

@@ -62,6 +62,7 @@ public final class NodeProcess {
         node = Node.start(settings, platform);
         if (publicPorts.isPresent()) {
             publicPorts.get().listen(node.ports(), platform.watchdog());
+            publicPorts.get().reportTo(node.admin());
         }
         LOG.info(
                 "Node {} of the cluster '{}' started {} TLS, with {} region hosts and the seeds {}. {}",

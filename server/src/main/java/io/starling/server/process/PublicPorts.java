@@ -2,6 +2,7 @@ package io.starling.server.process;
 
 import io.netty.channel.EventLoopGroup;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.Access;
 import io.starling.server.api.ApiServer;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class PublicPorts {
     private final int apiThreads;
     private @Nullable EventLoopGroup metricsLoop;
     private @Nullable ApiServer api;
+    private @Nullable ScheduledExecutorService tokenWatch;
 
     PublicPorts(NodeConfig config, @Nullable Tls tls) throws IOException {
         listeners = config.listeners();
@@ -72,7 +75,17 @@ final class PublicPorts {
         }
     }
 
+    /** Has the status name a tokens file that is not in force, also while nobody calls this node. */
+    void reportTo(AdminPort admin) {
+        if (!access.isOpen()) {
+            tokenWatch = access.reportTo(admin);
+        }
+    }
+
     void close() {
+        if (tokenWatch != null) {
+            tokenWatch.shutdown();
+        }
         if (api != null) {
             api.close();
         }

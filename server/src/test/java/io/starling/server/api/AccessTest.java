@@ -12,6 +12,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -25,6 +26,7 @@ import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
+import io.starling.server.api.guard.Role;
 import io.starling.server.net.Certificates;
 import io.starling.server.net.Tls;
 import java.net.Socket;
@@ -183,6 +185,47 @@ class AccessTest {
             assertThat(served.get("/metrics", "Authorization", WRONG).statusCode())
                     .isEqualTo(200);
         }
+    }
+
+    @Test
+    void aLaterCallDoesNotHideThatAnOpenOneHasLostItsRole() throws Exception {
+        Access access = tokens("read,write writer-0123456789");
+        var connection = new EmbeddedChannel();
+        assertThat(access.rolesOf(WRITER, connection)).contains(Role.WRITE);
+
+        tokens("read writer-0123456789");
+        while (access.rolesOf(WRITER, connection).contains(Role.WRITE)) {
+            Thread.sleep(10);
+        }
+
+        assertThat(access.isRevoked(connection)).isTrue();
+    }
+
+    @Test
+    void aFileThatWasNotTakenIsAComplaintUntilItIsMended() throws Exception {
+        var timer = tokens("read reader-0123456789").reportTo(cluster);
+        try {
+            Files.writeString(folder.resolve("tokens"), "raed secret-0123456789");
+            while (cluster.complaint.isEmpty()) {
+                Thread.sleep(10);
+            }
+            assertThat(cluster.complaint).contains("earlier tokens", folder.resolve("tokens") + ", line 1");
+
+            tokens("read reader-0123456789");
+            while (!cluster.complaint.isEmpty()) {
+                Thread.sleep(10);
+            }
+        } finally {
+            timer.shutdown();
+        }
+    }
+
+    /** A credential is a copy that is made at the start. */
+    @Test
+    void theSystemdUnitGivesTheNodeTheTokensFileItself() throws Exception {
+        assertThat(Files.readString(Path.of("../deploy/starling.service")))
+                .contains("--tokens /etc/starling/tls/tokens")
+                .doesNotContain("LoadCredential=tokens");
     }
 
     @Test

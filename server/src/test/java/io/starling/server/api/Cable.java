@@ -16,6 +16,7 @@ final class Cable implements AutoCloseable {
     final BlockingQueue<String> held = new LinkedBlockingQueue<>();
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private volatile boolean lost;
     private volatile CountDownLatch mended = new CountDownLatch(0);
 
     /** How long each piece takes at least. */
@@ -40,6 +41,12 @@ final class Cable implements AutoCloseable {
         mended = new CountDownLatch(1);
     }
 
+    /** Cuts it, and from now on neither end hears that the other has closed. */
+    void lose() {
+        lost = true;
+        cut();
+    }
+
     void mend() {
         mended.countDown();
     }
@@ -55,9 +62,13 @@ final class Cable implements AutoCloseable {
                 Thread.sleep(delayMs);
                 to.getOutputStream().write(bytes, 0, count);
             }
-            to.shutdownOutput();
+            if (!lost) {
+                to.shutdownOutput();
+            }
         } catch (IOException broken) {
-            to.close();
+            if (!lost) {
+                to.close();
+            }
         }
     }
 

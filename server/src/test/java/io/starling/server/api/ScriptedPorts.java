@@ -51,6 +51,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Executor acknowledger = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
     volatile long answerHeldBytes;
+    volatile String complaint = "";
     volatile Runnable onGet = () -> {};
     volatile Runnable onWatch = () -> {};
     volatile Duty duty = Duty.SERVING;
@@ -191,6 +192,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         reply.done(ClusterStatus.newBuilder()
                 .addNodes(self.toBuilder().setName(nodeName).setApi(nodeApi))
                 .build());
+    }
+
+    @Override
+    public void complain(String words) {
+        complaint = words;
     }
 
     @Override

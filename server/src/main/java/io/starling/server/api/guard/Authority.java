@@ -16,8 +16,8 @@ public interface Authority {
     /** Whether callers without a token may do anything. */
     boolean isOpen();
 
-    /** The other sites whose pages may call. */
-    Set<String> origins();
+    /** Whether pages of this other site may call. */
+    boolean allowsOrigin(String origin, Channel connection);
 
     /** Words for a caller who holds some roles, but not the one that is needed. */
     static String denial(Set<Role> held, Role needed) {

@@ -30,7 +30,7 @@ public final class SiteGuard {
                 authority.isOpen()
                         && channel.localAddress() instanceof InetSocketAddress local
                         && local.getAddress().isLoopbackAddress(),
-                allowedOrigin(headers, authority) != null);
+                allowedOrigin(channel, headers, authority) != null);
     }
 
     /** The same for any server. One that is open on loopback is protected only by being out of reach. */
@@ -39,12 +39,12 @@ public final class SiteGuard {
     }
 
     /** The request's origin as it gave it, if that is one of those allowed. */
-    public static @Nullable String allowedOrigin(HttpHeaders headers, Authority authority) {
+    public static @Nullable String allowedOrigin(Channel channel, HttpHeaders headers, Authority authority) {
         String origin = headers.get(HttpHeaderNames.ORIGIN);
-        return origin != null && authority.origins().contains(canonical(origin)) ? origin : null;
+        return origin != null && authority.allowsOrigin(canonical(origin), channel) ? origin : null;
     }
 
-    /** Returns it in the form for {@link Authority#origins}, or throws {@link BadInput}. */
+    /** Returns it in the form for {@link Authority#allowsOrigin}, or throws {@link BadInput}. */
     public static String checkedOrigin(String origin) {
         if (!ORIGIN.matcher(origin).matches()) {
             throw BadInput.of(

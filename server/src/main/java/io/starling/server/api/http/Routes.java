@@ -132,7 +132,7 @@ final class Routes {
 
     /** Lets the page of an allowed site read the response. Returns true if the browser has only asked for leave to call. */
     private boolean allowsPage(Exchange exchange) {
-        String origin = SiteGuard.allowedOrigin(exchange.request.headers(), authority);
+        String origin = SiteGuard.allowedOrigin(exchange.channel, exchange.request.headers(), authority);
         HttpHeaders headers = exchange.response.headers();
         if (origin != null) {
             headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin).set(HttpHeaderNames.VARY, "origin");

@@ -3,17 +3,18 @@ package io.starling.server.api.standby;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
 import io.starling.cluster.port.AdminPort;
 import io.starling.model.Limits;
+import io.starling.server.api.guard.Grants;
 import io.starling.server.api.intake.Loops;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
 public final class GatewayLink {
-    /** Starts a link. Each byte after it is a question, whose answer is the gateway's clock and its cluster's id. */
+    /** Starts a link. {@link LinkMessages} follow. The answer to a question is the gateway's clock and its cluster's id. */
     public static final int OPENING = 0x4c494e4b;
 
     private static final long ASK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -60,6 +61,9 @@ public final class GatewayLink {
     }
 
     final String address;
+    final long id = new SecureRandom().nextLong();
+    private final Supplier<Grants> grants;
+    private @Nullable Grants told;
     private final AdminPort admin;
     private final Loops loops;
     private final Runnable onUp;
@@ -82,30 +86,14 @@ public final class GatewayLink {
     private boolean up;
     private volatile boolean over;
 
-    GatewayLink(String address, AdminPort admin, Loops loops, Runnable onUp, Runnable onOver) {
+    GatewayLink(String address, AdminPort admin, Supplier<Grants> grants, Loops loops, Runnable onUp, Runnable onOver) {
+        this.grants = grants;
         this.address = address;
         this.admin = admin;
         this.loops = loops;
         this.onUp = onUp;
         this.onOver = onOver;
         loops.acceptor().schedule(this::tick, ASK_NANOS, TimeUnit.NANOSECONDS);
-    }
-
-    /** The gateway's end. */
-    public static ChannelHandler answerer(LongSupplier clock, LongSupplier cluster) {
-        return new SimpleChannelInboundHandler<ByteBuf>() {
-            @Override
-            protected void channelRead0(ChannelHandlerContext context, ByteBuf questions) {
-                if (context.channel().isWritable()) {
-                    context.writeAndFlush(Unpooled.copyLong(clock.getAsLong(), cluster.getAsLong()));
-                }
-            }
-
-            @Override
-            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                context.close();
-            }
-        };
     }
 
     void onConnected(@Nullable Channel gateway) {
@@ -128,8 +116,20 @@ public final class GatewayLink {
                 });
         gateway.closeFuture().addListener(unused -> end());
         gateway.config().setAutoRead(true);
+        gateway.write(Unpooled.copyInt(OPENING));
+        ask(gateway);
+    }
+
+    /** The gateway has the present grants by the time that it answers. */
+    private void ask(Channel gateway) {
+        Grants now = grants.get();
+        if (!now.equals(told)) {
+            told = now;
+            gateway.write(LinkMessages.grants(id, now));
+        }
+        asking = true;
         askedNanos = System.nanoTime();
-        gateway.writeAndFlush(Unpooled.buffer().writeInt(OPENING).writeByte(0));
+        gateway.writeAndFlush(LinkMessages.question());
     }
 
     boolean isUp() {
@@ -203,9 +203,7 @@ public final class GatewayLink {
             return;
         }
         if (!asking && channel != null && nowNanos - askedNanos >= ASK_NANOS) {
-            asking = true;
-            askedNanos = nowNanos;
-            channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+            ask(channel);
         }
         if (toldLeaving != isLeaving()) {
             toldLeaving = !toldLeaving;

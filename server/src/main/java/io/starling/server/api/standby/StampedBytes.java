@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 
 /** A caller's bytes on their way to the gateway. They go in pieces, each after its stamp, whether the node is leaving, and its length. */
 public final class StampedBytes {
-    /** Starts a connection that was passed on. It is never passed again, whatever two nodes think of each other. */
+    /** Starts a connection that was passed on, before its link's id. It is never passed again, whatever two nodes think of each other. */
     public static final int OPENING = 0x50415353;
 
     private static final int HEAD_BYTES = Long.BYTES + 1 + Integer.BYTES;
@@ -23,8 +23,8 @@ public final class StampedBytes {
 
     private StampedBytes() {}
 
-    static ByteBuf opening() {
-        return Unpooled.copyInt(OPENING);
+    static ByteBuf opening(long link) {
+        return Unpooled.buffer().writeInt(OPENING).writeLong(link);
     }
 
     static ChannelHandler encoder(LongSupplier stamp, BooleanSupplier leaving) {

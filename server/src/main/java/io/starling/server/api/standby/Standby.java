@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.QueryPort;
+import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Loops;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a gateway for each connection of a node that stands by, so that any node can be behind a load balancer. */
@@ -35,6 +37,7 @@ public final class Standby {
     private static final AttributeKey<Boolean> FOUND_GATEWAY = AttributeKey.valueOf("foundGateway");
 
     private final AdminPort admin;
+    private final Supplier<Grants> grants;
     private final @Nullable SslContext tls;
     private final Executor resolver;
     private final Loops loops;
@@ -92,7 +95,8 @@ public final class Standby {
         }
     }
 
-    public Standby(AdminPort admin, @Nullable SslContext tls, Executor resolver, Loops loops) {
+    public Standby(AdminPort admin, Supplier<Grants> grants, @Nullable SslContext tls, Executor resolver, Loops loops) {
+        this.grants = grants;
         this.admin = admin;
         this.tls = tls;
         this.resolver = resolver;
@@ -146,7 +150,7 @@ public final class Standby {
                 found.complete(null);
                 return;
             }
-            gateway.writeAndFlush(StampedBytes.opening());
+            gateway.writeAndFlush(StampedBytes.opening(up.id));
             up.carry(caller, gateway);
             if (!found.complete(new Way(up, gateway))) {
                 gateway.close();
@@ -169,6 +173,7 @@ public final class Standby {
             var opened = new GatewayLink(
                     gateways.get(turn++ % gateways.size()),
                     admin,
+                    grants,
                     loops,
                     this::serveWaiting,
                     () -> home.schedule(this::serveWaiting, RETRY_MS, TimeUnit.MILLISECONDS));

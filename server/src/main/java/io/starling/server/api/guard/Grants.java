@@ -1,0 +1,27 @@
+package io.starling.server.api.guard;
+
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whom one node lets in at one moment. It holds no token, so it may go to another node, and the time of a lookup tells
+ * nothing of one.
+ *
+ * @param roles by {@link #digest}, or null if anyone may do anything
+ * @param origins the other sites whose pages may call
+ */
+public record Grants(@Nullable Map<String, Set<Role>> roles, Set<String> origins) {
+    private static final Set<Role> ALL_ROLES = Set.copyOf(EnumSet.allOf(Role.class));
+
+    public static String digest(String token) {
+        return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
+    }
+
+    public Set<Role> rolesOf(String digest) {
+        return roles == null ? ALL_ROLES : roles.getOrDefault(digest, Set.of());
+    }
+}

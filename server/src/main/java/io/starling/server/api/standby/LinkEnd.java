@@ -1,0 +1,108 @@
+package io.starling.server.api.standby;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.AttributeKey;
+import io.starling.model.Limits;
+import io.starling.server.api.guard.Grants;
+import io.starling.server.api.intake.Connection;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's end of a {@link GatewayLink}. It knows whom the other node lets in, and the connections that came over it
+ * end with it.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
+public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
+    /** The other end has given up long before. A machine that is lost closes nothing. */
+    private static final int SILENCE_SECONDS = 3;
+
+    private static final AttributeKey<LinkEnd> PASSED_BY = AttributeKey.valueOf("passedBy");
+
+    /** All of one gateway's. Any thread may call. */
+    public static final class All {
+        private final Map<Long, LinkEnd> byId = new ConcurrentHashMap<>();
+        private final LongSupplier clock;
+        private final LongSupplier cluster;
+        private final Consumer<Connection> recheck;
+
+        /** @param recheck gets each connection whose node has changed its grants */
+        public All(LongSupplier clock, LongSupplier cluster, Consumer<Connection> recheck) {
+            this.clock = clock;
+            this.cluster = cluster;
+            this.recheck = recheck;
+        }
+
+        public void take(Connection link) {
+            link.holdAllowance();
+            link.endPacing();
+            link.onAdmitted();
+            link.pipeline()
+                    .addLast(
+                            new ReadTimeoutHandler(SILENCE_SECONDS),
+                            new LengthFieldBasedFrameDecoder(Limits.MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                            new LinkEnd(this, link));
+        }
+
+        /** Returns false if there is no such link. */
+        public boolean carry(long id, Connection passed) {
+            LinkEnd end = byId.get(id);
+            if (end == null) {
+                return false;
+            }
+            passed.attr(PASSED_BY).set(end);
+            end.carried.add(passed);
+            passed.closeFuture().addListener(unused -> end.carried.remove(passed));
+            return end.link.isOpen();
+        }
+    }
+
+    private final All all;
+    private final Connection link;
+    private final Set<Connection> carried = ConcurrentHashMap.newKeySet();
+    private volatile Grants grants = new Grants(Map.of(), Set.of());
+
+    private LinkEnd(All all, Connection link) {
+        this.all = all;
+        this.link = link;
+    }
+
+    /** Those of the node that has passed this connection here, or null if it came by itself. */
+    public static @Nullable Grants grantsOf(Channel connection) {
+        LinkEnd end = connection.attr(PASSED_BY).get();
+        return end == null ? null : end.grants;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
+        if (message.isReadable()) {
+            long id = message.readLong();
+            grants = LinkMessages.readGrants(message);
+            all.byId.put(id, this);
+            carried.forEach(all.recheck);
+        } else if (link.isWritable()) {
+            context.writeAndFlush(Unpooled.copyLong(all.clock.getAsLong(), all.cluster.getAsLong()));
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        all.byId.values().removeIf(this::equals);
+        carried.forEach(passed -> passed.abortAfter(0));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        link.abortAfter(0);
+    }
+}

@@ -1,0 +1,58 @@
+package io.starling.server.api.standby;
+
+import com.google.common.base.Splitter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.starling.server.api.guard.Grants;
+import io.starling.server.api.guard.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What a node that stands by sends on a link, each message after its length. An empty one is a question. Any other has the
+ * link's id and lines of words: the origins, then {@code open} or {@code tokens}, then each digest with its roles.
+ */
+final class LinkMessages {
+    private static final String OPEN = "open";
+
+    private LinkMessages() {}
+
+    static ByteBuf question() {
+        return Unpooled.copyInt(0);
+    }
+
+    static ByteBuf grants(long id, Grants grants) {
+        Map<String, Set<Role>> roles = grants.roles();
+        var text = new StringBuilder(String.join(" ", grants.origins())).append('\n');
+        if (roles == null) {
+            text.append(OPEN);
+        } else {
+            text.append("tokens");
+            roles.forEach((digest, held) -> {
+                text.append('\n').append(digest);
+                held.forEach(role -> text.append(' ').append(role.name()));
+            });
+        }
+        byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
+        return Unpooled.buffer()
+                .writeInt(Long.BYTES + bytes.length)
+                .writeLong(id)
+                .writeBytes(bytes);
+    }
+
+    static Grants readGrants(ByteBuf text) {
+        List<List<String>> lines = Splitter.on('\n')
+                .splitToStream(text.toString(StandardCharsets.UTF_8))
+                .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
+                .toList();
+        Map<String, Set<Role>> roles = new HashMap<>();
+        for (List<String> words : lines.subList(2, lines.size())) {
+            roles.put(words.get(0), words.stream().skip(1).map(Role::valueOf).collect(Collectors.toSet()));
+        }
+        return new Grants(lines.get(1).contains(OPEN) ? null : roles, Set.copyOf(lines.get(0)));
+    }
+}
