@@ -224,7 +224,7 @@ class FeedTest {
         world.network().delay(World.millis(500), World.millis(1_000));
         cutFor(500);
         assertThat(sentBytes - usualBytes).isLessThan(2 * usualBytes);
-        assertThat(snapshot - announced).isLessThan(3_000_000);
+        assertThat(snapshot - announced).isLessThan(2_000_000);
 
         world.network().delay(World.millis(1), World.millis(2));
         cutFor(150);

@@ -20,27 +20,27 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Nodes with every role, each on a machine of its own, and calls that wait for their answers. */
-final class WholeNodes {
-    final World world = new World(5);
+public final class WholeNodes {
+    public final World world = new World(5);
 
     private final Map<String, Node> nodes = new HashMap<>();
 
-    void start(String name, List<String> seeds) {
+    public void start(String name, List<String> seeds) {
         var settings =
                 new NodeSettings(name, seeds, name + ":7000", name, "", 1, EnumSet.allOf(NodeSettings.Role.class));
         nodes.put(name, Node.start(settings, world.node(name).boot()));
     }
 
-    Ports ports(String node) {
+    public Ports ports(String node) {
         return nodes.get(node).ports().orElseThrow();
     }
 
-    Optional<ClusterStatus> status(String node) {
+    public Optional<ClusterStatus> status(String node) {
         return ask(ports(node).admin()::status);
     }
 
     /** Sends a report of the object "car". */
-    void send(String gateway, long seq, Arrival.Kind kind, Consumer<Outcome> then) {
+    public void send(String gateway, long seq, Arrival.Kind kind, Consumer<Outcome> then) {
         var request = WriteRequest.newBuilder()
                 .addWrites(
                         Write.newBuilder().setId("car").setSeq(seq).setLon(13).setLat(52));
@@ -48,11 +48,11 @@ final class WholeNodes {
         writes.write(request.build(), new Arrival(writes.nanos(), kind), reply -> then.accept(reply.getOutcomes(0)));
     }
 
-    Outcome place(String gateway, long seq) {
+    public Outcome place(String gateway, long seq) {
         return await(then -> send(gateway, seq, Arrival.Kind.LIVE, then));
     }
 
-    <T> Optional<T> ask(Consumer<Reply<T>> call) {
+    public <T> Optional<T> ask(Consumer<Reply<T>> call) {
         return await(then -> call.accept(new Reply<>() {
             @Override
             public void done(T answer) {

@@ -37,7 +37,8 @@ class PlacementTest {
         cluster.run(0.5);
         cluster.traffic.city(0, scale * 3_600_000, 0);
         cluster.run(1.5);
-        assertThat(cluster.boxes()).hasSizeBetween(Math.min(hosts * 3 / 2, hosts * 7 / 8 + 24), hosts * 5 / 2);
+        assertThat(cluster.boxes())
+                .hasSizeBetween(Math.max(hosts, Math.min(hosts * 3 / 2, hosts * 7 / 8 + 24)), hosts * 5 / 2);
 
         cluster.traffic.city(0, 0, scale * 300_000);
         cluster.run(15);
@@ -61,7 +62,7 @@ class PlacementTest {
                 5, () -> cluster.isWhole() && cluster.members.values().stream().allMatch(m -> m.busy > 0));
         assertThat(cluster.imbalance()).isLessThan(3);
         assertThat(cluster.settle()).isLessThan(120);
-        assertThat(cluster.imbalance()).isLessThan(2.3);
+        assertThat(cluster.imbalance()).isLessThan(2);
         assertThat(cluster.lastRegion).as("regions built").isLessThan(4L * nodes);
     }
 

@@ -268,7 +268,8 @@ final class QueryGatewayTest {
         rig.world.runFor(millis(500));
         List<Installs.Seen> installs = tapInstalls(rig);
         rig.world.runFor(millis(9_500));
-        assertThat(installs).as("they had to change their reach").hasSizeGreaterThan(NAMES);
+        rig.world.runUntil(() -> installs.size() > 2 * NAMES, millis(60_000));
+        assertThat(installs).as("they had to change their reach").hasSizeGreaterThan(2 * NAMES);
         assertThat(subscriber.progressesWithStaleness).isZero();
         assertThat(subscriber.mostBehindMicros).isLessThan(100_000);
     }

@@ -32,14 +32,10 @@ class SimulationTest {
 
     /** After an early ack the cluster finds that it has lost a batch, and refuses before any client can see the loss. */
     @ParameterizedTest
-    @CsvSource({
-        "ACK_BEFORE_SECOND_SYNC, No member has the committed data",
-        "RESULT_WITHOUT_CERTIFICATE, EXACT:",
-        "OLD_WRITES_AFTER_A_SEAL, FRESH"
-    })
+    @CsvSource({"ACK_BEFORE_SECOND_SYNC, No member has the committed data", "RESULT_WITHOUT_CERTIFICATE, EXACT:"})
     void catchesAPlantedBug(PlantedBug bug, String complaint) {
-        // One in 200 must catch it. A smaller sample misses a rare bug by chance, since seeds drift with the code.
-        assertThat(LongStream.range(0, 400)
+        // These fail one seed in 14 and two in three. A rarer bug needs a script, as in SealTest.
+        assertThat(LongStream.range(0, 200)
                         .filter(seed -> failureOf(seed, bug).contains(complaint))
                         .limit(2)
                         .count())

@@ -1,0 +1,78 @@
+package io.starling.cluster.simulation;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.node.WholeNodes;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.sim.Network;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A write waits at a gateway that is out of touch for 600 ms, while another gateway calls its results fresh. */
+class SealTest {
+    private static final List<String> ALL = List.of("a", "b", "c");
+    private static final Write WAITING =
+            Write.newBuilder().setId("waiting").setSeq(1).setLon(13).setLat(52).build();
+
+    private final WholeNodes nodes = new WholeNodes();
+    private final World world = nodes.world;
+    private final History history = new History(world, List.of(WAITING.getId()));
+
+    @Test
+    void theWriteIsRefused() {
+        assertThat(play((from, to, message) -> message)).isEqualTo(Outcome.REFUSED);
+        history.judge();
+    }
+
+    @Test
+    void theOracleComplainsIfItGoesIntoTheNextLog() {
+        assertThat(play(PlantedBug.OLD_WRITES_AFTER_A_SEAL.newTap())).isEqualTo(Outcome.APPLIED);
+        assertThatThrownBy(history::judge).hasMessageContainingAll("FRESH", "does not cover the write");
+    }
+
+    private Outcome play(Network.Tap bug) {
+        ALL.forEach(name -> nodes.start(name, ALL));
+        world.runFor(millis(10_000));
+        String leader = nodes.status("a").orElseThrow().getLeader();
+        String away = ALL.get((ALL.indexOf(leader) + 1) % ALL.size());
+        world.network().tap((from, to, message) -> {
+            if (to.node().equals(leader) && message.getCut().hasCoveredNanos()) {
+                long ageNanos =
+                        nodes.ports(leader).writes().nanos() - message.getCut().getCoveredNanos();
+                history.covers("a cut", message.getCut().getSnapshot(), world.nanos() - ageNanos);
+            }
+            return bug.pass(from, to, message);
+        });
+        keepWriting(leader, 1);
+        world.runFor(millis(500));
+
+        world.network().isolate(List.of(away));
+        long sentNanos = world.nanos();
+        List<WriteReply> replies = new ArrayList<>();
+        nodes.ports(away)
+                .writes()
+                .write(WriteRequest.newBuilder().addWrites(WAITING).build(), replies::add);
+        world.runFor(millis(600));
+        world.network().heal();
+        world.runUntil(() -> !replies.isEmpty(), millis(5000));
+
+        WriteReply reply = replies.get(0);
+        if (reply.getOutcomes(0) == Outcome.APPLIED) {
+            history.settled(new Timeline.Event(WAITING, reply.getSnapshots(0), true), sentNanos);
+        }
+        return reply.getOutcomes(0);
+    }
+
+    private void keepWriting(String gateway, long seq) {
+        nodes.send(gateway, seq, Arrival.Kind.LIVE, outcome -> {});
+        world.after(millis(5), () -> keepWriting(gateway, seq + 1));
+    }
+}
