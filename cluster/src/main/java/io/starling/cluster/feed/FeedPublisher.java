@@ -91,7 +91,11 @@ public final class FeedPublisher implements ShardWatcher {
             synchronized (newSnapshots) {
                 newSnapshots.add(snapshot);
             }
-            routers[feed.thread].route(feed, subscriptions.of(shard), subscriptions.routes(), false);
+            if (routers[feed.thread].isFull()) {
+                subscriptions.of(shard).forEach(subscriber -> subscriber.leaveBehind(shard));
+            } else {
+                routers[feed.thread].route(feed, subscriptions.of(shard), subscriptions.routes(), false);
+            }
         }
         feed.history.trim();
     }
@@ -170,7 +174,7 @@ public final class FeedPublisher implements ShardWatcher {
                 ? subscriptions.routes()
                 : Subscriptions.routesOf(sessions);
         long read = 0;
-        for (int turn = 0; turn < Shards.COUNT && read < MISSED_CHANGES_PER_STEP; turn++) {
+        for (int turn = 0; turn < Shards.COUNT && read < MISSED_CHANGES_PER_STEP && !routers[0].isFull(); turn++) {
             int shard = nextShard;
             nextShard = (shard + 1) % Shards.COUNT;
             ShardFeed feed = feeds[shard];

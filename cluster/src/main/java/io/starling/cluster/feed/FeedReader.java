@@ -93,6 +93,14 @@ public final class FeedReader {
         }
     }
 
+    /** Breaks one region's feed for good. */
+    public void lose(long region) {
+        if (regions.containsKey(region)) {
+            regions.get(region).lose();
+            close(region);
+        }
+    }
+
     /**
      * Returns a later snapshot whose rows have all come, or 0. Every filled region must reach it before the next call.
      * Of a backlog it gives only the end and two or three anchors, so a host that is later does less for each update.

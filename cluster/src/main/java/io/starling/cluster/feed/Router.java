@@ -19,6 +19,9 @@ final class Router {
     /** A short write can move an object with long labels, so those are the one thing that the writes do not bound. */
     private static final long MOST_LONG_LABELS_BYTES = 64 << 20;
 
+    /** From here on further shards wait, so only what one shard brings at once can be too much. */
+    private static final long ENOUGH_LONG_LABELS_BYTES = 8 << 20;
+
     private final RowSorter sorter = new RowSorter();
     private final ObjectState stored = new ObjectState();
     private final BoxTree.Batch places = new BoxTree.Batch();
@@ -42,6 +45,11 @@ final class Router {
         targets = numbered;
         firstChanges = new long[numbered.size()];
         nextSlots = new int[numbered.size()];
+    }
+
+    /** Whether it should route no other shard until its rows have been sent. */
+    boolean isFull() {
+        return longLabelsBytes >= ENOUGH_LONG_LABELS_BYTES;
     }
 
     /**

@@ -101,6 +101,12 @@ final class Subscription {
         return outbox.isFull() ? 0 : behind & shards;
     }
 
+    /** It must catch up in this shard later. It still hears of the snapshot. */
+    void leaveBehind(int shard) {
+        hasNews |= !outbox.isFull();
+        onBehind(shard);
+    }
+
     void onCaughtUp(int shard) {
         behind &= ~Masks.of(shard);
     }

@@ -280,16 +280,23 @@ class FeedTest {
     }
 
     @Test
-    void aRegionIsLostRatherThanSentMoreLabelsThanALedgerNodeCanHold() {
-        startWithoutChanges(10_000);
-        Shard inOneOrder = Shard.newBuilder().addAllReplicas(LEDGERS).build();
-        reader.onView(View.newBuilder()
-                .addAllShards(Collections.nCopies(Shards.COUNT, inOneOrder))
-                .build());
-        onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
-        cutFor(10);
+    void moreLabelsThanALedgerNodeCanHoldComeAFewShardsAtATime() {
+        startWithOneSource(10_000);
         putAll(10_000, 0, key -> key);
-        cutFor(5);
+        cutFor(30);
+
+        assertThat(regions.get(lastId).lost).isFalse();
+        assertThat(regions.get(lastId).rows).hasSize(10_000);
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    @Test
+    void aRegionIsLostRatherThanSentMoreLabelsOfOneShardThanALedgerNodeCanHold() {
+        startWithOneSource(10_000 * Shards.COUNT);
+        for (int slot = 0; slot < 10_000; slot++) {
+            shards.put(withLongLabels(slot * Shards.COUNT, 0, slot));
+        }
+        cutFor(6);
 
         assertThat(regions.get(lastId).lost).isTrue();
         assertThat(sentBytes).isLessThan(1 << 20);
@@ -351,6 +358,17 @@ class FeedTest {
             return message;
         });
         onHost(() -> reader.onView(view()));
+    }
+
+    private void startWithOneSource(int keys) {
+        startWithoutChanges(keys);
+        Shard inOneOrder = Shard.newBuilder().addAllReplicas(LEDGERS).build();
+        reader.onView(View.newBuilder()
+                .addAllShards(Collections.nCopies(Shards.COUNT, inOneOrder))
+                .build());
+        onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
+        cutFor(10);
+        assertThat(regions.get(lastId).ready).isTrue();
     }
 
     private void putAll(int keys, int lon, IntUnaryOperator labelsOfKey) {
