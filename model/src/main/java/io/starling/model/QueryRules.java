@@ -12,12 +12,16 @@ import io.starling.api.v1.Query;
 import io.starling.api.v1.Ring;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Effort;
+import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** What makes a query valid, whichever interface it came through. Each check throws {@link BadInput}. */
 public final class QueryRules {
+    private static final long MOST_NANOS_FOR_HOLES = 100_000_000;
+
     private QueryRules() {}
 
     public static void check(Query query) {
@@ -161,6 +165,7 @@ public final class QueryRules {
             throw new BadInput("within has no polygon");
         }
         long corners = 0;
+        Effort effort = new Effort();
         for (int p = 0; p < area.getPolygonsCount(); p++) {
             Polygon polygon = area.getPolygons(p);
             if (polygon.getRingsCount() == 0) {
@@ -177,20 +182,24 @@ public final class QueryRules {
                     throw BadInput.of("within: ring %d of polygon %d: %s", r, p, bad.getMessage());
                 }
             }
-            checkHoles(polygon, p);
+            checkHoles(polygon, p, effort);
         }
     }
 
-    /** Islands that are written as holes would silently be left out. A hole that only pokes out is as tools leave it. */
-    private static void checkHoles(Polygon polygon, int number) {
+    /**
+     * Islands that are written as holes would silently be left out. A hole that only pokes out is as tools leave it. Where
+     * edges lie in thousands of layers, the later holes are compared only with the outer ring's bounds.
+     */
+    private static void checkHoles(Polygon polygon, int number, Effort effort) {
         if (polygon.getRingsCount() == 1) {
             return;
         }
         Polygons outer = Polygons.of(Area.newBuilder()
                 .addPolygons(Polygon.newBuilder().addRings(polygon.getRings(0)))
                 .build());
+        Box bounds = Box.around(placesOf(polygon.getRings(0)));
         for (int r = 1; r < polygon.getRingsCount(); r++) {
-            if (liesOutside(polygon.getRings(r), outer)) {
+            if (liesOutside(polygon.getRings(r), outer, bounds, effort)) {
                 throw BadInput.of(
                         "within: ring %d of polygon %d is a hole, but lies outside ring 0. Put the outer ring first, and"
                                 + " write separate parts as a MultiPolygon",
@@ -199,12 +208,23 @@ public final class QueryRules {
         }
     }
 
-    private static boolean liesOutside(Ring hole, Polygons outer) {
+    private static long[] placesOf(Ring ring) {
+        long[] places = new long[ring.getLonLatCount() / 2];
+        for (int i = 0; i < places.length; i++) {
+            places[i] = Place.of(Degrees.toE7(ring.getLonLat(2 * i)), Degrees.toE7(ring.getLonLat(2 * i + 1)));
+        }
+        return places;
+    }
+
+    private static boolean liesOutside(Ring hole, Polygons outer, Box bounds, Effort effort) {
         boolean anyOutside = false;
         for (int i = 0; i < hole.getLonLatCount(); i += 2) {
             int lon = Degrees.toE7(hole.getLonLat(i));
             int lat = Degrees.toE7(hole.getLonLat(i + 1));
-            Polygons.Overlap corner = outer.overlap(new Box(lon, lat, lon, lat));
+            if (effort.nanos() > MOST_NANOS_FOR_HOLES && bounds.contains(lon, lat)) {
+                return false;
+            }
+            Polygons.Overlap corner = outer.overlap(new Box(lon, lat, lon, lat), effort);
             if (corner == Polygons.Overlap.ALL) {
                 return false;
             }
