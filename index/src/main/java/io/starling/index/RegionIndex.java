@@ -5,6 +5,8 @@ import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.RegionQueries;
 import io.starling.index.queries.RegionQuery;
 import io.starling.index.results.PartialSink;
+import io.starling.index.store.Allowance;
+import io.starling.index.store.Room;
 import io.starling.model.IndexBytes;
 import io.starling.model.Invariant;
 import io.starling.model.ObjectState;
@@ -14,6 +16,7 @@ import io.starling.model.geo.Polygons;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +30,24 @@ public final class RegionIndex {
     private static final long LEAST_UPKEEP_NANOS = 2_000_000;
 
     private final RegionObjects fleet;
+    private final Allowance allowance;
     private @Nullable RegionQueries queries;
     private long snapshot;
 
     public RegionIndex(Box box) {
+        this(box, Room.UNLIMITED);
+    }
+
+    /** @param room is charged for what queries come to take among the objects, which their caller cannot know */
+    public RegionIndex(Box box, Room room) {
         fleet = new RegionObjects(box);
+        allowance = new Allowance(room);
+    }
+
+    /** Forgets all queries, and gives back their room. */
+    public void dropQueries() {
+        queries = null;
+        allowance.giveBackAll();
     }
 
     /** Adds or replaces an object. One that comes with an id may or may not be held already. */
@@ -112,29 +128,17 @@ public final class RegionIndex {
     public QueryCost cost(int handle) {
         RegionQuery query = active().table.of(handle);
         return new QueryCost(
-                handle,
-                active().table.tag(handle),
-                query.nanosPerSecond(snapshot),
-                query.bytes() / query.subscribers());
+                handle, active().table.tag(handle), query.nanosPerSecond(snapshot), active().bytesOf(query));
     }
 
     /** Returns the queries that take the most time, dearest first. It reads them all. */
     public List<QueryCost> dearest(int most) {
-        Comparator<QueryCost> byTime = Comparator.comparingLong(QueryCost::nanosPerSecond);
-        var dearest = new PriorityQueue<>(byTime);
-        for (int number = 0; queries != null && most > 0 && number < queries.table.limit(); number++) {
-            RegionQuery query = queries.table.find(number);
-            for (int i = 0; query != null && i < query.subscribers(); i++) {
-                if (dearest.size() == most) {
-                    if (query.nanosPerSecond(snapshot) <= dearest.element().nanosPerSecond()) {
-                        break;
-                    }
-                    dearest.remove();
-                }
-                dearest.add(cost(query.handle(i)));
-            }
-        }
-        return dearest.stream().sorted(byTime.reversed()).toList();
+        return top(most, query -> query.nanosPerSecond(snapshot), QueryCost::nanosPerSecond);
+    }
+
+    /** The same for those that take the most memory. */
+    public List<QueryCost> largest(int most) {
+        return top(most, query -> active().bytesOf(query), QueryCost::bytes);
     }
 
     public int objects() {
@@ -186,14 +190,35 @@ public final class RegionIndex {
         fleet.advance(next);
         if (queries != null) {
             queries.settle(next, upkeepNanos, startingNanos, sink);
-            queries = queries.isIdle() ? null : queries;
+            if (queries.isIdle()) {
+                dropQueries();
+            }
         }
         fleet.onSettled(next);
     }
 
+    /** The two functions give the same measure, and the first makes no garbage. */
+    private List<QueryCost> top(int most, ToLongFunction<RegionQuery> ofQuery, ToLongFunction<QueryCost> ofCost) {
+        Comparator<QueryCost> order = Comparator.comparingLong(ofCost);
+        var top = new PriorityQueue<>(order);
+        for (int number = 0; queries != null && most > 0 && number < queries.table.limit(); number++) {
+            RegionQuery query = queries.table.find(number);
+            for (int i = 0; query != null && i < query.subscribers(); i++) {
+                if (top.size() == most) {
+                    if (ofQuery.applyAsLong(query) <= ofCost.applyAsLong(top.element())) {
+                        break;
+                    }
+                    top.remove();
+                }
+                top.add(cost(query.handle(i)));
+            }
+        }
+        return top.stream().sorted(order.reversed()).toList();
+    }
+
     private RegionQueries active() {
         if (queries == null) {
-            queries = new RegionQueries(fleet);
+            queries = new RegionQueries(fleet, allowance);
         }
         return queries;
     }

@@ -8,6 +8,7 @@ import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.index.results.PartialSink;
+import io.starling.index.store.Room;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Polygons;
 import java.util.ArrayList;
@@ -32,10 +33,13 @@ final class CheckedRegion implements PartialSink {
 
     int longestChange;
     long settledBytes;
+    int putOffs;
+    int refusals;
 
     private final Box box;
     private final Set<Integer> written = new HashSet<>();
     private final Set<Long> completed = new HashSet<>();
+    private final List<Long> refused = new ArrayList<>();
     private long nextTag;
 
     /** What one query's subscriber knows. */
@@ -64,8 +68,12 @@ final class CheckedRegion implements PartialSink {
     }
 
     CheckedRegion(Box box) {
+        this(box, Room.UNLIMITED);
+    }
+
+    CheckedRegion(Box box, Room room) {
         this.box = box;
-        index = new RegionIndex(box);
+        index = new RegionIndex(box, room);
     }
 
     /** Leaves out what the index must already know, if {@code terse}. */
@@ -145,6 +153,8 @@ final class CheckedRegion implements PartialSink {
         pasts.put(snapshot, List.copyOf(fleet.values()));
         pasts.keySet().removeIf(past -> past < snapshot - 4_000_000);
         index.settle(snapshot, upkeepNanos, startingNanos, this);
+        refused.forEach(this::unwatch);
+        refused.clear();
         written.clear();
         completed.clear();
         assertThat(index.objects()).isEqualTo(fleet.size());
@@ -189,6 +199,21 @@ final class CheckedRegion implements PartialSink {
         subscribers.get(tag).paused = true;
     }
 
+    @Override
+    public void putOff(long tag) {
+        Subscriber subscriber = subscribers.get(tag);
+        assertThat(subscriber.complete).isFalse();
+        subscriber.putOff = true;
+        subscriber.paused = false;
+        putOffs++;
+    }
+
+    @Override
+    public void refused(long tag) {
+        refused.add(tag);
+        refusals++;
+    }
+
     private static void checkKind(Subscriber subscriber, Change change, int count, boolean complete) {
         boolean first = subscriber.changes == 0;
         if (!first || subscriber.heldBefore < 0) {
@@ -196,8 +221,10 @@ final class CheckedRegion implements PartialSink {
         }
         if (subscriber.countOnly) {
             assertThat(change.toBuilder().clearReset().build()).isEqualTo(Change.getDefaultInstance());
-            assertThat(!subscriber.complete || count + Math.max(0, subscriber.heldBefore) != subscriber.count)
-                    .as("a change changes the count")
+            assertThat(!subscriber.complete
+                            || !complete
+                            || count + Math.max(0, subscriber.heldBefore) != subscriber.count)
+                    .as("a change changes the count, or says that the query must wait")
                     .isTrue();
         } else if (subscriber.complete) {
             assertThat(change.getSerializedSize() > 0)

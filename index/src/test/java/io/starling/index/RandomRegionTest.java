@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.index.selections.Grids;
+import io.starling.index.store.Room;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
@@ -24,9 +25,21 @@ class RandomRegionTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void standingResultsMatchAFullScan(long seed) {
+        play(seed, Room.UNLIMITED);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void theyDoSoInARoomThatIsTooSmall(long seed) {
+        var room = new SmallRoom(32L << 10 << seed % 5);
+        play(seed, room);
+        assertThat(room.usedBytes).isZero();
+    }
+
+    private static void play(long seed, Room room) {
         RandomWorld world = new RandomWorld(seed);
         Random random = world.random;
-        CheckedRegion region = new CheckedRegion(world.box);
+        CheckedRegion region = new CheckedRegion(world.box, room);
         int keys = List.of(10, 150, 600, 1_500).get(random.nextInt(4));
         int queries = keys < 200 ? 200 : 40 + random.nextInt(3) / 2 * 60;
         long stepMicros = random.nextBoolean() ? 1_000_000 : 100_000;

@@ -17,7 +17,7 @@ public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport
      * The share of a heap that objects, labels and keys may take. The rest is for queries, buffers and the collector,
      * and for the data of a node that fails.
      */
-    private static final double DATA_SHARE = 0.4;
+    public static final double DATA_SHARE = 0.4;
 
     /** Of that budget. */
     private static final double EASY_SHARE = 0.7;

@@ -82,8 +82,8 @@ public final class QueryGateway implements Actor, QueryPort {
         barrier = new ReadBarrier(env);
         mailbox = new Mailbox(env);
         hosts = new Hosts(env, timeline);
-        follows = new Follows(env, timeline);
-        plans = new Plans(env, hosts, follows, timeline);
+        follows = new Follows(env, timeline, heapBytes);
+        plans = new Plans(env, hosts, follows, timeline, heapBytes);
         streams = new Streams(env, mailbox, timeline, barrier, plans, heapBytes);
         oneShots = new OneShots(env, timeline, barrier, plans, heapBytes);
         strain = new Strain(env.nanos());

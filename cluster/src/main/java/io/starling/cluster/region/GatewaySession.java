@@ -1,5 +1,6 @@
 package io.starling.cluster.region;
 
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.region.PartialEntries.Kind;
 import io.starling.cluster.wire.Orders;
 import io.starling.cluster.wire.Peer;
@@ -35,11 +36,16 @@ final class GatewaySession {
     long heardNanos;
 
     private final QueryRoom room;
+
+    /** No part starts while this much is on its way to the gateway, or may soon be. */
+    private final long windowBytes;
+
+    private long awaitedBytes;
     private final Int2ObjectOpenHashMap<HostedPart> parts = new Int2ObjectOpenHashMap<>();
     private final WaitingInstalls urgent = new WaitingInstalls();
     private final WaitingInstalls patient = new WaitingInstalls();
     private final Install install = new Install();
-    private final LongArrayList answeredOnce = new LongArrayList();
+    private final LongArrayList finished = new LongArrayList();
     private final PartCensus census = new PartCensus();
     private long orderedCensus;
 
@@ -51,7 +57,9 @@ final class GatewaySession {
     private boolean owesFrame;
     private boolean owesFrameNow;
 
-    GatewaySession(Peer gateway, Session session, int number, QueryRoom room, long snapshot, long nowNanos) {
+    GatewaySession(
+            Peer gateway, Session session, int number, QueryRoom room, long windowBytes, long snapshot, long nowNanos) {
+        this.windowBytes = windowBytes;
         this.gateway = gateway;
         this.session = session;
         this.number = number;
@@ -94,7 +102,8 @@ final class GatewaySession {
     }
 
     boolean hasDueParts(long snapshot) {
-        return urgent.isDue(snapshot) || patient.isDue(snapshot);
+        return (urgent.isDue(snapshot) || patient.isDue(snapshot))
+                && session.unheardBytes() + awaitedBytes < windowBytes;
     }
 
     /** Starts about this many of the parts that wait for no later snapshot. */
@@ -113,8 +122,12 @@ final class GatewaySession {
     void onResult(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
         long id = tag & PartIds.MASK;
         frame.entries.add(id, complete ? Kind.WHOLE : Kind.UNFINISHED, count, lastMeters, change, at, length);
+        HostedPart part = awaitedBytes == 0 ? null : find(id);
+        if (part != null) {
+            await(part, 0);
+        }
         if (complete && (tag & ONCE) != 0) {
-            answeredOnce.add(id);
+            finished.add(id);
         }
         frame.sendIfFull();
     }
@@ -123,18 +136,27 @@ final class GatewaySession {
         frame.entries.add(tag & PartIds.MASK, kind, measure);
     }
 
-    void evict(long tag, double load) {
+    /** The part has missed this snapshot's changes, so the gateway must hear that before it hears of the snapshot. */
+    void onRefused(long tag) {
+        note(tag, Kind.UNFINISHED, 0);
+        note(tag, Kind.PUT_OFF, 0);
+        note(tag, Kind.REFUSED, 0);
+        finished.add(tag & PartIds.MASK);
+    }
+
+    /** Ends a part between two settles. */
+    void evict(long tag, Kind why, double load) {
         if (end(tag & PartIds.MASK)) {
-            note(tag, Kind.EVICTED, load);
+            note(tag, why, load);
         }
     }
 
     /** The index may not be called while it settles. */
     void afterSettling() {
-        for (int i = 0; i < answeredOnce.size(); i++) {
-            end(answeredOnce.getLong(i));
+        for (int i = 0; i < finished.size(); i++) {
+            end(finished.getLong(i));
         }
-        answeredOnce.clear();
+        finished.clear();
     }
 
     /** A new snapshot is news by itself, to a gateway that has parts here. */
@@ -206,6 +228,7 @@ final class GatewaySession {
         if (!install.sameQuery) {
             part.stop();
         }
+        await(part, 0);
         part.waiting = true;
     }
 
@@ -220,6 +243,13 @@ final class GatewaySession {
         region.begin();
         part.start(install, bytes, region, (long) number << NUMBER_SHIFT | (install.once ? ONCE : 0) | part.id);
         region.endQueryWork();
+        long mostBytes = (long) part.k * region.longestMemberBytes();
+        await(part, mostBytes > QueryRoom.LARGE_BYTES ? mostBytes : 0);
+    }
+
+    private void await(HostedPart part, long bytes) {
+        awaitedBytes += bytes - part.awaitedBytes;
+        part.awaitedBytes = bytes;
     }
 
     /** The gateway must be told. Returns whether there was such a part. */
@@ -245,6 +275,7 @@ final class GatewaySession {
         part.stop();
         room.charge(-part.bytes);
         part.bytes = 0;
+        await(part, 0);
         part.waiting = false;
     }
 

@@ -2,12 +2,15 @@ package io.starling.cluster.region;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RegionMessage;
 import io.starling.index.results.PartialSink;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,12 +25,20 @@ final class GatewaySessions implements PartialSink {
     private static final long MOST_SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MOST_UNHEARD_BYTES = 32L << 20;
     private static final int HEAP_PARTS_FOR_QUERIES = 4;
+    private static final int HEAP_PARTS_FOR_UNHEARD = 8;
+    private static final int HEAP_PARTS_FOR_WINDOW = 64;
+
+    /** More than a gateway leaves unconfirmed. */
+    private static final long LEAST_WINDOW_BYTES = 2 << 20;
 
     /** The session that was opened last. An ended one must not be opened again, since its numbers would clash. */
     private record Opened(long incarnation, long id) {}
 
+    final QueryRoom room;
+
     private final Env env;
-    private final QueryRoom room;
+    private final long windowBytes;
+    private final long mostUnheardInAllBytes;
     private final Map<String, GatewaySession> byNode = new LinkedHashMap<>();
     private final Map<String, Opened> opened = new HashMap<>();
     private final List<@Nullable GatewaySession> byNumber = new ArrayList<>();
@@ -35,7 +46,9 @@ final class GatewaySessions implements PartialSink {
 
     GatewaySessions(Env env, long heapBytes) {
         this.env = env;
-        room = new QueryRoom(heapBytes / HEAP_PARTS_FOR_QUERIES);
+        room = new QueryRoom(env.room(), heapBytes / HEAP_PARTS_FOR_QUERIES);
+        windowBytes = Math.max(LEAST_WINDOW_BYTES, Math.min(MOST_UNHEARD_BYTES / 4, heapBytes / HEAP_PARTS_FOR_WINDOW));
+        mostUnheardInAllBytes = Math.max(MOST_UNHEARD_BYTES, heapBytes / HEAP_PARTS_FOR_UNHEARD);
     }
 
     Collection<GatewaySession> all() {
@@ -55,6 +68,17 @@ final class GatewaySessions implements PartialSink {
     void closeAbandoned() {
         closeIf(each ->
                 each.session.unheardBytes() > MOST_UNHEARD_BYTES || env.nanos() - each.heardNanos > MOST_SILENT_NANOS);
+    }
+
+    /** Ends the session that is furthest behind if all together keep too much. */
+    void closeIfBacklogged() {
+        long bytes = 0;
+        for (GatewaySession each : all()) {
+            bytes += each.session.unheardBytes();
+        }
+        if (bytes > mostUnheardInAllBytes) {
+            closeIf(Collections.max(all(), Comparator.comparingLong(each -> each.session.unheardBytes()))::equals);
+        }
     }
 
     void onMessage(Address from, RegionMessage message, long snapshot) {
@@ -80,6 +104,16 @@ final class GatewaySessions implements PartialSink {
         of(tag).note(tag, PartialEntries.Kind.AWAITING_PULL, 0);
     }
 
+    @Override
+    public void putOff(long tag) {
+        of(tag).note(tag, PartialEntries.Kind.PUT_OFF, 0);
+    }
+
+    @Override
+    public void refused(long tag) {
+        of(tag).onRefused(tag);
+    }
+
     private @Nullable GatewaySession open(Address from, RegionMessage message, long snapshot) {
         Peer gateway = Peer.newBuilder()
                 .setNode(from.node())
@@ -100,7 +134,8 @@ final class GatewaySessions implements PartialSink {
             byNumber.add(null);
         }
         var session = new Session(env, from, gateway.getIncarnation(), message.getSession());
-        var fresh = new GatewaySession(gateway, session, byNumber.indexOf(null), room, snapshot, env.nanos());
+        var fresh =
+                new GatewaySession(gateway, session, byNumber.indexOf(null), room, windowBytes, snapshot, env.nanos());
         byNumber.set(fresh.number, fresh);
         byNode.put(from.node(), fresh);
         return fresh;

@@ -14,6 +14,12 @@ final class HostedPart {
 
     int bytes;
 
+    /** How many members a nearest query wants, or else 0. */
+    int k;
+
+    /** The most that its first result can take, if that is much and has not come yet. */
+    long awaitedBytes;
+
     /** That install has not started yet. */
     boolean waiting;
 
@@ -48,8 +54,9 @@ final class HostedPart {
         }
     }
 
-    private static int watch(Install install, byte[] bytes, RegionIndex index, long tag) {
+    private int watch(Install install, byte[] bytes, RegionIndex index, long tag) {
         Query.Builder query = parse(install, bytes);
+        k = query.getNearest().getK();
         if (query.hasNearest()) {
             query.getNearestBuilder().setLon(Degrees.fromE7(install.lonE7)).setLat(Degrees.fromE7(install.latE7));
             return index.watch(query.build(), install.reachMeters, true, tag);

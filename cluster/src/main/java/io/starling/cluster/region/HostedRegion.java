@@ -3,6 +3,7 @@ package io.starling.cluster.region;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.RegionFeed;
 import io.starling.cluster.feed.RegionSink;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.placement.RegionMeter;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.index.RegionIndex;
@@ -12,32 +13,50 @@ import io.starling.model.geo.Box;
 
 /** One region's index, with its feed and what it costs. It shares nothing with other regions. */
 final class HostedRegion implements RegionSink {
+    private static final int BARE_MEMBER_BYTES = 90;
+
     final long id;
     final RegionIndex index;
     final RegionMeter meter;
 
     private final Env env;
+    private final Box box;
     private final RegionFeed feed;
     private boolean ready;
     private boolean newWork;
     private long beganNanos;
+    private int longestLabelsBytes;
 
-    HostedRegion(Env env, long id, Box box, RegionFeed feed) {
+    HostedRegion(Env env, long id, Box box, RegionFeed feed, QueryRoom room) {
         this.env = env;
         this.id = id;
+        this.box = box;
         this.feed = feed;
-        index = new RegionIndex(box);
+        index = new RegionIndex(box, room);
         meter = new RegionMeter(index, env.nanos());
+    }
+
+    /** What stands for it once its feed is lost, and holds no objects. */
+    HostedRegion emptied(QueryRoom room) {
+        return new HostedRegion(env, id, box, feed, room);
     }
 
     @Override
     public void put(ObjectState object) {
         index.put(object);
+        if (object.labels != null) {
+            longestLabelsBytes = Math.max(longestLabelsBytes, object.labels.size());
+        }
     }
 
     @Override
     public void remove(int key) {
         index.remove(key);
+    }
+
+    /** About the most that one of its objects can take in a result. */
+    int longestMemberBytes() {
+        return BARE_MEMBER_BYTES + longestLabelsBytes;
     }
 
     void begin() {

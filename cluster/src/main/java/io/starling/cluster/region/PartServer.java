@@ -36,6 +36,9 @@ final class PartServer {
     /** To find a region's dearest parts reads them all, so the regions take turns. */
     private static final int TICKS_PER_DEAR_REPORT = 10;
 
+    /** An ended part's covers stay until the next sweep through the cells. */
+    private static final int TICKS_TO_FREE_ROOM = 10;
+
     private static final int DEAR_PARTS_REPORTED = 5;
     private static final double LEAST_REPORTED_LOAD = 0.002;
 
@@ -89,6 +92,7 @@ final class PartServer {
 
     void onRegionClosed(HostedRegion region) {
         sessions.all().forEach(session -> session.onRegionClosed(region));
+        region.index.dropQueries();
     }
 
     /**
@@ -99,6 +103,7 @@ final class PartServer {
         long beganNanos = env.nanos();
         snapshot = next;
         fed.accept(next);
+        sessions.closeIfBacklogged();
         for (GatewaySession session : sessions.all()) {
             session.frame.moveTo(next);
         }
@@ -169,6 +174,9 @@ final class PartServer {
     void tick() {
         sessions.closeAbandoned();
         ticks++;
+        if (ticks % TICKS_TO_FREE_ROOM == 0 && sessions.room.isOverdrawn()) {
+            shedLargest();
+        }
         for (HostedRegion region : regions.values()) {
             if (region.isReady() && (region.id + ticks) % TICKS_PER_DEAR_REPORT == 0) {
                 region.index.dearest(DEAR_PARTS_REPORTED).stream()
@@ -215,10 +223,29 @@ final class PartServer {
                 .sorted(Comparator.comparingLong(QueryCost::nanosPerSecond).reversed())
                 .toList();
         List<QueryCost> evicted = strain.toShed(costs, cost -> loadOf(cost) / threads);
-        evicted.forEach(cost -> sessions.of(cost.tag()).evict(cost.tag(), loadOf(cost)));
+        evicted.forEach(cost -> sessions.of(cost.tag()).evict(cost.tag(), PartialEntries.Kind.EVICTED, loadOf(cost)));
         if (!evicted.isEmpty()) {
             evictions.accept(evicted.size());
             LOG.info("This node's host is short of time, and has ended its dearest {} queries", evicted.size());
+        }
+    }
+
+    /** Parts ask before they grow, so this is needed only when something else has taken the node's room. */
+    private void shedLargest() {
+        List<QueryCost> costs = regions.values().stream()
+                .filter(HostedRegion::isReady)
+                .flatMap(region -> region.index.largest(MOST_SHED_IN_A_REGION).stream())
+                .sorted(Comparator.comparingLong(QueryCost::bytes).reversed())
+                .toList();
+        long excessBytes = -sessions.room.spareBytes(false);
+        int shed = 0;
+        for (; shed < costs.size() && excessBytes > 0; shed++) {
+            QueryCost cost = costs.get(shed);
+            excessBytes -= cost.bytes();
+            sessions.of(cost.tag()).evict(cost.tag(), PartialEntries.Kind.REFUSED, 0);
+        }
+        if (shed > 0) {
+            LOG.info("This node's host is short of memory, and has ended its largest {} queries", shed);
         }
     }
 

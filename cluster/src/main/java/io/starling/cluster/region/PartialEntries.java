@@ -30,11 +30,13 @@ public final class PartialEntries {
         UNFINISHED,
         /** The part waits to be asked for the next piece of its first result. */
         AWAITING_PULL,
+        /** The last entry has left out the part's changes, and the next is a reset. */
+        PUT_OFF,
         /** The part is one of the host's dearest. The measure is the share of the thread that it takes. */
         DEAR,
         /** The host is short of time, and has ended the part. The measure is the same. */
         EVICTED,
-        /** The host has no memory for the part. */
+        /** The host has no memory for the part, and has ended it. */
         REFUSED
     }
 

@@ -9,6 +9,8 @@ final class RecordedResults implements PartialSink {
     private static final byte PIECE_ENDED = 0;
     private static final byte UNFINISHED = 1;
     private static final byte COMPLETE = 2;
+    private static final byte PUT_OFF = 3;
+    private static final byte REFUSED = 4;
     private static final int HEADER_BYTES = 25;
     private static final int KEPT_BYTES = 2 << 20;
 
@@ -25,25 +27,39 @@ final class RecordedResults implements PartialSink {
         reserve(0).put(PIECE_ENDED).putLong(tag);
     }
 
+    @Override
+    public void putOff(long tag) {
+        reserve(0).put(PUT_OFF).putLong(tag);
+    }
+
+    @Override
+    public void refused(long tag) {
+        reserve(0).put(REFUSED).putLong(tag);
+    }
+
     void moveTo(PartialSink sink) {
         ByteBuffer in = records.flip();
         while (in.hasRemaining()) {
             byte kind = in.get();
             long tag = in.getLong();
-            if (kind == PIECE_ENDED) {
-                sink.pieceEnded(tag);
-                continue;
+            switch (kind) {
+                case PIECE_ENDED -> sink.pieceEnded(tag);
+                case PUT_OFF -> sink.putOff(tag);
+                case REFUSED -> sink.refused(tag);
+                default -> movePartial(in, tag, kind == COMPLETE, sink);
             }
-            int count = in.getInt();
-            double lastMeters = in.getDouble();
-            int length = in.getInt();
-            sink.partial(
-                    tag, count, lastMeters, kind == COMPLETE, in.array(), in.arrayOffset() + in.position(), length);
-            in.position(in.position() + length);
         }
         if (in.clear().capacity() > KEPT_BYTES) {
             records = allocate(0);
         }
+    }
+
+    private static void movePartial(ByteBuffer in, long tag, boolean complete, PartialSink sink) {
+        int count = in.getInt();
+        double lastMeters = in.getDouble();
+        int length = in.getInt();
+        sink.partial(tag, count, lastMeters, complete, in.array(), in.arrayOffset() + in.position(), length);
+        in.position(in.position() + length);
     }
 
     private ByteBuffer reserve(int changeBytes) {

@@ -5,6 +5,7 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.FeedReader;
+import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.Region;
@@ -14,6 +15,8 @@ import io.starling.cluster.wire.View;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
@@ -36,6 +39,8 @@ public final class RegionHost implements Actor {
     private final DoubleConsumer regionGauge;
     private final DoubleConsumer objectGauge;
     private final DoubleConsumer partGauge;
+    private final long dataBudgetBytes;
+    private long chargedBytes;
     private boolean reportDue;
 
     /**
@@ -44,6 +49,7 @@ public final class RegionHost implements Actor {
      */
     public RegionHost(Env env, int threads, long heapBytes) {
         this.env = env;
+        dataBudgetBytes = (long) (NodeMemory.DATA_SHARE * heapBytes);
         crew = new Crew(env, threads);
         server = new PartServer(env, regions, crew, heapBytes);
         feeds = new FeedReader(env, heapBytes / HEAP_PARTS_FOR_WAITING_ROWS, this::onLost);
@@ -75,6 +81,7 @@ public final class RegionHost implements Actor {
         } else if (!served) {
             server.serve();
         }
+        keepWithinHeap();
         feeds.endTurn();
         if (reportDue) {
             report();
@@ -116,12 +123,50 @@ public final class RegionHost implements Actor {
 
     private void open(Region region) {
         Box box = Boxes.of(region.getBounds());
-        regions.put(region.getId(), new HostedRegion(env, region.getId(), box, feeds.open(region.getId(), box)));
+        regions.put(
+                region.getId(),
+                new HostedRegion(env, region.getId(), box, feeds.open(region.getId(), box), server.sessions.room));
+    }
+
+    /**
+     * Reports are never refused for where they are, so a region can outgrow its host. Then its box has no answers, and the
+     * node goes on. One that is still loading goes before any that serves.
+     */
+    private void keepWithinHeap() {
+        while (chargeRegions() > dataBudgetBytes && env.room().isShort()) {
+            HostedRegion region = Collections.max(
+                    regions.values(),
+                    Comparator.comparing((HostedRegion each) -> !each.isReady() && each.index.objects() > 0)
+                            .thenComparingLong(each -> each.index.bytes()));
+            LOG.warn(
+                    "Region {} will be rebuilt: its {} objects do not fit in this node's heap. Add nodes or memory.",
+                    region.id,
+                    region.index.objects());
+            feeds.lose(region.id);
+            empty(region);
+        }
+    }
+
+    /** Returns what their objects take. */
+    private long chargeRegions() {
+        long bytes = 0;
+        for (HostedRegion region : regions.values()) {
+            bytes += region.index.bytes();
+        }
+        env.room().charge(bytes - chargedBytes);
+        chargedBytes = bytes;
+        return bytes;
     }
 
     private void onLost() {
+        List.copyOf(regions.values()).forEach(this::empty);
+    }
+
+    /** Its feed is lost. It stays, to say so, until a view no longer lists it. */
+    private void empty(HostedRegion region) {
         reportDue = true;
-        regions.values().forEach(server::onRegionClosed);
+        server.onRegionClosed(region);
+        regions.put(region.id, region.emptied(server.sessions.room));
     }
 
     private void report() {

@@ -48,6 +48,7 @@ final class Rig {
     boolean cutsCoverWrites = true;
     boolean shedding;
     int changesPerCut = 12;
+    int lostRegions;
     /** Lets the hosts' frames overtake the cuts. */
     long cutDelayNanos;
 
@@ -262,6 +263,7 @@ final class Rig {
             return;
         }
         if (report.getLost()) {
+            lostRegions++;
             lose(region);
             publishView();
         } else if (region.getPhase() == Phase.RETIRING

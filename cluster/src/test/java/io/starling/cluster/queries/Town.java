@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.starling.api.Members;
 import io.starling.api.v1.Area;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Objects on a coarse lattice, so that ties and borders are common, and their answers by full scan. */
 final class Town {
@@ -34,8 +36,9 @@ final class Town {
     private record Row(int key, int lon, int lat, long seq, long reported, String tag, int headingE7) {}
 
     private static final int SPEED = 10;
-    private static final List<String> LONGEST_TAGS =
-            IntStream.range(1, 64).mapToObj("%0128d"::formatted).toList();
+
+    /** Whether each object's long tags differ from the others'. */
+    boolean uniqueTags;
 
     private final SplittableRandom random;
     private final Row[] rows;
@@ -60,13 +63,12 @@ final class Town {
 
     void cut(long snapshot, int changes, ShardWatcher watcher) {
         for (Row row : relabeled) {
-            moreTags.put(row.key, LONGEST_TAGS);
+            moreTags.put(row.key, longestTags(uniqueTags ? row.key : 0));
             rows[row.key] = new Row(row.key, row.lon, row.lat, row.seq + 1, snapshot, row.tag, row.headingE7);
             watcher.placed(row.key, true, true, row.lon, row.lat);
         }
-        int moves = relabeled.isEmpty() ? changes : 0;
         relabeled.clear();
-        for (int i = 0; i < moves; i++) {
+        for (int i = 0; i < changes; i++) {
             Row old = rows[random.nextInt(rows.length)];
             boolean jump = random.nextInt(10) == 0;
             Row row = new Row(
@@ -90,6 +92,10 @@ final class Town {
     /** With the next cut, these objects report as many long tags as they may have. */
     void lengthenTags(int objects) {
         relabeled.addAll(List.of(rows).subList(0, objects));
+    }
+
+    void lengthenTagsSouthWestOf(int cornerE7) {
+        Stream.of(rows).filter(row -> row.lon < cornerE7 && row.lat < cornerE7).forEach(relabeled::add);
     }
 
     int place() {
@@ -193,6 +199,12 @@ final class Town {
                 ? circle.getMeters()
                 : nearest.hasMaxMeters() ? nearest.getMaxMeters() : Double.POSITIVE_INFINITY;
         return meters <= limit ? meters : -1;
+    }
+
+    private static List<String> longestTags(int owner) {
+        return IntStream.range(1, 64)
+                .mapToObj(tag -> Strings.padStart(owner + "-" + tag, 128, '0'))
+                .toList();
     }
 
     private String tag() {

@@ -6,6 +6,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.feed.FeedReader;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.sim.World;
 import io.starling.index.results.PartialSink;
 import io.starling.model.geo.Box;
@@ -40,7 +41,8 @@ class CrewTest {
         };
         var feeds = new FeedReader(env, 1 << 20, () -> {});
         regions = LongStream.range(0, 6)
-                .mapToObj(id -> new HostedRegion(env, id, Box.GLOBE, feeds.open(id, Box.GLOBE)))
+                .mapToObj(id -> new HostedRegion(
+                        env, id, Box.GLOBE, feeds.open(id, Box.GLOBE), new QueryRoom(env.room(), 1 << 30)))
                 .toList();
         shift = new Crew(env, 4).newShift(new Listener(), (region, sink) -> {
             nanos += nanosPerRegion;

@@ -5,6 +5,7 @@ import io.starling.index.objects.Motion;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Prefetch;
+import io.starling.index.store.Room;
 import io.starling.index.store.Slab;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -53,8 +54,8 @@ public final class Cells {
     final IntArrayList overfull = new IntArrayList();
     final IntArrayList sparse = new IntArrayList();
 
-    public Cells(IdTable ids, Slab slab) {
-        covers = new CoverLists(slab);
+    public Cells(IdTable ids, Slab slab, Room room) {
+        covers = new CoverLists(slab, room);
         this.ids = ids;
         allocate(NO_PARENT); // No link may be 0.
     }

@@ -3,11 +3,15 @@ package io.starling.index.cells;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Prefetch;
+import io.starling.index.store.Room;
 import io.starling.index.store.Slab;
 import java.util.Arrays;
 
 /** The {@link Cover}s of each leaf, all in one array: first those of circles and areas, then those of nearest queries. */
 public final class CoverLists {
+    /** What a cover is charged, with its part of the spare room in its list and in the slab. */
+    static final int COVER_BYTES = 64;
+
     // By cell: its block, and where its covers start, where those of areas end, and where all end.
     private static final int BLOCK = 0;
     private static final int START = 1;
@@ -18,12 +22,24 @@ public final class CoverLists {
     /** The processor follows a longer list by itself. */
     private static final int FETCHED_LINES = 6;
 
-    private final Slab slab;
+    /** An array of this many is aligned. Until the lists are as long, they share the slab that they were given. */
+    private static final int LARGE_WORDS = 1 << 18;
+
+    private static final int MOST_WORDS_PER_TAKEN = 3;
+
+    private final Room memory;
+    private Slab slab;
+    private boolean shared = true;
+
+    /** The room in all leaves' blocks. */
+    private long takenWords;
+
     private int[] bounds = {};
     private int[] lines = {};
 
-    CoverLists(Slab slab) {
+    CoverLists(Slab slab, Room memory) {
         this.slab = slab;
+        this.memory = memory;
     }
 
     /** The array is valid until a cover is added. */
@@ -77,6 +93,7 @@ public final class CoverLists {
                 resize(leaf);
             }
         }
+        memory.charge(COVER_BYTES);
         int at = end(leaf);
         bounds[leaf * INTS + END] += Cover.WORDS;
         if (area) {
@@ -92,6 +109,7 @@ public final class CoverLists {
     void drop(int leaf, Bits tickets) {
         int areasEnd = keep(start(leaf), areasEnd(leaf), start(leaf), tickets);
         int end = keep(areasEnd(leaf), end(leaf), areasEnd, tickets);
+        giveBack(end(leaf) - end);
         bounds[leaf * INTS + AREAS_END] = areasEnd;
         bounds[leaf * INTS + END] = end;
         if (4 * (end - start(leaf) + Blocks.LONGS_PER_LINE) < room(leaf)) {
@@ -100,8 +118,28 @@ public final class CoverLists {
     }
 
     void clear(int leaf) {
+        giveBack(end(leaf) - start(leaf));
+        takenWords -= room(leaf);
         slab.giveBack(bounds[leaf * INTS + BLOCK]);
         Arrays.fill(bounds, leaf * INTS, (leaf + 1) * INTS, 0);
+    }
+
+    /** Moves the lists into a new slab if they have outgrown the shared one, or leave most of their own unused. */
+    void tidy() {
+        if (shared ? takenWords > LARGE_WORDS : slab.words.length > LARGE_WORDS + MOST_WORDS_PER_TAKEN * takenWords) {
+            Slab old = slab;
+            slab = new Slab();
+            shared = false;
+            for (int cell = 0; cell < bounds.length / INTS; cell++) {
+                if (room(cell) > 0) {
+                    move(cell, old, room(cell));
+                }
+            }
+        }
+    }
+
+    private void giveBack(int words) {
+        memory.charge((long) -COVER_BYTES * (words / Cover.WORDS));
     }
 
     private int keep(int from, int to, int target, Bits dropped) {
@@ -118,13 +156,20 @@ public final class CoverLists {
     }
 
     private void resize(int leaf) {
+        tidy();
+        int length = end(leaf) - start(leaf);
+        move(leaf, slab, length + length / 3 + Cover.WORDS);
+    }
+
+    private void move(int leaf, Slab from, int leastWords) {
         int start = start(leaf);
-        int length = end(leaf) - start;
-        int block = slab.take(length + length / 3 + Cover.WORDS);
+        int block = slab.take(leastWords);
         int shift = Blocks.firstLong(block) - start;
-        System.arraycopy(slab.words, start, slab.words, start + shift, length);
-        slab.giveBack(bounds[leaf * INTS + BLOCK]);
+        System.arraycopy(from.words, start, slab.words, start + shift, end(leaf) - start);
+        from.giveBack(bounds[leaf * INTS + BLOCK]);
+        takenWords -= room(leaf);
         bounds[leaf * INTS + BLOCK] = block;
+        takenWords += room(leaf);
         bounds[leaf * INTS + START] += shift;
         bounds[leaf * INTS + AREAS_END] += shift;
         bounds[leaf * INTS + END] += shift;

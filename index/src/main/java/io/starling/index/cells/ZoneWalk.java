@@ -33,6 +33,7 @@ public final class ZoneWalk {
     private int[] leaves = {};
     private long[] rows = {};
     private int size;
+    private int mostSize = Integer.MAX_VALUE;
 
     // Of the grid that is being walked.
     private GridFrame frame = GridFrame.of(Box.GLOBE);
@@ -79,6 +80,20 @@ public final class ZoneWalk {
         } else {
             visit(grid.root, frame.west(), frame.south(), frame.bits());
         }
+    }
+
+    /** Walks give up soon after they have added more than this many rows. */
+    void allow(int moreRows) {
+        mostSize = (int) Math.min(Integer.MAX_VALUE, (long) size + moreRows);
+    }
+
+    boolean isOverfull() {
+        return size > mostSize;
+    }
+
+    /** Forgets the rows from this one on. */
+    void truncate(int row) {
+        size = row;
     }
 
     /** Adds those at or below one cell. */
@@ -137,7 +152,7 @@ public final class ZoneWalk {
             add(cell, zone.centre.place(), discShape, 0);
             return;
         }
-        for (bits--; quarters != 0; quarters &= quarters - 1) {
+        for (bits--; quarters != 0 && size <= mostSize; quarters &= quarters - 1) {
             int quarter = Integer.numberOfTrailingZeros(quarters);
             visit(link + quarter, west + ((long) (quarter & 1) << bits), south + ((long) (quarter >> 1) << bits), bits);
         }
@@ -184,7 +199,7 @@ public final class ZoneWalk {
         if (link <= 0) {
             add(cell, centre, shape, INSIDE);
         }
-        for (int child = link; link > 0 && child < link + 4; child++) {
+        for (int child = link; link > 0 && child < link + 4 && size <= mostSize; child++) {
             addAll(child, centre, shape);
         }
     }

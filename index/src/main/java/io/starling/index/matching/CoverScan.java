@@ -10,7 +10,9 @@ import io.starling.index.cells.Cover;
 import io.starling.index.cells.CoverLists;
 import io.starling.index.objects.ChangeLog;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * Compares each visit with the covers in its leaf, and notes the hits. No branch depends on a place: only the sign bits
@@ -32,6 +34,7 @@ final class CoverScan {
     private final Hits nearestHits;
     private final Hits areaHits;
     private final Tracks tracks;
+    private final IntConsumer sieve;
 
     // By leaf, its visits in this settle; and the leaves that have any.
     private int[] visitCounts = {};
@@ -43,7 +46,14 @@ final class CoverScan {
     private int areaCount;
     private int nearestCount;
 
-    CoverScan(Cells cells, ChangeLog log, Tracks tracks, Hits nearestHits, Hits areaHits) {
+    /** The areas' hits before this one have been through the sieve. */
+    private int sifted;
+
+    /** Where the lists of covers start whose queries have been flooded for lack of room. */
+    private final IntOpenHashSet floodedLists = new IntOpenHashSet(0);
+
+    CoverScan(Cells cells, ChangeLog log, Tracks tracks, Hits nearestHits, Hits areaHits, IntConsumer sieve) {
+        this.sieve = sieve;
         this.log = log;
         this.tracks = tracks;
         this.nearestHits = nearestHits;
@@ -54,7 +64,10 @@ final class CoverScan {
     void scanPlaces(Visits visits) {
         select(visits);
         for (int i = 0; i < areaCount; i++) {
-            scanAreas(visits.leaf(areaVisits[i]), visits.subject(areaVisits[i]));
+            int leaf = visits.leaf(areaVisits[i]);
+            if (!areAreasFlooded(leaf)) {
+                scanAreas(leaf, visits.subject(areaVisits[i]));
+            }
         }
         for (int i = 0; i < nearestCount; i++) {
             int leaf = visits.leaf(nearestVisits[i]);
@@ -68,7 +81,9 @@ final class CoverScan {
         select(visits);
         for (int i = 0; i < areaCount; i++) {
             int leaf = visits.leaf(areaVisits[i]);
-            scanTracks(covers.start(leaf), covers.areasEnd(leaf), visits.subject(areaVisits[i]), areaHits);
+            if (!areAreasFlooded(leaf)) {
+                scanTracks(covers.start(leaf), covers.areasEnd(leaf), visits.subject(areaVisits[i]), areaHits);
+            }
         }
         for (int i = 0; i < nearestCount; i++) {
             int leaf = visits.leaf(nearestVisits[i]);
@@ -80,7 +95,15 @@ final class CoverScan {
         }
     }
 
+    void sift() {
+        sieve.accept(sifted);
+        sifted = areaHits.size();
+    }
+
     void onSettled() {
+        sifted = 0;
+        floodedLists.clear();
+        floodedLists.trim();
         while (!counted.isEmpty()) {
             visitCounts[counted.popInt()] = 0;
         }
@@ -107,7 +130,33 @@ final class CoverScan {
     }
 
     private boolean isFlooded(int leaf) {
-        return covers.end(leaf) - covers.areasEnd(leaf) > FEW_WORDS && countVisit(leaf) >= FLOOD_VISITS;
+        return (covers.end(leaf) - covers.areasEnd(leaf) > FEW_WORDS && countVisit(leaf) >= FLOOD_VISITS)
+                || floodIfFull(covers.areasEnd(leaf), covers.end(leaf), nearestHits);
+    }
+
+    private boolean areAreasFlooded(int leaf) {
+        if (areaHits.size() < areaHits.most) {
+            return false;
+        }
+        sift();
+        return floodIfFull(covers.start(leaf), covers.areasEnd(leaf), areaHits);
+    }
+
+    /** Leaves with few queries get twice the room, so that a crowd elsewhere seldom puts those off. */
+    private boolean floodIfFull(int start, int end, Hits hits) {
+        if (hits.size() < (end - start > FEW_WORDS ? hits.most : 2 * hits.most)) {
+            return false;
+        }
+        if (floodedLists.add(start)) {
+            flood(start, end, hits);
+        }
+        return true;
+    }
+
+    private void flood(int start, int end, Hits hits) {
+        for (int at = start; at < end; at += Cover.WORDS) {
+            hits.flood(Cover.ticket(covers.words()[at + 1]));
+        }
     }
 
     /** Returns how many came before it. */
@@ -119,8 +168,8 @@ final class CoverScan {
         if (before == 0) {
             counted.add(leaf);
         }
-        for (int at = covers.areasEnd(leaf); before == FLOOD_VISITS && at < covers.end(leaf); at += Cover.WORDS) {
-            nearestHits.flood(Cover.ticket(covers.words()[at + 1]));
+        if (before == FLOOD_VISITS) {
+            flood(covers.areasEnd(leaf), covers.end(leaf), nearestHits);
         }
         return before;
     }

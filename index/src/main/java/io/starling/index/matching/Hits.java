@@ -18,6 +18,13 @@ public final class Hits {
     /** Beside its change, a hit has this many bits for what its judge has found out. */
     private static final int NOTE_BITS = 3;
 
+    private static final int ROOM_BYTES_PER_HIT = 256;
+    private static final int LEAST_MOST = 1 << 12;
+    private static final int GREATEST_MOST = 1 << 23;
+
+    /** From this many on, queries are flooded in place of further hits. A crowd can hit every one with each object. */
+    final int most;
+
     private final Tickets tickets;
 
     /** The queries with work, in the order found. */
@@ -37,7 +44,9 @@ public final class Hits {
     private final Bits flooded = new Bits();
     private final IntArrayList floodedTickets = new IntArrayList();
 
-    public Hits(Tickets tickets) {
+    /** @param roomBytes what all the queries of the node may take */
+    public Hits(Tickets tickets, long roomBytes) {
+        most = (int) Math.max(LEAST_MOST, Math.min(GREATEST_MOST, roomBytes / ROOM_BYTES_PER_HIT));
         this.tickets = tickets;
     }
 
@@ -73,9 +82,9 @@ public final class Hits {
             takers = new int[2 * changes + 1];
         }
         Arrays.fill(takers, 0, changes, Tickets.IDLE);
-        int most = Math.min(size + floodedTickets.size(), tickets.limit());
-        if (awake.length <= most) {
-            awake = new int[most + most / 2 + 1];
+        int mostAwake = Math.min(size + floodedTickets.size(), tickets.limit());
+        if (awake.length <= mostAwake) {
+            awake = new int[mostAwake + mostAwake / 2 + 1];
         }
         long sum = 0;
         for (int hit = 0; hit < size; hit++) {
@@ -129,13 +138,13 @@ public final class Hits {
         return change;
     }
 
-    /** Whether a nearest query was spared some of its changes, and so must search again. */
+    /** Whether a query was spared some of its changes, and so must search again. */
     public boolean isFlooded(int ticket) {
         return !floodedTickets.isEmpty() && flooded.has(ticket);
     }
 
     public void clear() {
-        if (slack.isLasting(size, Math.max(hits.length, takers.length))) {
+        if (slack.isLasting(size, Math.max(hits.length, takers.length)) || hits.length > most / 2) {
             hits = new long[0];
             takers = new int[0];
         }

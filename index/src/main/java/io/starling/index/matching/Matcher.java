@@ -31,11 +31,8 @@ public final class Matcher {
     private final Visits present;
     private final Visits ahead;
     private final Tracks tracks;
-    private final Hits areaHits;
 
-    /** Thins out the areas' hits from some number on, while they are in the cache. */
-    private final IntConsumer sieve;
-
+    /** @param sieve thins out the areas' hits from some number on, while they are in the cache */
     public Matcher(
             RegionObjects fleet,
             Cells cells,
@@ -44,15 +41,13 @@ public final class Matcher {
             Hits nearestHits,
             Hits areaHits,
             IntConsumer sieve) {
-        this.areaHits = areaHits;
-        this.sieve = sieve;
         this.cells = cells;
         this.routes = routes;
         this.log = log;
         table = fleet.table;
         frame = GridFrame.of(fleet.box);
         tracks = new Tracks(log);
-        scan = new CoverScan(cells, log, tracks, nearestHits, areaHits);
+        scan = new CoverScan(cells, log, tracks, nearestHits, areaHits, sieve);
         present = new Visits(cells);
         ahead = new Visits(cells);
     }
@@ -76,7 +71,6 @@ public final class Matcher {
     }
 
     private void finishVisits() {
-        int sifted = areaHits.size();
         present.descend();
         scan.scanPlaces(present);
         present.finish(log);
@@ -85,7 +79,7 @@ public final class Matcher {
             scan.scanTracks(ahead);
             ahead.finish(log);
         }
-        sieve.accept(sifted);
+        scan.sift();
     }
 
     private void route(int change) {

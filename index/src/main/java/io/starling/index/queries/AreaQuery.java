@@ -151,11 +151,9 @@ final class AreaQuery extends RegionQuery {
         return 1 + Math.min(Math.max(0, members()), 1_000) / 4.0;
     }
 
-    /** It has a cover for every dozen members or so. */
     @Override
     public long bytes() {
         return 400L
-                + 2L * Math.max(0, members())
                 + (long) Long.BYTES * Blocks.LONGS_PER_LINE * Blocks.lines(sectorsBlock)
                 + exclusionBytes()
                 + (polygons == null ? 0 : polygons.bytes())

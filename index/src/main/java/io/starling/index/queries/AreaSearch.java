@@ -53,9 +53,14 @@ final class AreaSearch {
         walk = new ZoneWalk(cells, settlement.effort);
     }
 
-    /** Sends the result, or its first piece. */
-    void start(AreaQuery query) {
-        collect(query);
+    /** Sends the result, or its first piece. Returns false instead if there would be no room to keep that current. */
+    boolean start(AreaQuery query) {
+        findLeaves(query);
+        if (!plans.hasRoomForCovers(walk.size())) {
+            walk.clear();
+            return false;
+        }
+        collectFromLeaves();
         int objects = inside.size() + doubtful.size();
         query.addMembers(-query.members());
         settlement.writer.reset();
@@ -71,7 +76,7 @@ final class AreaSearch {
         }
         if (inside.isEmpty() && doubtful.isEmpty()) {
             finish(query);
-            return;
+            return true;
         }
         Unjudged unjudged = new Unjudged();
         inside.forEach((int slot) -> unjudged.inside.add(slot));
@@ -79,6 +84,7 @@ final class AreaSearch {
         doubtful.forEach((int slot) -> unjudged.slots.add(slot));
         query.setUnjudged(unjudged);
         gather(query, unjudged);
+        return true;
     }
 
     void gatherPiece(AreaQuery query, Unjudged unjudged) {
@@ -88,7 +94,8 @@ final class AreaSearch {
 
     /** Fills the list with every object that may be a member, some perhaps twice. */
     void collectNear(AreaQuery query, IntArrayList into) {
-        collect(query);
+        findLeaves(query);
+        collectFromLeaves();
         into.clear();
         into.addAll(inside);
         into.addAll(doubtful);
@@ -144,7 +151,7 @@ final class AreaSearch {
         settlement.send(query.row, query.members(), 0);
     }
 
-    private void collect(AreaQuery query) {
+    private void findLeaves(AreaQuery query) {
         query.describe(walk.zone);
         met.clear();
         for (Grid grid : query.plan) {
@@ -155,10 +162,13 @@ final class AreaSearch {
             }
             met.add(objects);
         }
+        settlement.budget.spend(Settlement.SEARCH_NANOS + (long) LEAF_NANOS * walk.size());
+    }
+
+    private void collectFromLeaves() {
         collect(true, inside);
         collect(false, doubtful);
-        settlement.budget.spend(
-                Settlement.SEARCH_NANOS + (long) LEAF_NANOS * walk.size() + 3L * (inside.size() + doubtful.size()));
+        settlement.budget.spend(3L * (inside.size() + doubtful.size()));
         walk.clear();
     }
 

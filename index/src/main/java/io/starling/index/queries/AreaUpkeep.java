@@ -36,8 +36,13 @@ final class AreaUpkeep {
         log = fleet.log;
     }
 
-    /** Applies the changes that hit it. Returns false if they are too long or its polygons too slow, and has said so. */
+    /** Applies the changes that hit it. Returns false if they are too many or its polygons too slow, and has said so. */
     boolean follow(int row, int ticket, Hits hits) {
+        if (hits.isFlooded(ticket)) {
+            hits.first(ticket);
+            settlement.sendPutOff(row, areas.members(row));
+            return false;
+        }
         if (!rows.is(row, QueryRows.SIFTED)) {
             return follow((AreaQuery) table.at(row), hits);
         }

@@ -14,7 +14,9 @@ import io.starling.index.selections.GridRoutes;
 import io.starling.index.selections.Grids;
 import io.starling.index.selections.SelectionTree;
 import io.starling.index.selections.WasteAccounts;
+import io.starling.index.store.Room;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Consumer;
 
 /** Keeps each query listed in the right grids, and the grids up to date. */
 final class QueryGrids {
@@ -30,8 +32,8 @@ final class QueryGrids {
     final Cells cells;
     final WasteAccounts waste;
     final Tickets tickets = new Tickets();
-    final Hits nearestHits = new Hits(tickets);
-    final Hits areaHits = new Hits(tickets);
+    final Hits nearestHits;
+    final Hits areaHits;
 
     private final Settlement settlement;
     private final QueryTable table;
@@ -41,6 +43,7 @@ final class QueryGrids {
     private final Grids grids;
     private final GridChooser chooser;
     private final Matcher matcher;
+    private final Consumer<RegionQuery> refuse;
 
     /** The queries to list before the next matching. Some may have ended since. */
     private final IntArrayList unlisted = new IntArrayList();
@@ -51,17 +54,21 @@ final class QueryGrids {
     private int mismatches;
     private boolean wasteful;
 
-    QueryGrids(Settlement settlement, QueryTable table) {
+    /** @param refuse gets each live query whose covers find no room */
+    QueryGrids(Settlement settlement, QueryTable table, Room room, Consumer<RegionQuery> refuse) {
+        this.refuse = refuse;
+        nearestHits = new Hits(tickets, room.limitBytes());
+        areaHits = new Hits(tickets, room.limitBytes());
         this.settlement = settlement;
         this.table = table;
         RegionObjects fleet = settlement.fleet;
-        cells = new Cells(fleet.ids, table.rows);
+        cells = new Cells(fleet.ids, table.rows, room);
         listings = new Listings(
-                cells, (ticket, zone) -> table.at(tickets.row(ticket)).describe(zone));
+                cells, room, (ticket, zone) -> table.at(tickets.row(ticket)).describe(zone));
         reshaper = new Reshaper(cells, fleet.table, listings);
         tree = new SelectionTree(fleet);
         GridRoutes routes = new GridRoutes(tree, fleet.labels);
-        grids = new Grids(fleet, cells, reshaper, tree, routes);
+        grids = new Grids(fleet, cells, reshaper, tree, routes, room);
         chooser = new GridChooser(fleet, tree, grids);
         waste = new WasteAccounts(fleet, tree, grids);
         AreaSieve sieve = new AreaSieve(settlement, tickets);
@@ -83,8 +90,17 @@ final class QueryGrids {
         return inexact > 0;
     }
 
+    boolean hasRoomForCovers(int covers) {
+        return covers <= listings.roomFor(0);
+    }
+
+    long coverBytes(RegionQuery query) {
+        return query.listedMeters == RegionQuery.UNLISTED ? 0 : listings.bytesOf(query.ticket);
+    }
+
     /** Brings the cells to the snapshot, and finds the hits. */
     void matchChanges() {
+        listings.takeIncomplete(ticket -> relist(table.at(tickets.row(ticket))));
         listings.sweep(settlement.snapshot);
         for (int i = 0; i < unlisted.size(); i++) {
             RegionQuery query = table.find(unlisted.getInt(i));
@@ -181,7 +197,9 @@ final class QueryGrids {
         query.listedPlace = query instanceof NearestQuery ? table.ranking.centre(query.row) : query.place();
         query.listedMeters = query.reachMeters();
         tickets.accept(ticket, query.row);
-        listings.list(ticket, query.plan);
+        if (!listings.list(ticket, query.plan)) {
+            refuse.accept(query);
+        }
     }
 
     private void setPlan(RegionQuery query, Grid[] plan, boolean exact) {

@@ -5,6 +5,7 @@ import io.starling.api.v1.Query;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.PartialSink;
+import io.starling.index.store.Room;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -34,17 +35,20 @@ public final class RegionQueries {
     private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(USUALLY_WAITING);
     private final IntLinkedOpenHashSet gathering = new IntLinkedOpenHashSet(0);
 
+    /** Areas that a crowd has put off. Each may take long to start again, so they wait behind all others. */
+    private final IntLinkedOpenHashSet crowded = new IntLinkedOpenHashSet(0);
+
     /** Those that have had their piece in this settle. */
     private final IntArrayList handled = new IntArrayList();
 
     private int guests;
     private long trimmedAt;
 
-    public RegionQueries(RegionObjects fleet) {
+    public RegionQueries(RegionObjects fleet, Room room) {
         this.fleet = fleet;
         table = new QueryTable(fleet);
         settlement = new Settlement(fleet, table);
-        plans = new QueryGrids(settlement, table);
+        plans = new QueryGrids(settlement, table, room, this::refuse);
         NearestSearch search = new NearestSearch(settlement, plans);
         AreaUpkeep areas = new AreaUpkeep(settlement, plans);
         turns = new Turns(settlement, plans, new NearestUpkeep(settlement, plans, search), areas, this::putOff);
@@ -59,7 +63,12 @@ public final class RegionQueries {
     }
 
     public boolean hasWork() {
-        return !waiting.isEmpty() || !gathering.isEmpty();
+        return !waiting.isEmpty() || !crowded.isEmpty() || !gathering.isEmpty();
+    }
+
+    /** Each subscriber's share of what the query takes. */
+    public long bytesOf(RegionQuery query) {
+        return (query.bytes() + plans.coverBytes(query)) / query.subscribers();
     }
 
     /** Counts the subscribers whose query is centred outside the region. */
@@ -134,7 +143,12 @@ public final class RegionQueries {
         settlement.budget.renew(upkeepNanos);
         turns.takeAll(sink);
         settlement.budget.renew(startingNanos);
-        startWaiting(sink);
+        while (!waiting.isEmpty() && !settlement.isSpent()) {
+            startNext(waiting, sink);
+        }
+        for (boolean first = true; !crowded.isEmpty() && (first || !settlement.isSpent()); first = false) {
+            startNext(crowded, sink);
+        }
         gatherPieces(sink);
         settlement.writer.flush(sink);
         fleet.logChanges(plans.hasGrids());
@@ -149,21 +163,26 @@ public final class RegionQueries {
     }
 
     private void putOff(RegionQuery query) {
+        boolean byCrowd = plans.areaHits.isFlooded(query.ticket);
         stop(query);
-        waiting.add(query.number);
+        (byCrowd ? crowded : waiting).add(query.number);
+    }
+
+    private void refuse(RegionQuery query) {
+        stop(query);
+        waiting.remove(query.number);
+        settlement.sendRefusal(query.row);
     }
 
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
-    private void startWaiting(PartialSink sink) {
-        while (!waiting.isEmpty() && !settlement.isSpent()) {
-            RegionQuery query = table.get(waiting.removeFirstInt());
-            long before = settlement.workedNanos();
-            long left = settlement.budget.nanosLeft();
-            if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query))) {
-                waiting.add(query.number);
-            }
-            endStep(query, before, left, sink);
+    private void startNext(IntLinkedOpenHashSet queue, PartialSink sink) {
+        RegionQuery query = table.get(queue.removeFirstInt());
+        long before = settlement.workedNanos();
+        long left = settlement.budget.nanosLeft();
+        if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query))) {
+            queue.add(query.number);
         }
+        endStep(query, before, left, sink);
     }
 
     /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */
@@ -213,9 +232,13 @@ public final class RegionQueries {
         plans.relist(query);
         long since = query.since;
         query.since = AreaQuery.NO_SNAPSHOT;
-        if (!catchUp.send(query, since)) {
-            areaSearch.start(query);
+        if (catchUp.send(query, since)) {
+            return true;
+        }
+        if (areaSearch.start(query)) {
             noteIfGathering(query);
+        } else {
+            refuse(query);
         }
         return true;
     }
@@ -257,6 +280,7 @@ public final class RegionQueries {
         stop(query);
         plans.release(query);
         waiting.remove(query.number);
+        crowded.remove(query.number);
         table.remove(query);
     }
 }

@@ -86,6 +86,7 @@ public abstract sealed class RegionQuery permits NearestQuery, AreaQuery {
     /** Its cost beside that of an object. */
     public abstract double weight();
 
+    /** Without its covers. */
     public abstract long bytes();
 
     /** Estimates the time that it has lately taken for each subscriber. */

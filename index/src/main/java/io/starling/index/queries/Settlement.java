@@ -65,9 +65,14 @@ final class Settlement {
 
     /** Says that a query's result is not known, in place of whatever has been written of its change. */
     void sendPutOff(int row, int count) {
-        writer.cancel();
-        writer.unfinished(false);
+        writer.putOff(false);
         send(row, count, 0);
+    }
+
+    /** Says that there is no room for a query. */
+    void sendRefusal(int row) {
+        writer.putOff(true);
+        send(row, 0, 0);
     }
 
     /** Ends the present change, for each of the query's subscribers. */

@@ -33,6 +33,8 @@ public final class ChangeWriter {
     private static final int UNFINISHED = 2;
     private static final int PIECE = 4;
     private static final int REPEAT = 8;
+    private static final int PUT_OFF = 16;
+    private static final int REFUSED = 32;
 
     // A change's words.
     private static final int TAG = 0;
@@ -80,6 +82,12 @@ public final class ChangeWriter {
     /** The present change leaves the result unfinished. A piece also leaves the query waiting to be asked for more. */
     public void unfinished(boolean piece) {
         flags |= piece ? UNFINISHED | PIECE : UNFINISHED;
+    }
+
+    /** The present change only says that the result is not known. */
+    public void putOff(boolean refused) {
+        cancel();
+        flags = refused ? REFUSED : UNFINISHED | PUT_OFF;
     }
 
     public void entered(int slot, double distance) {
@@ -162,6 +170,10 @@ public final class ChangeWriter {
         int event = 0;
         for (int at = 0; at < changeWords; at += WORDS) {
             int kind = Packed.high(changes[at + FLAGS_AND_COUNT]);
+            if ((kind & REFUSED) != 0) {
+                sink.refused(changes[at + TAG]);
+                continue;
+            }
             if ((kind & REPEAT) == 0) {
                 encode((kind & RESET) != 0, event, (int) changes[at + EVENTS_END]);
                 event = (int) changes[at + EVENTS_END];
@@ -176,6 +188,8 @@ public final class ChangeWriter {
                     encoder.length());
             if ((kind & PIECE) != 0) {
                 sink.pieceEnded(changes[at + TAG]);
+            } else if ((kind & PUT_OFF) != 0) {
+                sink.putOff(changes[at + TAG]);
             }
         }
         events = 0;

@@ -26,7 +26,7 @@ public interface PartialSink {
      * @param lastMeters for a complete nearest result with members, the distance of the farthest, rounded up by less
      *     than a part in a million but not past its reach; else 0
      * @param complete false if the result is not known at this snapshot. Either a circle or area is still being gathered,
-     *     and the changes so far describe a true subset. Or the query has been put off for lack of time: then this
+     *     and the changes so far describe a true subset. Or the query has been put off: then this
      *     change is empty, and the next is a reset.
      * @param change holds an encoded {@code starling.v1.Change} in the given range, until this call returns
      */
@@ -34,4 +34,13 @@ public interface PartialSink {
 
     /** Follows a change that held a piece of an unfinished first result, after which the query waits to be asked for more. */
     default void pieceEnded(long tag) {}
+
+    /** Follows the empty change of a query that has been put off. */
+    default void putOff(long tag) {}
+
+    /**
+     * Comes in place of a change if the index's room is limited, and too small for the query. Its result is not known at
+     * this snapshot, and nothing more comes unless it is moved.
+     */
+    default void refused(long tag) {}
 }

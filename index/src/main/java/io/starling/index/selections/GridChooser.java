@@ -21,6 +21,7 @@ public final class GridChooser {
     private final List<Selection> chosen = new ArrayList<>();
     private final List<Grid> planned = new ArrayList<>();
     private boolean exact;
+    private boolean looksAhead;
     private long snapshot;
 
     public GridChooser(RegionObjects fleet, SelectionTree tree, Grids grids) {
@@ -32,6 +33,7 @@ public final class GridChooser {
     /** The grids may still have to be filled. It returns the query's present plan if that is still the best. */
     public Grid[] plan(LabelFilter filter, double aheadSeconds, Grid[] present, long atSnapshot) {
         snapshot = atSnapshot;
+        looksAhead = aheadSeconds > 0;
         exact = true;
         chosen.clear();
         descend(tree.everything, filter, filter.alternatives.length == 0);
@@ -86,11 +88,15 @@ public final class GridChooser {
     private long objectsOfAlternatives(Selection selection, LabelFilter filter) {
         long objects = 0;
         boolean allExist = true;
+        int withoutGrids = 0;
         for (int condition : filter.alternatives) {
             objects += objectsIfAvailable(selection, condition);
-            allExist &= tree.child(selection, condition) != null;
+            Selection child = tree.child(selection, condition);
+            allExist &= child != null;
+            withoutGrids += child != null && child.hasGrid(looksAhead) ? 0 : 1;
         }
-        return allExist || 4 * objects <= tree.objects(selection) ? objects : UNAVAILABLE;
+        boolean fits = grids.hasRoomFor(withoutGrids * (looksAhead ? Grid.SPEED_CLASSES : 1));
+        return fits && (allExist || 4 * objects <= tree.objects(selection)) ? objects : UNAVAILABLE;
     }
 
     private int objectsIfAvailable(Selection selection, int condition) {

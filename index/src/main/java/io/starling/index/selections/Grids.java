@@ -6,6 +6,7 @@ import io.starling.index.cells.GridFrame;
 import io.starling.index.cells.Reshaper;
 import io.starling.index.labels.Condition;
 import io.starling.index.objects.RegionObjects;
+import io.starling.index.store.Room;
 import io.starling.index.store.SearchBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -25,6 +26,9 @@ public final class Grids {
     /** Past this, forgetting every route is quicker than finding the objects. */
     private static final int MANY_OBJECTS = 1 << 12;
 
+    /** What an empty one takes, with its selection and its cells. */
+    private static final int GRID_BYTES = 600;
+
     private static final int BATCH = 256;
     private static final int NO_TAG = -1;
 
@@ -33,13 +37,16 @@ public final class Grids {
     private final Reshaper reshaper;
     private final SelectionTree tree;
     private final GridRoutes routes;
+    private final Room room;
     private final GridFrame present;
     private final GridFrame ahead;
     private int count;
     private long entries;
     private boolean routesAreWrong;
 
-    public Grids(RegionObjects fleet, Cells cells, Reshaper reshaper, SelectionTree tree, GridRoutes routes) {
+    public Grids(
+            RegionObjects fleet, Cells cells, Reshaper reshaper, SelectionTree tree, GridRoutes routes, Room room) {
+        this.room = room;
         this.fleet = fleet;
         this.cells = cells;
         this.reshaper = reshaper;
@@ -106,12 +113,18 @@ public final class Grids {
         return entries;
     }
 
+    /** Whether there is room for this many that a query could do without. */
+    boolean hasRoomFor(int more) {
+        return more == 0 || (long) GRID_BYTES * more <= room.spareBytes(true);
+    }
+
     Grid add(Selection selection, int speedClass, double seconds, long snapshot) {
         Grid grid =
                 cells.addGrid(speedClass == Grid.ALL_SPEEDS ? present : ahead, speedClass, seconds, selection.number);
         grid.wantedAt = snapshot;
         selection.grids.add(grid);
         count++;
+        room.charge(GRID_BYTES);
         return grid;
     }
 
@@ -188,6 +201,7 @@ public final class Grids {
 
     private void drop(Grid grid) {
         count--;
+        room.charge(-GRID_BYTES);
         routes.onGridChanged();
         if (routes.filling().contains(grid)) {
             routes.setFilling(

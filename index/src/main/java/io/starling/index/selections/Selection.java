@@ -59,6 +59,15 @@ final class Selection {
         return true;
     }
 
+    boolean hasGrid(boolean lookingAhead) {
+        for (int i = 0; i < grids.size(); i++) {
+            if (grids.get(i).looksAhead() == lookingAhead) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean isBare() {
         return grids.isEmpty() && childrenHaving == 0 && childrenLacking.isEmpty();
     }

@@ -142,6 +142,6 @@ public final class WasteAccounts {
             return false;
         }
         accounts.remove(key);
-        return grids.entries() <= (long) MOST_GRIDS_PER_OBJECT * fleet.size();
+        return grids.hasRoomFor(1) && grids.entries() <= (long) MOST_GRIDS_PER_OBJECT * fleet.size();
     }
 }

@@ -1,7 +1,6 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Member;
 import io.starling.index.objects.Motion;
 import io.starling.model.ObjectState;
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class FollowedIds {
     /** It may be called on any thread that steps the table. */
     public interface Listener {
-        /** The member has no key and no id, and is null if the object is absent. */
-        void onSighting(long snapshot, @Nullable Member member);
+        /** The member has no key, id or labels, and is null if the object is absent. The labels are the table's own. */
+        void onSighting(long snapshot, @Nullable Member member, ByteString labels);
     }
 
     private static final class Followed {
@@ -29,6 +28,8 @@ public final class FollowedIds {
 
         @Nullable
         Member member;
+
+        ByteString labels = ByteString.EMPTY;
 
         Followed(ByteString id) {
             this.id = id.toByteArray();
@@ -53,7 +54,7 @@ public final class FollowedIds {
         Followed followed = byId.computeIfAbsent(id, Followed::new);
         look(followed, snapshot);
         followed.listeners.add(listener);
-        listener.onSighting(snapshot, followed.member);
+        listener.onSighting(snapshot, followed.member, followed.labels);
     }
 
     public void drop(ByteString id, Listener listener) {
@@ -103,30 +104,28 @@ public final class FollowedIds {
     private void look(Followed followed, long snapshot) {
         int slot = slotOf(followed);
         Member member = null;
+        ByteString labels = ByteString.EMPTY;
         followed.expires = ObjectState.NEVER;
         if (slot != IdIndex.ABSENT) {
             slots.set(slot);
             if (table.lonE7(slot, snapshot) != Table.ABSENT) {
                 member = read(slot);
+                labels = table.labels(slot).shown();
                 followed.expires = state.expires;
                 firstExpiry = Math.min(firstExpiry, state.expires);
             }
         }
-        if (!Objects.equals(member, followed.member)) {
+        if (!Objects.equals(member, followed.member) || !labels.equals(followed.labels)) {
             followed.member = member;
-            followed.listeners.forEach(listener -> listener.onSighting(snapshot, followed.member));
+            followed.labels = labels;
+            followed.listeners.forEach(listener -> listener.onSighting(snapshot, followed.member, followed.labels));
         }
     }
 
     private Member read(int slot) {
         table.readReport(slot, state);
-        Member.Builder labels;
-        try {
-            labels = Member.newBuilder().mergeFrom(table.labels(slot).shown());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("The labels in slot " + slot + " are broken", e);
-        }
-        return labels.setEpoch(state.epoch)
+        return Member.newBuilder()
+                .setEpoch(state.epoch)
                 .setSeq(state.seq)
                 .setLonE7(state.lonE7)
                 .setLatE7(state.latE7)

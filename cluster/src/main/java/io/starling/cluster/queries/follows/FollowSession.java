@@ -13,16 +13,25 @@ import java.util.Map;
 final class FollowSession {
     private static final int MOST_IDS_IN_ORDERS = 8_000;
 
+    /** Well within what the node sends ahead. */
+    private static final long UNCONFIRMED_BYTES = 512 << 10;
+
     final long id;
     final String node;
     final long openedNanos;
     final Map<Integer, Followed> objects = new LinkedHashMap<>();
     long reports;
     long through;
+    int unanswered;
+
+    /** What its sightings take that wait to be published. */
+    long unpublishedBytes;
 
     private final Env env;
     private final FollowOrders.Builder orders = FollowOrders.newBuilder();
     private long sent;
+    private long heardBytes;
+    private long confirmedBytes;
 
     FollowSession(Env env, String node, long from) {
         this.env = env;
@@ -35,20 +44,40 @@ final class FollowSession {
 
     void add(Followed object) {
         object.session = this;
+        object.answered = false;
+        unanswered++;
         objects.put(object.key, object);
         orders.addFollow(FollowedId.newBuilder().setKey(object.key).setId(ByteString.copyFromUtf8(object.id)));
         sendIfAtLeast(MOST_IDS_IN_ORDERS);
     }
 
     void remove(Followed object) {
+        onAnswer(object.key);
         objects.remove(object.key);
         orders.addDrop(object.key);
         sendIfAtLeast(MOST_IDS_IN_ORDERS);
     }
 
+    void onAnswer(int key) {
+        Followed object = unanswered == 0 ? null : objects.get(key);
+        if (object != null && !object.answered) {
+            object.answered = true;
+            unanswered--;
+        }
+    }
+
+    void onHeard(int bytes) {
+        heardBytes += bytes;
+        if (heardBytes - confirmedBytes >= UNCONFIRMED_BYTES) {
+            sendIfAtLeast(0);
+        }
+    }
+
     /** Even empty orders keep the session, and show the node whether earlier ones were lost. */
     void sendIfAtLeast(int ids) {
         if (orders.getFollowCount() + orders.getDropCount() >= ids) {
+            confirmedBytes = heardBytes;
+            orders.setHeardBytes(heardBytes);
             Mail.toLedger(
                     env,
                     node,

@@ -14,6 +14,9 @@ public final class Followed {
 
         /** Its state holds no further than the last published snapshot, and a first one will come again. */
         void onLost();
+
+        /** Its ledger node has no memory for it, so the listener must drop it before the next publishing. */
+        void onRefused(String node);
     }
 
     final String id;
@@ -22,6 +25,9 @@ public final class Followed {
 
     /** It gets another in each session. */
     int key;
+
+    /** Whether its session's node has said anything of it, and whether its first state has been published. */
+    boolean answered;
 
     boolean known;
 

@@ -3,6 +3,7 @@ package io.starling.cluster.queries.follows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Member;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.rows.IdBytes;
@@ -13,13 +14,14 @@ import io.starling.cluster.wire.FollowReport;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Sighting;
 import io.starling.cluster.wire.View;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
@@ -30,15 +32,33 @@ public final class Follows {
 
     private static final long MOST_PATIENCE_NANOS = 16 * LEAST_PATIENCE_NANOS;
 
+    /** To follow an id at another copy takes about this long, so a large session is waited for longer. */
+    private static final long PATIENCE_NANOS_PER_ID = 10_000;
+
+    /** More would only queue up at the ledger, in front of those that come next. */
+    private static final int MOST_UNANSWERED = 8_000;
+
+    private static final int HEAP_PARTS_FOR_UNPUBLISHED = 16;
+    private static final long LEAST_UNPUBLISHED_BYTES = 8 << 20;
+    private static final long NEWS_BYTES = 200;
+
     /** The snapshots that have been published. */
     public final Reported published = new Reported();
 
-    private record News(FollowSession session, Sighting sighting) {}
+    private record News(FollowSession session, Sighting sighting) {
+        long bytes() {
+            return NEWS_BYTES + sighting.getLabels().size();
+        }
+    }
+
+    private record Refusal(Followed object, String node) {}
 
     private final Env env;
     private final Timeline timeline;
     private final Map<String, Followed> byId = new HashMap<>();
-    private final Set<Followed> unplaced = new LinkedHashSet<>();
+    private final ObjectLinkedOpenHashSet<Followed> unplaced = new ObjectLinkedOpenHashSet<>();
+    private final List<Refusal> refusals = new ArrayList<>();
+    private final long mostUnpublishedBytes;
     private final Map<String, FollowSession> sessions = new LinkedHashMap<>();
     private final TreeMap<Long, List<News>> unpublished = new TreeMap<>();
 
@@ -49,7 +69,8 @@ public final class Follows {
     private int keys;
     private long patienceNanos = LEAST_PATIENCE_NANOS;
 
-    public Follows(Env env, Timeline timeline) {
+    public Follows(Env env, Timeline timeline, long heapBytes) {
+        mostUnpublishedBytes = Math.max(LEAST_UNPUBLISHED_BYTES, heapBytes / HEAP_PARTS_FOR_UNPUBLISHED);
         this.env = env;
         this.timeline = timeline;
     }
@@ -90,12 +111,13 @@ public final class Follows {
         }
         long now = env.nanos();
         for (FollowSession session : List.copyOf(sessions.values())) {
-            if (Math.min(now - session.openedNanos, timeline.lagNanos(session.through, now)) > patienceNanos) {
+            long lateNanos = Math.min(now - session.openedNanos, timeline.lagNanos(session.through, now));
+            if (lateNanos > patienceNanos + PATIENCE_NANOS_PER_ID * (session.objects.size() - session.unanswered)) {
                 patienceNanos = Math.min(MOST_PATIENCE_NANOS, 2 * patienceNanos);
                 fail(session);
             }
         }
-        unplaced.removeIf(this::place);
+        placeSome();
         sessions.values().forEach(session -> session.sendIfAtLeast(1));
         newsAt(timeline.newest()); // So that it has snapshots in common with every region host.
     }
@@ -117,10 +139,27 @@ public final class Follows {
             session.reports++;
             session.through = Math.max(session.through, report.getThrough());
             newsAt(session.through);
-            report.getSightingsList().forEach(each -> newsAt(each.getSnapshot()).add(new News(session, each)));
+            for (Sighting sighting : report.getSightingsList()) {
+                News news = new News(session, sighting);
+                newsAt(sighting.getSnapshot()).add(news);
+                session.unpublishedBytes += news.bytes();
+                session.onAnswer(sighting.getKey());
+            }
+            report.getRefusedList().forEach(key -> onRefused(session, key));
+            session.onHeard(report.getSerializedSize());
+            if (unpublishedBytes() > mostUnpublishedBytes) {
+                // First states come a slice at a time, and are charged to their queries as they do.
+                restart(Collections.max(sessions.values(), Comparator.comparingLong(each -> each.unpublishedBytes)));
+            }
         } else {
             fail(session);
         }
+    }
+
+    /** Tells the listeners of the objects that have been refused. */
+    public void publishRefusals() {
+        refusals.forEach(each -> each.object.listeners.forEach(listener -> listener.onRefused(each.node)));
+        refusals.clear();
     }
 
     /** Tells the listeners of each snapshot's changes, and then the caller of that snapshot. */
@@ -137,19 +176,56 @@ public final class Follows {
         return sessions.values().stream().allMatch(session -> session.through >= snapshot);
     }
 
+    private void onRefused(FollowSession session, int key) {
+        Followed object = session.objects.get(key);
+        if (object != null) {
+            session.onAnswer(key);
+            refusals.add(new Refusal(object, session.node));
+        }
+    }
+
+    private long unpublishedBytes() {
+        return sessions.values().stream()
+                .mapToLong(each -> each.unpublishedBytes)
+                .sum();
+    }
+
     private static void apply(News news) {
+        news.session.unpublishedBytes -= news.bytes();
         Followed object = news.session.objects.get(news.sighting.getKey());
         if (object != null) {
             Member before = object.member;
             object.known = true;
-            object.member = news.sighting.hasMember()
-                    ? news.sighting.getMember().toBuilder()
-                            .setKey(object.key)
-                            .setId(object.id)
-                            .build()
-                    : null;
+            object.member = news.sighting.hasMember() ? memberOf(object, news.sighting) : null;
             object.listeners.forEach(listener -> listener.onSighting(object, before));
         }
+    }
+
+    private static Member memberOf(Followed object, Sighting sighting) {
+        try {
+            return sighting.getMember().toBuilder()
+                    .mergeFrom(sighting.getLabels())
+                    .setKey(object.key)
+                    .setId(object.id)
+                    .build();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A ledger node sent broken labels for " + object.id, e);
+        }
+    }
+
+    /** The oldest and the newest take turns, so that a few new ids need not wait for a million. */
+    private void placeSome() {
+        int unanswered =
+                sessions.values().stream().mapToInt(each -> each.unanswered).sum();
+        int most = unpublishedBytes() > mostUnpublishedBytes / 2 ? 0 : MOST_UNANSWERED - unanswered;
+        List<Followed> homeless = new ArrayList<>();
+        for (int tries = 0; tries < most && !unplaced.isEmpty(); tries++) {
+            Followed object = tries % 2 == 0 ? unplaced.removeLast() : unplaced.removeFirst();
+            if (!place(object)) {
+                homeless.add(object);
+            }
+        }
+        unplaced.addAll(homeless);
     }
 
     private List<News> newsAt(long snapshot) {
@@ -177,6 +253,10 @@ public final class Follows {
         for (int shard = 0; shard < turns.length; shard++) {
             turns[shard] += nodeOf(shard).equals(session.node) ? 1 : 0;
         }
+        restart(session);
+    }
+
+    private void restart(FollowSession session) {
         for (Followed object : session.objects.values()) {
             object.session = null;
             object.known = false;
@@ -189,6 +269,7 @@ public final class Follows {
     private void close(FollowSession session) {
         sessions.remove(session.node);
         session.objects.clear();
+        unpublished.values().forEach(list -> list.removeIf(news -> news.session.equals(session)));
         session.end();
     }
 }

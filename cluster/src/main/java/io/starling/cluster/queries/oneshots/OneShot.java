@@ -16,8 +16,10 @@ final class OneShot extends Plan {
     final long arrivedNanos;
     final List<byte[]> changes = new ArrayList<>(1);
 
-    /** When it arrived, or last had a piece. */
+    /** When it arrived, or last had a piece that took it further than any try before. */
     long advancedNanos;
+
+    long mostPiecesBytes;
 
     /** What its changes take, or before it has a plan, what its search does. */
     long heldBytes;

@@ -2,6 +2,7 @@ package io.starling.cluster.queries.oneshots;
 
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.hosts.Timeline;
@@ -10,7 +11,6 @@ import io.starling.cluster.queries.plans.FirstResultPace;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Touched;
-import io.starling.cluster.region.QueryRoom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,7 +55,7 @@ public final class OneShots implements Audience {
         this.timeline = timeline;
         this.barrier = barrier;
         this.plans = plans;
-        room = new QueryRoom(heapBytes / HEAP_PARTS);
+        room = new QueryRoom(env.room(), heapBytes / HEAP_PARTS);
         pace = new FirstResultPace(env.nanos());
         seconds = env.meters().histogram("one_shot_seconds", "From a one-shot query's arrival to its answer.");
         failures = env.meters().counter("one_shots_refused_total", "One-shot queries that got no answer.");
@@ -170,8 +170,11 @@ public final class OneShots implements Audience {
     }
 
     void onPiece(OneShot shot, int bytes) {
-        shot.advancedNanos = env.nanos();
         hold(shot, bytes);
+        if (shot.heldBytes > shot.mostPiecesBytes) {
+            shot.mostPiecesBytes = shot.heldBytes;
+            shot.advancedNanos = env.nanos();
+        }
     }
 
     void onOutcome(OneShot shot) {

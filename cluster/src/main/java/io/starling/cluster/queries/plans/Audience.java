@@ -1,6 +1,6 @@
 package io.starling.cluster.queries.plans;
 
-import io.starling.cluster.region.QueryRoom;
+import io.starling.cluster.memory.QueryRoom;
 
 /** Many queries that share one way out: a subscriber's stream, or all the one-shot queries. */
 public interface Audience {

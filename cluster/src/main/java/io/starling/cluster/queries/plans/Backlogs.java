@@ -1,6 +1,7 @@
 package io.starling.cluster.queries.plans;
 
 import io.starling.cluster.region.PartialEntries;
+import io.starling.index.results.PartialSink;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -26,6 +27,11 @@ final class Backlogs {
     private static final long LONGEST_MICROS = 1_500_000;
     private static final int TIMES_LONGER_IF_SMALL = 7;
 
+    /** The log is up to twice as long as what it holds, and one array. */
+    private static final int HEAP_PARTS = 32;
+
+    private static final long MOST_BYTES = 256 << 20;
+
     // The columns of a list's row.
     private static final int FIRST = 0;
     private static final int LAST = 1;
@@ -35,12 +41,17 @@ final class Backlogs {
 
     private final PartialEntries.Reader cursor = new PartialEntries.Reader();
     private final IntArrayList freeRows = new IntArrayList();
+    private final long mostBytes;
     private long[] rows = {};
     private int rowsEnd;
     private byte[] log = {};
     private byte[] spare = {};
     private int end;
     private long liveBytes;
+
+    Backlogs(long heapBytes) {
+        mostBytes = Math.max(PartialSink.CHANGE_BYTES, Math.min(MOST_BYTES, heapBytes / HEAP_PARTS));
+    }
 
     /** The array that all entries lie in, until the next is added. A plan's lie in the order in which they came. */
     byte[] bytes() {
@@ -55,7 +66,8 @@ final class Backlogs {
     /** Whether a plan with entries should stop waiting for its last host, now that another has reached the snapshot. */
     boolean isTooLong(Plan plan, long snapshot) {
         boolean small = rows[plan.backlog + BYTES] <= SMALL_BYTES;
-        return snapshot - oldest(plan) > LONGEST_MICROS * (small ? TIMES_LONGER_IF_SMALL : 1);
+        return snapshot - oldest(plan) > LONGEST_MICROS * (small ? TIMES_LONGER_IF_SMALL : 1)
+                || (!small && liveBytes > mostBytes && liveBytes > rows[plan.backlog + BYTES]);
     }
 
     void add(Plan plan, long snapshot, PartialEntries.Reader entry) {

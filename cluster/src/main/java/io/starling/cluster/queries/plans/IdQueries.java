@@ -6,16 +6,33 @@ import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.cluster.queries.follows.Followed;
 import io.starling.cluster.queries.follows.Follows;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the queries by id from the objects that the gateway follows. They need no region, and so have no parts. */
 final class IdQueries {
+    /** The ledger is not asked again any sooner for ids that it had no memory for. */
+    private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** Each review brings back about this much, in watches of an ordinary size. */
+    private static final int WEIGHT_PER_REVIEW = 2000;
+
     private final Follows follows;
+
+    /** The queries that a ledger node has just refused, with its name. */
+    private final Map<IdQuery, String> refused = new LinkedHashMap<>();
+
+    /** When each plan's rest began, oldest first. */
+    private final Object2LongLinkedOpenHashMap<Plan> resting = new Object2LongLinkedOpenHashMap<>();
 
     /** Those that may have something to say at the next snapshot. */
     private Set<IdQuery> due = new LinkedHashSet<>();
@@ -61,6 +78,11 @@ final class IdQueries {
         @Override
         public void onLost() {
             interrupt(follows.published.newest());
+        }
+
+        @Override
+        public void onRefused(String node) {
+            refused.put(this, node);
         }
 
         /** Returns false if it must be asked again at the next snapshot, whatever happens. */
@@ -149,6 +171,9 @@ final class IdQueries {
     }
 
     void close(Plan plan) {
+        if (!resting.isEmpty()) {
+            resting.removeLong(plan);
+        }
         IdQuery query = plan.byIds;
         if (query != null) {
             query.onLost();
@@ -160,12 +185,45 @@ final class IdQueries {
         }
     }
 
-    void publish() {
+    int restingQueries() {
+        return resting.size();
+    }
+
+    /** Gives some of the plans whose rest is over, which are then idle. */
+    void review(long nowNanos, Consumer<Plan> resume) {
+        for (int left = WEIGHT_PER_REVIEW; left > 0 && !resting.isEmpty(); ) {
+            Plan plan = resting.firstKey();
+            if (nowNanos - resting.getLong(plan) < REST_NANOS) {
+                return;
+            }
+            resting.removeFirstLong();
+            plan.enter(Plan.State.IDLE);
+            plan.charge();
+            resume.accept(plan);
+            left -= plan.weight();
+        }
+    }
+
+    void publish(long nowNanos) {
+        follows.publishRefusals();
+        refused.forEach((query, node) -> rest(query.plan, node, nowNanos));
+        refused.clear();
         follows.publish(snapshot -> {
             Set<IdQuery> queries = due;
             due = new LinkedHashSet<>();
             queries.stream().filter(query -> !query.publish(snapshot)).forEach(due::add);
         });
+    }
+
+    private void rest(Plan plan, String node, long nowNanos) {
+        close(plan);
+        if (!plan.once) {
+            plan.enter(Plan.State.WAITING);
+            plan.enter(Plan.State.RESTING);
+            plan.charge();
+            resting.put(plan, nowNanos);
+        }
+        plan.onResting("The ledger on " + node + " has no memory to follow more ids.");
     }
 
     /** Labels take about three times their encoding once they are parsed. */

@@ -29,7 +29,7 @@ final class Placer {
 
     final PartTable table = new PartTable();
     final PartSnapshots snapshots = new PartSnapshots(table);
-    final Backlogs backlogs = new Backlogs();
+    final Backlogs backlogs;
     final Parts parts;
     final FirstResults firstResults;
 
@@ -42,7 +42,8 @@ final class Placer {
     private final ArrayDeque<Plan> waiting = new ArrayDeque<>();
     private final Set<Plan> awaitingMap = new LinkedHashSet<>();
 
-    Placer(Env env, Hosts hosts, Timeline timeline) {
+    Placer(Env env, Hosts hosts, Timeline timeline, long heapBytes) {
+        backlogs = new Backlogs(heapBytes);
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;

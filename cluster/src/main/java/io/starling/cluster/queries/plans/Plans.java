@@ -52,11 +52,11 @@ public final class Plans implements Hosts.Listener {
     private final List<Notice> notices = new ArrayList<>();
     private int serial;
 
-    public Plans(Env env, Hosts hosts, Follows follows, Timeline timeline) {
+    public Plans(Env env, Hosts hosts, Follows follows, Timeline timeline, long heapBytes) {
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;
-        placer = new Placer(env, hosts, timeline);
+        placer = new Placer(env, hosts, timeline, heapBytes);
         table = placer.table;
         migration = new Migration(env, hosts, placer);
         publisher = new Publisher(placer, reach, migration::mayNarrow);
@@ -208,7 +208,7 @@ public final class Plans implements Hosts.Listener {
 
     /** The same for the queries by id. */
     public void publishFollowed() {
-        idQueries.publish();
+        idQueries.publish(env.nanos());
     }
 
     /** The gateway is short of time. */
@@ -228,13 +228,15 @@ public final class Plans implements Hosts.Listener {
     /** Called several times a second, with the share of the gateway's thread that more queries could have. */
     public void tick(double spare) {
         resting.review(spare, env.nanos());
+        idQueries.review(env.nanos(), this::resume);
         dear.tick(env.nanos());
         placer.tidy();
         publisher.tidy();
     }
 
     public void describe(GatewayStatus.Builder status) {
-        dear.describe(status.setBorderQueries(placer.parts.borderPlans()).setRestingQueries(resting.size()));
+        dear.describe(status.setBorderQueries(placer.parts.borderPlans())
+                .setRestingQueries(resting.size() + idQueries.restingQueries()));
     }
 
     private static boolean isMove(Plan plan, Request request) {
@@ -272,6 +274,7 @@ public final class Plans implements Hosts.Listener {
                 }
             }
             case AWAITING_PULL -> placer.firstResults.wantPull(part);
+            case PUT_OFF -> publisher.onPutOff(part);
             case DEAR, EVICTED, REFUSED -> notices.add(new Notice(entry.part(), entry.kind(), entry.measure()));
         }
     }
@@ -285,7 +288,7 @@ public final class Plans implements Hosts.Listener {
             case DEAR -> dear.note(table.plan(part), notice.load, env.nanos());
             case EVICTED -> giveWay(part, Resting.Cause.HOST_TIME, notice.load);
             case REFUSED -> giveWay(part, Resting.Cause.HOST_MEMORY, 0);
-            case WHOLE, UNFINISHED, AWAITING_PULL ->
+            case WHOLE, UNFINISHED, AWAITING_PULL, PUT_OFF ->
                 giveWay(placer.snapshots.lastPart(table.plan(part)), Resting.Cause.HOST_LATE, 0);
         }
     }

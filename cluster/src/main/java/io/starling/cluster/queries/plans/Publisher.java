@@ -58,9 +58,7 @@ final class Publisher {
         boolean begun = table.hasBegun(part);
         if (!plan.search.isNearest()) {
             if (!passes && entry.isReset() && (begun || plan.exactAt != 0)) {
-                // The region cannot go on from what the reader holds, and nobody knows which members were its own.
-                interrupt(plan, Upset.LOST);
-                plan.exactAt = 0;
+                startOver(plan);
                 return true;
             }
             if (!table.isWhole(part)) {
@@ -89,9 +87,18 @@ final class Publisher {
             plan.floor = Math.max(plan.floor, snapshot);
             applyThrough(plan, snapshot);
             backlogs.removeThrough(plan, snapshot);
+            plan.charge();
             return true;
         }
         return !backlogs.isTooLong(plan, snapshot);
+    }
+
+    /** The other parts' changes would be only half of each crossing, so an area must not wait for the part's reset. */
+    void onPutOff(int part) {
+        Plan plan = table.plan(part);
+        if (!plan.search.isNearest() && !(plan.isPlaced() && plan.passesThrough())) {
+            startOver(plan);
+        }
     }
 
     void touch(Plan plan) {
@@ -181,6 +188,12 @@ final class Publisher {
             placer.placeIn(plan, wanted);
             onPlaced(plan);
         }
+    }
+
+    /** A region cannot go on from what an area's reader holds, and nobody knows which members were its own. */
+    private void startOver(Plan plan) {
+        interrupt(plan, Upset.LOST);
+        plan.exactAt = 0;
     }
 
     /** Each pass follows one reference, so that the misses overlap. */

@@ -26,6 +26,11 @@ public final class Search {
     /** A host holds a query parsed, and an area with an index of its edges. */
     private static final int PART_BYTES_PER_ENCODED_BYTE = 3;
 
+    /** A region keeps each tag of a filter. Those of short filters are mostly shared. */
+    private static final int TAG_BYTES = 120;
+
+    private static final int USUAL_TAGS = 8;
+
     /** For each followed id, at the gateway and at the ledger. */
     private static final int FOLLOWED_BYTES = 900;
 
@@ -71,6 +76,7 @@ public final class Search {
         // Looking ahead needs twice the candidates.
         partBytes = PART_BYTES
                 + PART_BYTES_PER_ENCODED_BYTE * encoded.size()
+                + TAG_BYTES * Math.max(0, tagsOf(query.getFilter()) - USUAL_TAGS)
                 + CANDIDATE_BYTES * k * (aheadSeconds > 0 ? 2 : 1);
         heapBytes = SEARCH_BYTES
                 + encoded.size()
@@ -112,6 +118,10 @@ public final class Search {
         return shape == null
                 ? new Surroundings(lonE7, latE7, Math.min(limitMeters, reachMeters) + travelMeters())
                 : box -> shape.touches(box, 0);
+    }
+
+    private static int tagsOf(Filter filter) {
+        return filter.getAllCount() + filter.getAnyCount() + filter.getNoneCount();
     }
 
     private static boolean canMatch(Filter filter) {

@@ -6,12 +6,12 @@ import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.WatchOp;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Searches;
-import io.starling.cluster.region.QueryRoom;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -79,7 +79,7 @@ public final class Streams {
         searches = plans.searches;
         this.timeline = timeline;
         this.barrier = barrier;
-        watches = new Watches(plans, new QueryRoom(heapBytes / HEAP_PARTS_FOR_QUERIES));
+        watches = new Watches(plans, new QueryRoom(env.room(), heapBytes / HEAP_PARTS_FOR_QUERIES));
         spares = new HeldResults.Spares(heapBytes / HEAP_PARTS_FOR_HELD_RESULTS);
         mostOperationBytes = heapBytes / HEAP_PARTS_FOR_OPERATIONS;
         freshnessSeconds = env.meters()
@@ -114,11 +114,13 @@ public final class Streams {
     /** Applies some operations and releases some queries of closed streams. Returns whether more can be done now. */
     public boolean turn() {
         int left = WORK_PER_TURN;
-        for (; left > 0 && !closing.isEmpty(); left--) {
+        while (left > 0 && !closing.isEmpty()) {
             StandingQuery query = closing.getFirst().takeAny();
             if (query == null) {
                 closing.removeFirst();
+                left--;
             } else {
+                left -= query.weight();
                 watches.release(query);
             }
         }

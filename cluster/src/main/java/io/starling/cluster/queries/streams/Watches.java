@@ -1,9 +1,9 @@
 package io.starling.cluster.queries.streams;
 
 import io.starling.api.v1.Receipt;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
-import io.starling.cluster.region.QueryRoom;
 import io.starling.model.Limits;
 import org.jspecify.annotations.Nullable;
 

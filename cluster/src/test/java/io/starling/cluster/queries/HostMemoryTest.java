@@ -1,0 +1,136 @@
+package io.starling.cluster.queries;
+
+import static io.starling.cluster.queries.Callers.OBJECTS;
+import static io.starling.cluster.queries.Callers.nearest;
+import static io.starling.cluster.queries.Callers.square;
+import static io.starling.cluster.queries.Callers.watchMany;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.env.NodeRoom;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+final class HostMemoryTest {
+    private static final int MIDDLE = Town.STEPS * Town.STEP_E7 / 2;
+
+    private final Callers callers = new Callers();
+
+    @Test
+    void largeFirstResultsWaitForTheGatewayAndEndNoSession() {
+        Rig rig = new Rig(1, OBJECTS);
+        rig.town.lengthenTags(OBJECTS);
+        rig.changesPerCut = 0;
+        CheckingSubscriber bystander = watchMany(rig, true);
+        Set<Long> sessions = new HashSet<>();
+        rig.world.network().tap((from, to, message) -> {
+            if (message.hasRegion()) {
+                sessions.add(message.getRegion().getSession());
+            }
+            return message;
+        });
+        CheckingSubscriber heavy = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < 200; i++) {
+            heavy.watch("q" + i, nearest(MIDDLE / 2 + i, 1000, 500), false, 0);
+        }
+        rig.world.network().hold("h0", Rig.GATEWAY);
+        rig.world.runFor(millis(300));
+        rig.world.network().heal();
+
+        assertThat(rig.world.runUntil(() -> heavy.allFresh() && bystander.allFresh(), millis(2000)))
+                .isTrue();
+        assertThat(heavy.bytes).isGreaterThan(32 << 20);
+        assertThat(sessions).hasSize(Rig.HOSTS.size());
+    }
+
+    @Test
+    void wideAreasRestWhileAHostHasNoRoomForTheirCovers() {
+        Rig rig = new Rig(2, 12_000, 4L << 30, 1 << 20);
+        rig.changesPerCut = 1;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.watch("rider", nearest(0, 3), false, 0);
+        for (int i = 0; i < 30; i++) {
+            subscriber.watch("q" + i, square(0, 0, Town.STEPS / 2 - 1), false, 0);
+        }
+        assertThat(rig.world.runUntil(() -> rig.status.getRestingQueries() > 0, millis(1000)))
+                .isTrue();
+        assertThat(rig.status.getDearestList())
+                .anyMatch(query -> query.getResting().contains("no memory"));
+        assertThat(subscriber.behindMicros("rider")).isLessThan(25_000);
+
+        for (int i = 2; i < 30; i++) {
+            subscriber.unwatch("q" + i);
+        }
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(10_000))).isTrue();
+    }
+
+    @Test
+    void aHostWhoseHeapIsShortEndsItsLargestQueriesUntilThatIsOver() {
+        Rig rig = new Rig(3, OBJECTS, 4L << 30, 4 << 20);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.watch("rider", nearest(0, 3), false, 0);
+        for (int i = 0; i < 20; i++) {
+            subscriber.watch("q" + i, nearest(i, 1000, 1), false, 0);
+        }
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(500))).isTrue();
+
+        NodeRoom room = rig.world.node("h0").room();
+        room.onMeasured(2 * room.limitBytes());
+        rig.world.runFor(millis(3000));
+        callers.ask(rig, square(0, 0, 2));
+        rig.world.runFor(millis(100));
+        assertThat(rig.status.getRestingQueries()).isGreaterThan(10);
+        assertThat(subscriber.behindMicros("rider")).isLessThan(25_000);
+        assertThat(callers.outcomes).containsExactly("answered");
+
+        room.onMeasured(0);
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(9000))).isTrue();
+    }
+
+    @Test
+    void aHostGivesUpARegionThatItsHeapCannotHold() {
+        Rig rig = new Rig(5, 4_000, 4L << 30, 4 << 20);
+        rig.changesPerCut = 0;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.watch("south-west", nearest(0, 1), false, 0);
+        subscriber.watch("north-east", nearest(2 * MIDDLE, 1), false, 0);
+        NodeRoom room = rig.world.node("h0").room();
+        room.onMeasured(room.limitBytes() - (1 << 20));
+        rig.world.runFor(millis(300));
+        assertThat(rig.lostRegions).isZero();
+
+        rig.town.uniqueTags = true;
+        rig.town.lengthenTagsSouthWestOf(MIDDLE / 2);
+        rig.world.runFor(millis(20));
+        assertThat(rig.lostRegions).isOne();
+        assertThat(room.isShort()).isFalse();
+        assertThat(subscriber.behindMicros("north-east")).isLessThan(25_000);
+        assertThat(rig.world.runUntil(() -> rig.settled() && subscriber.allFresh(), millis(3000)))
+                .isTrue();
+    }
+
+    @Test
+    void anAreaWithOnePartPutOffSendsNoHalfOfACrossing() {
+        Rig rig = new Rig(4, 5_000);
+        rig.changesPerCut = 0;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < 30; i++) { // More than the host can start again at once.
+            subscriber.watch("q" + i, square(-MIDDLE, -MIDDLE, 2 * Town.STEPS), true, 0);
+        }
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(1000))).isTrue();
+
+        // One region's change is too long. Some of its objects go to regions whose changes are not.
+        rig.town.lengthenTagsSouthWestOf(MIDDLE);
+        rig.changesPerCut = 500;
+        rig.world.runFor(millis(10));
+        rig.changesPerCut = 0;
+        rig.world.runFor(millis(20));
+        for (int i = 1; i < 30; i++) {
+            subscriber.unwatch("q" + i);
+        }
+        rig.world.runFor(millis(1000));
+        assertThat(subscriber.resets).isGreaterThan(30);
+        assertThat(subscriber.allFresh()).isTrue();
+    }
+}
