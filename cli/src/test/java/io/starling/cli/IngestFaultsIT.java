@@ -2,6 +2,7 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code ingest} while its topic, its group or the cluster are not as they were. */
 class IngestFaultsIT extends EndToEnd {
@@ -146,6 +148,24 @@ class IngestFaultsIT extends EndToEnd {
 
         assertThat(running.waitFor()).as(starling.output()).isZero();
         assertThat(starling.output()).contains("100 applied", "300 set aside");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "other-13: a record that is refused for memory holds up all those 16 MiB behind it",
+            withExceptions = AssertionError.class)
+    void otherObjectsReportsGoOnWhileOneIsRefusedForMemory() throws Exception {
+        createTopic(1);
+        sendCars(0, 100_000);
+        try (var node = new FullNode(starling.port, "car-0")) {
+            Process running = starling.start(ingest);
+            while (!starling.output().contains("Waiting for the cluster to take") && node.applied.size() < 99_999) {
+                Preconditions.checkState(running.isAlive(), starling.output());
+                Thread.sleep(50);
+            }
+
+            assertThat(node.applied.size()).isEqualTo(99_999);
+        }
     }
 
     private void upWithTopic(int partitions) throws Exception {

@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.starling.api.CallHeaders;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,9 @@ final class Directory {
         /** It has shown once that it belongs to this cluster. */
         private boolean reached;
 
+        /** The cluster that it named when it was last asked, or empty if it did not answer. */
+        private String clusterId = "";
+
         private boolean answering;
         private boolean asked;
 
@@ -67,11 +72,20 @@ final class Directory {
 
         <Q, A> ClientCall<Q, A> call(
                 MethodDescriptor<Q, A> method, CallOptions options, Q request, ClientCall.Listener<A> listener) {
+            return call(method, options, loop.headers(), request, listener);
+        }
+
+        private <Q, A> ClientCall<Q, A> call(
+                MethodDescriptor<Q, A> method,
+                CallOptions options,
+                Metadata headers,
+                Q request,
+                ClientCall.Listener<A> listener) {
             if (channel == null) {
                 channel = loop.channelTo(address);
             }
             ClientCall<Q, A> call = channel.newCall(method, options);
-            call.start(listener, loop.headers());
+            call.start(listener, headers);
             call.sendMessage(request);
             call.halfClose();
             return call;
@@ -110,6 +124,7 @@ final class Directory {
     private List<Gateway> inUse = List.of();
     private volatile List<String> addresses = List.of();
     private String clusterId = "";
+    private Consumer<String> onCluster = id -> {};
     private long pollNanos = POLL_NANOS;
     private long polledNanos;
     private int polls;
@@ -124,7 +139,9 @@ final class Directory {
         choose();
     }
 
-    void start() {
+    /** Tells the id of the cluster that all calls are meant for, whenever it is learnt. */
+    void start(Consumer<String> onCluster) {
+        this.onCluster = onCluster;
         loop.execute(this::tick);
         loop.startTicking(TICK_NANOS, this::tick);
     }
@@ -207,7 +224,14 @@ final class Directory {
             }
         };
         var options = CallOptions.DEFAULT.withDeadline(loop.deadlineAfter(PROBE_NANOS));
-        gateway.call(StarlingGrpc.getStatusMethod(), options, StatusRequest.getDefaultInstance(), listener)
+        Metadata toAnyCluster = loop.headers();
+        toAnyCluster.discardAll(CallHeaders.CLUSTER);
+        gateway.call(
+                        StarlingGrpc.getStatusMethod(),
+                        options,
+                        toAnyCluster,
+                        StatusRequest.getDefaultInstance(),
+                        listener)
                 .request(2);
     }
 
@@ -215,8 +239,8 @@ final class Directory {
         if (closed) {
             return;
         }
-        // An advertised address, such as a loopback one seen through a tunnel, may lead to another cluster from here.
-        if (cluster != null && (gateway.given || cluster.getClusterId().equals(clusterId))) {
+        gateway.clusterId = cluster == null ? "" : cluster.getClusterId();
+        if (cluster != null && isOurs(gateway)) {
             gateway.reached = true;
             gateway.answering = true;
             learn(cluster);
@@ -231,8 +255,26 @@ final class Directory {
         choose();
     }
 
+    /**
+     * Another cluster may run at a lost node's address, or at a loopback one that is seen through a tunnel. It is taken
+     * for this one's successor only once most of the given addresses lead to it.
+     */
+    private boolean isOurs(Gateway gateway) {
+        if (gateway.clusterId.equals(clusterId) || (gateway.given && clusterId.isEmpty())) {
+            return true;
+        }
+        List<Gateway> given = where(each -> each.given);
+        return 2
+                                * given.stream()
+                                        .filter(each -> each.clusterId.equals(gateway.clusterId))
+                                        .count()
+                        > given.size()
+                && gateway.given;
+    }
+
     private void learn(ClusterStatus cluster) {
         clusterId = cluster.getClusterId();
+        onCluster.accept(clusterId);
         pollNanos = POLL_NANOS + POLL_NANOS_PER_NODE * cluster.getNodesCount();
         known.values().forEach(gateway -> gateway.advertised = false);
         for (NodeStatus node : cluster.getNodesList()) {

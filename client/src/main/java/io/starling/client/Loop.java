@@ -3,6 +3,7 @@ package io.starling.client;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.starling.api.CallHeaders;
 import io.starling.api.WriteHeaders;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,6 +29,9 @@ abstract class Loop {
     interface Factory {
         Loop make(String name, ClientOptions options);
     }
+
+    /** The cluster that its calls are meant for, or empty until that is known. Any thread may set it. */
+    volatile String clusterId = "";
 
     private final @Nullable String token;
     private final boolean live;
@@ -108,6 +112,9 @@ abstract class Loop {
         var headers = new Metadata();
         if (token != null) {
             headers.put(AUTHORIZATION, "Bearer " + token);
+        }
+        if (!clusterId.isEmpty()) {
+            headers.put(CallHeaders.CLUSTER, clusterId);
         }
         if (!live) {
             headers.put(WriteHeaders.LIVE, "false");

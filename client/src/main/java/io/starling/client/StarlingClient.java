@@ -51,7 +51,7 @@ public final class StarlingClient implements AutoCloseable {
             var loop = newLoop("watch-" + i);
             watchers.add(new Watcher(loop, directory, options, streamIds::getAndIncrement));
         }
-        directory.start();
+        directory.start(id -> loops.forEach(loop -> loop.clusterId = id));
         calls.start();
         if (options.behind != null) {
             writer.start();

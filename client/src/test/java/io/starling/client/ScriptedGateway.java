@@ -11,6 +11,7 @@ import io.grpc.inprocess.InProcessServerBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.starling.api.CallHeaders;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
@@ -73,8 +74,10 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     private ScriptedGateway(ServerBuilder<?> builder, Function<Server, String> addressOf) {
         try {
-            server =
-                    builder.addService(this).intercept(new TokenCheck()).build().start();
+            server = builder.addService(this)
+                    .intercept(new HeaderCheck())
+                    .build()
+                    .start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -218,10 +221,15 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         }
     }
 
-    private final class TokenCheck implements ServerInterceptor {
+    private final class HeaderCheck implements ServerInterceptor {
         @Override
         public <Q, A> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+            String meant = headers.get(CallHeaders.CLUSTER);
+            if (meant != null && !meant.equals(status.getClusterId())) {
+                call.close(Status.UNAVAILABLE.withDescription("another cluster"), new Metadata());
+                return new ServerCall.Listener<>() {};
+            }
             String shown = headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
             if (requiredToken.isEmpty() || ("Bearer " + requiredToken).equals(shown)) {
                 return next.startCall(call, headers);

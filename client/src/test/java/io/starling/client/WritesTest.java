@@ -262,6 +262,21 @@ class WritesTest extends TwoGateways {
     }
 
     @Test
+    void writesToAnotherClusterOnlyOnceMostOfTheGivenAddressesLeadThere() {
+        StarlingClient client = connect(options(first, second).retryFor(Duration.ofSeconds(3)));
+        time.advance(100);
+        first.onWrite = (request, replies) -> replies.onNext(reply(request, Outcome.REFUSED));
+        second.status = ScriptedGateway.cluster("stranger", second.node());
+
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
+
+        first.status = ScriptedGateway.cluster("stranger", first.node(), second.node());
+        second.status = first.status;
+        time.advance(3000);
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     void waitsForALargeRequestThatMayStillBeOnItsWay() {
         List<Runnable> held = new ArrayList<>();
         both.forEach(gateway -> gateway.onWrite = (request, replies) -> {

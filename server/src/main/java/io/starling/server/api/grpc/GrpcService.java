@@ -22,6 +22,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.starling.api.CallHeaders;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.StarlingGrpc;
@@ -184,6 +185,13 @@ public final class GrpcService {
             if (!roles.contains(role)) {
                 Status status = roles.isEmpty() ? Status.UNAUTHENTICATED : Status.PERMISSION_DENIED;
                 return refuse(call, status.withDescription(Authority.denial(roles, role)));
+            }
+            String meant = headers.get(CallHeaders.CLUSTER);
+            if (meant != null && !meant.equals(Long.toHexString(ports.admin().cluster()))) {
+                String cause = ports.admin().cluster() == 0
+                        ? "The node has not joined its cluster yet. Try another node."
+                        : "The node is of another cluster than the one that this client has been using.";
+                return refuse(call, Status.UNAVAILABLE.withDescription(cause));
             }
             connectionOf(call).onAdmitted();
             Call<T> started;

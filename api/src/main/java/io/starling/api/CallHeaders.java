@@ -1,0 +1,12 @@
+package io.starling.api;
+
+import io.grpc.Metadata;
+
+/** The metadata that any call may have. */
+public final class CallHeaders {
+    /** The {@code cluster_id} of a status. A node that is not known to be of that cluster refuses the call. */
+    public static final Metadata.Key<String> CLUSTER =
+            Metadata.Key.of("starling-cluster", Metadata.ASCII_STRING_MARSHALLER);
+
+    private CallHeaders() {}
+}

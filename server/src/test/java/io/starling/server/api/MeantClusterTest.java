@@ -1,0 +1,33 @@
+package io.starling.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
+import io.starling.api.CallHeaders;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class MeantClusterTest {
+    @Test
+    void aCallThatNamesAClusterIsServedOnlyByAKnownMemberOfIt() throws IOException {
+        var ports = new ScriptedPorts();
+        var headers = new Metadata();
+        headers.put(CallHeaders.CLUSTER, "ab");
+        try (var served = new Served(ports.ports())) {
+            var stub = StarlingGrpc.newBlockingStub(served.grpc())
+                    .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+            var request = StatusRequest.getDefaultInstance();
+
+            ports.cluster = 0;
+            assertThatThrownBy(() -> stub.status(request)).hasMessageContaining("UNAVAILABLE: The node has not joined");
+            ports.cluster = 0xcd;
+            assertThatThrownBy(() -> stub.status(request)).hasMessageContaining("of another cluster");
+            ports.cluster = 0xab;
+            assertThat(stub.status(request).getNodesCount()).isOne();
+        }
+    }
+}
