@@ -184,7 +184,7 @@ final class ActorEnv implements Env {
     @Override
     public Lane newLane(String laneName) {
         var thread = new ThreadLane(laneName);
-        platform.watchdog().watchLane(thread::worker);
+        platform.watchdog().watchLane(thread);
         return (job, then) -> thread.execute(() -> {
             try {
                 if (!platform.stopped()) {

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Runs jobs in turn, and has a thread only while it has had work lately. Its actor awaits the jobs, which bounds the queue. */
@@ -13,6 +14,7 @@ final class ThreadLane implements Executor {
 
     private final ThreadPoolExecutor pool;
     private volatile @Nullable Thread worker;
+    private final AtomicLong begun = new AtomicLong();
 
     ThreadLane(String name) {
         pool = new ThreadPoolExecutor(
@@ -28,10 +30,15 @@ final class ThreadLane implements Executor {
     @Override
     public void execute(Runnable job) {
         pool.execute(() -> {
+            begun.incrementAndGet();
             worker = Thread.currentThread();
             job.run();
             worker = null;
         });
+    }
+
+    long jobsBegun() {
+        return begun.get();
     }
 
     /** The thread, while it is in a job. */

@@ -9,6 +9,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ public final class Watchdog {
 
     /** A disk may be very slow and still be of use. */
     private static final int LOOKS_AT_LANE = 30;
+
+    /** Far more than the longest job needs, which is to read a full node's disk at its start. */
+    private static final long MOST_JOB_CPU_NANOS = Duration.ofMinutes(30).toNanos();
 
     private final List<Watch> watches = new CopyOnWriteArrayList<>();
     private final BiConsumer<String, Throwable> onStuck;
@@ -45,19 +49,14 @@ public final class Watchdog {
         watches.add(new Watch(thread, new Probe(actor)::send, LOOKS_AT_LOOP));
     }
 
-    /**
-     * A lane's job may take minutes, so a lane is stuck only if it uses no CPU at all, as when a disk never answers.
-     *
-     * @param worker the thread while it is in a job, and else null
-     */
-    void watchLane(Supplier<@Nullable Thread> worker) {
-        LongSupplier cpuNanos = () -> {
-            Thread thread = worker.get();
-            long used =
-                    thread == null ? -1 : ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
-            return used < 0 ? System.nanoTime() : used;
-        };
-        watches.add(new Watch(worker, cpuNanos, LOOKS_AT_LANE));
+    /** A lane's job may take minutes. It is stuck if it uses no CPU at all, as when a disk never answers, or if it spins. */
+    void watchLane(ThreadLane lane) {
+        watchLane(lane, thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()));
+    }
+
+    /** @param cpuNanos is negative if it cannot tell */
+    void watchLane(ThreadLane lane, ToLongFunction<Thread> cpuNanos) {
+        watches.add(new Watch(lane::worker, new LaneProgress(lane, cpuNanos), LOOKS_AT_LANE));
     }
 
     /** To be called once in each {@link #PERIOD}, by a thread that does nothing else. */
@@ -90,6 +89,32 @@ public final class Watchdog {
             this.thread = thread;
             this.progress = progress;
             this.mostLooks = mostLooks;
+        }
+    }
+
+    /** The CPU time of a lane's thread, up to the most that one job may take. */
+    private static final class LaneProgress implements LongSupplier {
+        private final ThreadLane lane;
+        private final ToLongFunction<Thread> cpuNanos;
+        private long job;
+        private long jobStartNanos;
+
+        LaneProgress(ThreadLane lane, ToLongFunction<Thread> cpuNanos) {
+            this.lane = lane;
+            this.cpuNanos = cpuNanos;
+        }
+
+        @Override
+        public long getAsLong() {
+            Thread thread = lane.worker();
+            long usedNanos = thread == null ? -1 : cpuNanos.applyAsLong(thread);
+            if (usedNanos < 0) {
+                return System.nanoTime();
+            } else if (job != lane.jobsBegun()) {
+                job = lane.jobsBegun();
+                jobStartNanos = usedNanos;
+            }
+            return Math.min(usedNanos, jobStartNanos + MOST_JOB_CPU_NANOS);
         }
     }
 

@@ -7,6 +7,7 @@ import io.starling.cluster.env.Env;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -46,7 +47,7 @@ class WatchdogTest {
     @Test
     void aLaneIsStuckOnlyWhileItsJobWaits() throws Exception {
         var lane = new ThreadLane("log");
-        watchdog.watchLane(lane::worker);
+        watchdog.watchLane(lane);
         look(watchdog, 100);
         assertThat(failures).isEmpty();
 
@@ -58,6 +59,20 @@ class WatchdogTest {
         released.complete(null);
         assertThat(failures.get(0).getStackTrace())
                 .anyMatch(frame -> frame.getMethodName().equals("hang"));
+    }
+
+    @Test
+    void aJobThatSpinsForHalfAnHourIsStuck() throws Exception {
+        var lane = new ThreadLane("areas");
+        var cpuNanos = new AtomicLong();
+        watchdog.watchLane(lane, thread -> cpuNanos.addAndGet(Watchdog.PERIOD.toNanos()));
+        lane.execute(this::hang);
+        entered.get();
+        look(watchdog, 450);
+        assertThat(failures).isEmpty();
+        look(watchdog, 32);
+        released.complete(null);
+        assertThat(failures).isNotEmpty();
     }
 
     private void hang() {
