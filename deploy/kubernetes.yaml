@@ -1,4 +1,4 @@
-# Five nodes in the namespace "starling"; any number will do. First make the secret, as in docs/operations.md.
+# Five nodes in the namespace "starling"; any number from three will do. First make the secret, as in docs/operations.md.
 apiVersion: v1
 kind: Service
 metadata:

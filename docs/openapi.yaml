@@ -290,7 +290,7 @@ components:
             meters: {type: number, minimum: 0}
         within:
           type: object
-          description: GeoJSON (RFC 7946) that holds only polygons.
+          description: GeoJSON (RFC 7946) with polygons. Lines and points beside them in a GeometryCollection are skipped.
           required: [type]
           properties:
             type: {enum: [Polygon, MultiPolygon, Feature, FeatureCollection, GeometryCollection]}
