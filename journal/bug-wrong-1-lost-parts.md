@@ -21,4 +21,5 @@ these events gave the wrong answer on the old code.
 **Cost.** Two new fields between nodes, 9 bytes an order, a hash for each install and drop, and a drop of 8 bytes for each one-shot
 query. Not measured.
 
-**Test.** `LostPartsTest`. All four cases failed before the fix.
+**Test.** `LostPartsTest`. All four cases failed before the fix. `StrainTest` and `EndedSessionsTest` take the simulation to results
+in pieces, full queues and ended sessions.

@@ -37,6 +37,7 @@ final class CheckedRegion implements PartialSink {
     int refusals;
 
     private final Box box;
+    private final boolean unlimited;
     private final Set<Integer> written = new HashSet<>();
     private final Set<Long> completed = new HashSet<>();
     private final List<Long> refused = new ArrayList<>();
@@ -74,6 +75,7 @@ final class CheckedRegion implements PartialSink {
     CheckedRegion(Box box, Room room) {
         this.box = box;
         index = new RegionIndex(box, room);
+        unlimited = room.equals(Room.UNLIMITED);
     }
 
     /** Leaves out what the index must already know, if {@code terse}. */
@@ -164,7 +166,7 @@ final class CheckedRegion implements PartialSink {
         for (Subscriber subscriber : subscribers.values()) {
             if (subscriber.changes > 0) {
                 check(subscriber, snapshot);
-            } else {
+            } else if (unlimited) { // A small room also bounds the bytes of one settle.
                 assertThat(startingNanos).as("the first change comes at once").isLessThan(AMPLE_NANOS);
             }
         }

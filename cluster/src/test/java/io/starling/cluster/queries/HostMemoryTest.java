@@ -11,6 +11,7 @@ import io.starling.cluster.env.NodeRoom;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HostMemoryTest {
     private static final int MIDDLE = Town.STEPS * Town.STEP_E7 / 2;
@@ -108,6 +109,26 @@ final class HostMemoryTest {
         assertThat(subscriber.behindMicros("north-east")).isLessThan(25_000);
         assertThat(rig.world.runUntil(() -> rig.settled() && subscriber.allFresh(), millis(3000)))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "crash-6: a box whose objects fit no host has no answers",
+            withExceptions = AssertionError.class)
+    void aBoxThatFitsNoHostIsAnswered() {
+        Rig rig = new Rig(5, 4_000, 4L << 30, 4 << 20);
+        rig.changesPerCut = 0;
+        for (String host : Rig.HOSTS) {
+            NodeRoom room = rig.world.node(host).room();
+            room.onMeasured(room.limitBytes() - (1 << 20));
+        }
+        rig.town.uniqueTags = true;
+        rig.town.lengthenTagsSouthWestOf(MIDDLE / 2);
+        rig.world.runFor(millis(20));
+
+        callers.ask(rig, nearest(0, 1));
+        rig.world.runFor(millis(500));
+        assertThat(callers.outcomes).containsExactly("answered");
     }
 
     @Test

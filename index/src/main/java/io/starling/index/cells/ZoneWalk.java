@@ -83,11 +83,11 @@ public final class ZoneWalk {
     }
 
     /** Walks give up soon after they have added more than this many rows. */
-    void allow(int moreRows) {
+    public void allow(int moreRows) {
         mostSize = (int) Math.min(Integer.MAX_VALUE, (long) size + moreRows);
     }
 
-    boolean isOverfull() {
+    public boolean isOverfull() {
         return size > mostSize;
     }
 

@@ -7,7 +7,6 @@ import io.starling.index.cells.ZoneWalk;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.AreaQuery.Unjudged;
-import io.starling.index.results.PartialSink;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,6 +21,17 @@ final class AreaSearch {
     private static final int PIECE_OBJECTS = 4 * PIECE_MEMBERS;
     private static final int BATCH = 256;
     private static final int LEAF_NANOS = 150;
+
+    /** About as many as hold a piece. */
+    private static final int WIDE_LEAVES = 400;
+
+    enum Start {
+        STARTED,
+        /** It lies over many leaves, and should let others go first. */
+        WIDE,
+        /** There would be no room to keep its result current. */
+        NO_ROOM
+    }
 
     private final Settlement settlement;
     private final RegionObjects fleet;
@@ -53,12 +63,13 @@ final class AreaSearch {
         walk = new ZoneWalk(cells, settlement.effort);
     }
 
-    /** Sends the result, or its first piece. Returns false instead if there would be no room to keep that current. */
-    boolean start(AreaQuery query) {
-        findLeaves(query);
-        if (!plans.hasRoomForCovers(walk.size())) {
+    /** Sends the result, or its first piece, unless it returns why not. */
+    Start start(AreaQuery query, boolean othersWait) {
+        findLeaves(query, othersWait ? WIDE_LEAVES : Integer.MAX_VALUE);
+        boolean wide = walk.isOverfull();
+        if (wide || !plans.hasRoomForCovers(walk.size())) {
             walk.clear();
-            return false;
+            return wide ? Start.WIDE : Start.NO_ROOM;
         }
         collectFromLeaves();
         int objects = inside.size() + doubtful.size();
@@ -76,7 +87,7 @@ final class AreaSearch {
         }
         if (inside.isEmpty() && doubtful.isEmpty()) {
             finish(query);
-            return true;
+            return Start.STARTED;
         }
         Unjudged unjudged = new Unjudged();
         inside.forEach((int slot) -> unjudged.inside.add(slot));
@@ -84,7 +95,7 @@ final class AreaSearch {
         doubtful.forEach((int slot) -> unjudged.slots.add(slot));
         query.setUnjudged(unjudged);
         gather(query, unjudged);
-        return true;
+        return Start.STARTED;
     }
 
     void gatherPiece(AreaQuery query, Unjudged unjudged) {
@@ -94,7 +105,7 @@ final class AreaSearch {
 
     /** Fills the list with every object that may be a member, some perhaps twice. */
     void collectNear(AreaQuery query, IntArrayList into) {
-        findLeaves(query);
+        findLeaves(query, Integer.MAX_VALUE);
         collectFromLeaves();
         into.clear();
         into.addAll(inside);
@@ -121,7 +132,7 @@ final class AreaSearch {
     }
 
     private boolean hasRoom() {
-        return settlement.writer.bytes() < PartialSink.PIECE_BYTES;
+        return settlement.writer.bytes() < settlement.pieceBytes;
     }
 
     private void gather(AreaQuery query, Unjudged unjudged) {
@@ -151,7 +162,8 @@ final class AreaSearch {
         settlement.send(query.row, query.members(), 0);
     }
 
-    private void findLeaves(AreaQuery query) {
+    private void findLeaves(AreaQuery query, int most) {
+        walk.allow(most);
         query.describe(walk.zone);
         met.clear();
         for (Grid grid : query.plan) {

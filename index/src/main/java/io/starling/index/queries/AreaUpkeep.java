@@ -5,7 +5,6 @@ import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;
-import io.starling.index.results.PartialSink;
 
 /** Keeps circles and areas current, by judging the old and the new state of each object that changed. */
 final class AreaUpkeep {
@@ -65,7 +64,7 @@ final class AreaUpkeep {
         if (rows.is(row, QueryRows.COUNTS)) {
             writer.cancel();
         }
-        if (writer.bytes() > PartialSink.CHANGE_BYTES || settlement.isOverlong(row)) {
+        if (writer.bytes() > settlement.changeBytes || settlement.isOverlong(row)) {
             settlement.sendPutOff(row, areas.members(row));
             return false;
         }
@@ -125,7 +124,7 @@ final class AreaUpkeep {
             if (matches != 0) {
                 apply(query, log, change, matches);
                 effortNanos += USUAL_EFFORT_NANOS;
-                if (writer.bytes() > PartialSink.CHANGE_BYTES
+                if (writer.bytes() > settlement.changeBytes
                         || settlement.isOverlong(query.row)
                         || (settlement.effort.nanos() > effortNanos && isOverBudget(effortNanos))) {
                     settlement.sendPutOff(query.row, before);

@@ -5,7 +5,6 @@ import io.starling.index.cells.Zone;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Past;
 import io.starling.index.objects.RegionObjects;
-import io.starling.index.results.PartialSink;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -53,7 +52,7 @@ final class CatchUp {
         for (;
                 change < log.size()
                         && settlement.effort.nanos() < mostEffortNanos
-                        && settlement.writer.bytes() < PartialSink.CHANGE_BYTES;
+                        && settlement.writer.bytes() < settlement.changeBytes;
                 change++) {
             upkeep.apply(query, log, change);
             mostEffortNanos += USUAL_EFFORT_NANOS;

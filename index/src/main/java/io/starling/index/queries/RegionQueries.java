@@ -35,8 +35,8 @@ public final class RegionQueries {
     private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(USUALLY_WAITING);
     private final IntLinkedOpenHashSet gathering = new IntLinkedOpenHashSet(0);
 
-    /** Areas that a crowd has put off. Each may take long to start again, so they wait behind all others. */
-    private final IntLinkedOpenHashSet crowded = new IntLinkedOpenHashSet(0);
+    /** Areas over many leaves, or that a crowd has put off. Each may take long to start, so they wait behind all others. */
+    private final IntLinkedOpenHashSet wide = new IntLinkedOpenHashSet(0);
 
     /** Those that have had their piece in this settle. */
     private final IntArrayList handled = new IntArrayList();
@@ -47,7 +47,7 @@ public final class RegionQueries {
     public RegionQueries(RegionObjects fleet, Room room) {
         this.fleet = fleet;
         table = new QueryTable(fleet);
-        settlement = new Settlement(fleet, table);
+        settlement = new Settlement(fleet, table, room.limitBytes());
         plans = new QueryGrids(settlement, table, room, this::refuse);
         NearestSearch search = new NearestSearch(settlement, plans);
         AreaUpkeep areas = new AreaUpkeep(settlement, plans);
@@ -63,7 +63,7 @@ public final class RegionQueries {
     }
 
     public boolean hasWork() {
-        return !waiting.isEmpty() || !crowded.isEmpty() || !gathering.isEmpty();
+        return !waiting.isEmpty() || !wide.isEmpty() || !gathering.isEmpty();
     }
 
     /** Each subscriber's share of what the query takes. */
@@ -144,10 +144,10 @@ public final class RegionQueries {
         turns.takeAll(sink);
         settlement.budget.renew(startingNanos);
         while (!waiting.isEmpty() && !settlement.isSpent()) {
-            startNext(waiting, sink);
+            startNext(waiting, true, sink);
         }
-        for (boolean first = true; !crowded.isEmpty() && (first || !settlement.isSpent()); first = false) {
-            startNext(crowded, sink);
+        for (boolean first = true; !wide.isEmpty() && (first || !settlement.isSpent()); first = false) {
+            startNext(wide, false, sink);
         }
         gatherPieces(sink);
         settlement.writer.flush(sink);
@@ -165,7 +165,7 @@ public final class RegionQueries {
     private void putOff(RegionQuery query) {
         boolean byCrowd = plans.areaHits.isFlooded(query.ticket);
         stop(query);
-        (byCrowd ? crowded : waiting).add(query.number);
+        (byCrowd ? wide : waiting).add(query.number);
     }
 
     private void refuse(RegionQuery query) {
@@ -175,11 +175,11 @@ public final class RegionQueries {
     }
 
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
-    private void startNext(IntLinkedOpenHashSet queue, PartialSink sink) {
+    private void startNext(IntLinkedOpenHashSet queue, boolean mayYield, PartialSink sink) {
         RegionQuery query = table.get(queue.removeFirstInt());
         long before = settlement.workedNanos();
         long left = settlement.budget.nanosLeft();
-        if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query))) {
+        if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query, mayYield))) {
             queue.add(query.number);
         }
         endStep(query, before, left, sink);
@@ -223,7 +223,7 @@ public final class RegionQueries {
         return true;
     }
 
-    private boolean start(AreaQuery query) {
+    private boolean start(AreaQuery query, boolean mayYield) {
         if (!plans.replan(query)) {
             return false;
         }
@@ -235,10 +235,13 @@ public final class RegionQueries {
         if (catchUp.send(query, since)) {
             return true;
         }
-        if (areaSearch.start(query)) {
-            noteIfGathering(query);
-        } else {
-            refuse(query);
+        switch (areaSearch.start(query, mayYield && !waiting.isEmpty())) {
+            case STARTED -> noteIfGathering(query);
+            case NO_ROOM -> refuse(query);
+            case WIDE -> {
+                stop(query);
+                wide.add(query.number);
+            }
         }
         return true;
     }
@@ -280,7 +283,7 @@ public final class RegionQueries {
         stop(query);
         plans.release(query);
         waiting.remove(query.number);
-        crowded.remove(query.number);
+        wide.remove(query.number);
         table.remove(query);
     }
 }

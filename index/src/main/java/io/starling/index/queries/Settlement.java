@@ -27,12 +27,20 @@ final class Settlement {
     final Projection projection = new Projection();
     final Effort effort = new Effort();
 
+    // The limits of PartialSink, or less in a small room.
+    final int pieceBytes;
+    final int changeBytes;
+    private final int settleBytes;
+
     long snapshot;
 
     private long workedNanos;
     private long sentBytes;
 
-    Settlement(RegionObjects fleet, QueryTable table) {
+    Settlement(RegionObjects fleet, QueryTable table, long roomBytes) {
+        pieceBytes = (int) Math.min(PartialSink.PIECE_BYTES, roomBytes / 32);
+        changeBytes = (int) Math.min(PartialSink.CHANGE_BYTES, roomBytes / 4);
+        settleBytes = (int) Math.min(PartialSink.SETTLE_BYTES, roomBytes / 2);
         this.fleet = fleet;
         this.table = table;
         writer = new ChangeWriter(fleet, table.ranking);
@@ -51,12 +59,12 @@ final class Settlement {
     /** Whether the present change is too long to follow those that this settle has sent. */
     boolean isOverlong(int row) {
         return writer.bytes() > PartialSink.SHORT_BYTES
-                && sentBytes + (long) writer.bytes() * subscribers(row) > PartialSink.SETTLE_BYTES;
+                && sentBytes + (long) writer.bytes() * subscribers(row) > settleBytes;
     }
 
     /** First results that find it so wait for the next settle. */
     boolean isSpent() {
-        return budget.isSpent() || sentBytes > PartialSink.SETTLE_BYTES;
+        return budget.isSpent() || sentBytes > settleBytes;
     }
 
     void countHits(int hits) {

@@ -1,6 +1,6 @@
 package io.starling.index.results;
 
-/** Receives the changes to the results of a region's standing queries. */
+/** Receives the changes to the results of a region's standing queries. The limits here are lower in a small room. */
 public interface PartialSink {
     /** A piece of an area's first result ends with the member that takes it past this. */
     int PIECE_BYTES = 600 << 10;
