@@ -93,7 +93,7 @@ final class Planner {
         long periodNanos = configuration.outage().isEmpty() ? ROUND_NANOS : ROUND_NANOS / 5;
         boolean due = nowNanos - roundNanos >= periodNanos && isAssembled(news, nowNanos);
         if (!due || roundWasLast) {
-            planMembers(change, timeMicros, nowNanos);
+            planMembers(change, news, timeMicros, nowNanos);
         }
         roundWasLast = due && change.getJoinedCount() + change.getRemovedCount() == 0;
         if (roundWasLast) {
@@ -102,8 +102,8 @@ final class Planner {
         return change.build();
     }
 
-    private void planMembers(Reconfiguration.Builder change, long timeMicros, long nowNanos) {
-        membership.plan(change, views.relays()::relayOf, timeMicros, nowNanos);
+    private void planMembers(Reconfiguration.Builder change, CutNews news, long timeMicros, long nowNanos) {
+        membership.plan(change, news, views.relays()::relayOf, timeMicros, nowNanos);
         gateways.admit(change);
         if (change.getRemovedCount() > 0 || change.getJoinedList().stream().anyMatch(this::comesOrGoes)) {
             membersChangedNanos = nowNanos;

@@ -63,14 +63,14 @@ final class Cutter {
 
     private record Proposal(long nonce, long previous, long majorityAgeNanos, Map<String, Long> asked) {}
 
-    Cutter(Env env, ClusterState state, Consensus consensus, CutMeters meters) {
+    Cutter(Env env, ClusterState state, Consensus consensus, Pulses pulses, CutMeters meters) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
         this.meters = meters;
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random());
-        manager = new ManagerLink(env, state, consensus, clock, logs);
+        manager = new ManagerLink(env, state, consensus, pulses, clock, logs);
         timetable = new Timetable(env.nanos());
         timer = new Timer(env, this::advance);
         publishedNanos = env.nanos();

@@ -22,6 +22,7 @@ final class ManagerLink {
     private final Env env;
     private final ClusterState state;
     private final Consensus consensus;
+    private final Pulses pulses;
     private final SnapshotClock clock;
     private final GatewayLogs logs;
     private final long term;
@@ -32,10 +33,12 @@ final class ManagerLink {
     private long paceNanos;
     private long firstSnapshot;
 
-    ManagerLink(Env env, ClusterState state, Consensus consensus, SnapshotClock clock, GatewayLogs logs) {
+    ManagerLink(
+            Env env, ClusterState state, Consensus consensus, Pulses pulses, SnapshotClock clock, GatewayLogs logs) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
+        this.pulses = pulses;
         this.clock = clock;
         this.logs = logs;
         term = env.random().nextLong() | 1;
@@ -101,6 +104,8 @@ final class ManagerLink {
                 .addAllRefusing(logs.refusing(newsNanos))
                 .setSenderBehind(logs.isAnySenderBehind(newsNanos))
                 .setFirstSnapshot(firstSnapshot)
+                .setDelayNanos(pulses.delayNanos())
+                .setUsualDelayNanos(pulses.usualDelayNanos())
                 .setPaceNanos(paceNanos);
         clock.offsetMicros().ifPresent(news::setTimeOffsetMicros);
         return news;

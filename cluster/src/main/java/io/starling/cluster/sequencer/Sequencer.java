@@ -28,6 +28,7 @@ public final class Sequencer implements Actor {
     private final Env env;
     private final Consensus consensus;
     private final CutMeters meters;
+    private final Pulses pulses;
 
     private ClusterState state = new ClusterState();
     private @Nullable Cutter cutter;
@@ -37,11 +38,14 @@ public final class Sequencer implements Actor {
         meters = new CutMeters(env);
         boolean mayVote = settings.roles().contains(NodeSettings.Role.VOTER);
         consensus = new RaftConsensus(env, settings.seeds(), mayVote, new Machine());
+        pulses = new Pulses(env, consensus::voters);
     }
 
     @Override
     public void onMessage(Address from, Envelope message) {
-        if (message.hasConsensus()) {
+        if (message.getConsensus().hasPulse()) {
+            pulses.onPulse(from.node(), message.getConsensus().getPulse());
+        } else if (message.hasConsensus()) {
             consensus.onMessage(from.node(), withAdmission(message));
         } else if (message.hasKeepAlive()) {
             onKeepAlive(from);
@@ -116,7 +120,7 @@ public final class Sequencer implements Actor {
             }
             if (leading) {
                 LOG.info("Leading the sequencer from step {}", state.number());
-                cutter = new Cutter(env, state, consensus, meters);
+                cutter = new Cutter(env, state, consensus, pulses, meters);
             }
         }
 

@@ -38,12 +38,14 @@ class LeftoversTest {
                 env -> (from, message) ->
                         served.addAll(message.getLedger().getBatches().getBatchesList()));
         giveOnly(0);
+        // So late and so large, the batch ends its segment of the log.
+        world.runFor(millis(1_000));
         var batch = WriteBatch.newBuilder()
                 .setWriter(1)
                 .setOpened(1)
                 .setNumber(1)
                 .setShards(Masks.of(NEW_SHARD))
-                .addEntries(ByteString.EMPTY);
+                .addEntries(ByteString.copyFrom(new byte[64 << 10]));
         send(Envelope.newBuilder()
                 .setLedger(LedgerMessage.newBuilder()
                         .setBatches(WriteBatches.newBuilder().addBatches(batch))));

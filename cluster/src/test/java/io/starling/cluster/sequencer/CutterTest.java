@@ -103,6 +103,59 @@ class CutterTest {
         assertThat(longestAckNanos).isLessThan(millis(30));
     }
 
+    @Test
+    void aLeaderWhoseSequencerAloneIsLateHandsOver() {
+        GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
+        String slow = leader;
+
+        for (int i = 0; i < 250; i++) {
+            world.node(slow).stall(Address.SEQUENCER, millis(54));
+            world.runFor(millis(60));
+        }
+
+        assertThat(leader).isNotEqualTo(slow);
+    }
+
+    @Test
+    void aLeaderBehindASlowNetworkHandsOver() {
+        String slow = leader;
+        for (String other : nodes.keySet()) {
+            if (!other.equals(slow)) {
+                world.network().lengthen(slow, other, millis(25));
+                world.network().lengthen(other, slow, millis(25));
+            }
+        }
+
+        world.runFor(millis(10_000));
+
+        assertThat(leader).isNotEqualTo(slow);
+    }
+
+    @Test
+    void aNetworkThatIsSlowForAllMovesNoLead() {
+        String first = leader;
+        world.network().delay(millis(20), millis(25));
+
+        world.runFor(millis(20_000));
+
+        assertThat(leader).isEqualTo(first);
+    }
+
+    @Test
+    void theLeadGoesRoundEverMoreSlowlyIfLeadingMakesANodeSlow() {
+        int handOvers = 0;
+        for (int i = 0; i < 4_000; i++) {
+            String before = leader;
+            world.node(before).pause();
+            world.runFor(millis(54));
+            world.node(before).resume();
+            world.runFor(millis(6));
+            handOvers += i >= 2_000 && !leader.equals(before) ? 1 : 0;
+        }
+
+        assertThat(handOvers).as("in the third and fourth minutes").isLessThanOrEqualTo(4);
+    }
+
     /** The cutter must keep every step for them, so after a while it stops. */
     @Test
     void cutsResumeWhenTwoLedgerNodesReturnAfterLong() {

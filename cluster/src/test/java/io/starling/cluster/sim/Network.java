@@ -35,6 +35,7 @@ public final class Network {
         boolean holding;
         long largestBytes = Long.MAX_VALUE;
         long losingUntilNanos;
+        long extraNanos;
         final Pair pair;
 
         Link(Pair pair) {
@@ -140,7 +141,7 @@ public final class Network {
         }
 
         private void travel(long extraNanos, Runnable then) {
-            long delayNanos = extraNanos + world.random().nextLong(minDelayNanos, maxDelayNanos + 1);
+            long delayNanos = extraNanos + link.extraNanos + world.random().nextLong(minDelayNanos, maxDelayNanos + 1);
             if (happens(stallChance)) {
                 delayNanos += world.random().nextLong(maxStallNanos + 1);
             }
@@ -176,6 +177,11 @@ public final class Network {
     public void delay(long minNanos, long maxNanos) {
         minDelayNanos = minNanos;
         maxDelayNanos = maxNanos;
+    }
+
+    /** Adds to the delay of one direction of one link. */
+    public void lengthen(String from, String to, long nanos) {
+        link(from, to).extraNanos = nanos;
     }
 
     /** With this chance a message is lost, and sometimes with it all that its link carries for up to 20 ms. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import java.util.HashMap;
@@ -32,11 +33,13 @@ final class Health {
 
     private final Configuration configuration;
     private final Roll roll;
+    private final String leader;
     private final Map<Peer, Long> lateSinceNanos = new HashMap<>();
     private final Map<Peer, Rest> rests = new HashMap<>();
 
     private long allowanceNanos;
     private long usualLateNanos;
+    private boolean leaderIsLate;
 
     /** Counts from when the node last looked bad. */
     private record Rest(long fromNanos, long lengthNanos) {
@@ -48,14 +51,27 @@ final class Health {
     Health(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
+        this.leader = leader;
         links = new Links(configuration, leader);
         configuration.members().stream()
-                .filter(member -> member.getHealth() == NodeRecord.Health.SLOW)
-                .forEach(member -> rests.put(member.getPeer(), new Rest(nowNanos, PATIENCE_NANOS)));
+                .filter(member -> member.getHealth() == NodeRecord.Health.SLOW || member.getRestNanos() > 0)
+                .forEach(member -> rests.put(member.getPeer(), inheritedRest(member, nowNanos)));
+    }
+
+    /** A node that leading makes slow has always been judged by an earlier leader: itself. */
+    private static Rest inheritedRest(NodeRecord member, long nowNanos) {
+        long lengthNanos = Math.max(PATIENCE_NANOS, member.getRestNanos());
+        return new Rest(member.getHealth() == NodeRecord.Health.SLOW ? nowNanos : nowNanos - lengthNanos, lengthNanos);
+    }
+
+    long restNanos(NodeRecord member) {
+        Rest rest = rests.get(member.getPeer());
+        return rest == null ? 0 : rest.lengthNanos;
     }
 
     /** Comes before each round of verdicts. */
-    void survey(long nowNanos) {
+    void survey(CutNews news, long nowNanos) {
+        leaderIsLate = isUnusual(news.getDelayNanos(), news.getUsualDelayNanos());
         allowanceNanos = UNUSUAL * roll.usualRoundTripNanos();
         List<Contact> answering = roll.answering(nowNanos);
         long[] late = answering.stream()
@@ -98,10 +114,15 @@ final class Health {
         long lateNanos = roll.of(member)
                 .map(contact -> contact.beat().getVitals().getLateNanos())
                 .orElse(0L);
-        if (lateNanos < LATE_NANOS + UNUSUAL * usualLateNanos) {
+        if (!isUnusual(lateNanos, usualLateNanos)
+                && !(leaderIsLate && Configuration.name(member).equals(leader))) {
             lateSinceNanos.remove(member.getPeer());
             return false;
         }
         return nowNanos - lateSinceNanos.computeIfAbsent(member.getPeer(), peer -> nowNanos) > PATIENCE_NANOS;
+    }
+
+    private static boolean isUnusual(long lateNanos, long usualNanos) {
+        return lateNanos >= LATE_NANOS + UNUSUAL * usualNanos;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.Losses;
 import io.starling.cluster.wire.NodeRecord;
@@ -97,8 +98,13 @@ public final class Membership {
     }
 
     /** Takes what gives the node that relays for a member, or else that member. */
-    public void plan(Reconfiguration.Builder change, UnaryOperator<String> relayOf, long timeMicros, long nowNanos) {
-        health.survey(nowNanos);
+    public void plan(
+            Reconfiguration.Builder change,
+            CutNews news,
+            UnaryOperator<String> relayOf,
+            long timeMicros,
+            long nowNanos) {
+        health.survey(news, nowNanos);
         proposedDrains = Map.of();
         List<Loss> losses = new ArrayList<>(recentLosses(timeMicros));
         int size = configuration.members().size();
@@ -174,11 +180,19 @@ public final class Membership {
     private void review(NodeRecord member, NodeRecord.Health now, Reconfiguration.Builder change) {
         String name = Configuration.name(member);
         NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
+        long restNanos = health.restNanos(member);
         boolean leaving = drain == NodeRecord.Drain.FULL && (member.getLeaving() || leavers.contains(name));
-        if (drains.containsKey(name) || now != member.getHealth() || leaving != member.getLeaving()) {
+        if (drains.containsKey(name)
+                || now != member.getHealth()
+                || leaving != member.getLeaving()
+                || restNanos != member.getRestNanos()) {
             LOG.info("{} is {}, and its drain is {}{}", name, now, drain, leaving ? ". It stops" : "");
-            change.addJoined(member.toBuilder().setDrain(drain).setHealth(now).setLeaving(leaving));
             change.addAllDrainRequests(requestIds.getOrDefault(name, List.of()));
+            change.addJoined(member.toBuilder()
+                    .setDrain(drain)
+                    .setHealth(now)
+                    .setLeaving(leaving)
+                    .setRestNanos(restNanos));
         }
     }
 }
