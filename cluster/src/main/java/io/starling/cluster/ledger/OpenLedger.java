@@ -262,6 +262,7 @@ final class OpenLedger {
     private void report() {
         var report = LedgerReport.newBuilder()
                 .setBusy(env.busy())
+                .setSyncNanos(copies.count() > 0 ? log.syncNanos() : 0)
                 .setNewestStep(backlog.head().getNumber())
                 .setNewestSnapshot(backlog.head().getSnapshot());
         for (ShardCopy copy : copies) {

@@ -50,6 +50,7 @@ final class SharedLog {
     private boolean wanted;
     private boolean syncing;
     private long syncStartNanos;
+    private long lastSyncNanos;
     private long segmentBytes;
     private long segmentStartNanos;
     private long loggedBytes;
@@ -102,6 +103,11 @@ final class SharedLog {
 
     boolean hasSynced(long number) {
         return number <= syncs - (syncing ? 1 : 0);
+    }
+
+    /** How long the last sync took, or the one under way if that is longer. */
+    long syncNanos() {
+        return Math.max(lastSyncNanos, syncing ? env.nanos() - syncStartNanos : 0);
     }
 
     /** Since this process started. */
@@ -157,6 +163,7 @@ final class SharedLog {
                 logged.onSynced(records.get(i), offsets[i]);
             }
             syncing = false;
+            lastSyncNanos = env.nanos() - syncStartNanos;
             syncSeconds.accept((env.nanos() - syncStartNanos) / 1e9);
             if (last) {
                 finished.add(written);

@@ -127,7 +127,7 @@ final class Planner {
                 configuration.members().stream().map(this::memoryOf).toList());
         Situation situation = situation(news, nowNanos);
         gateways.plan(change, situation);
-        replicas.plan(change, news, situation);
+        replicas.plan(change, news, membership.links(), situation);
         views.relays().plan(change, situation);
         regions.plan(change, views.relays(), nowNanos);
         outage.review(change, regions.round);

@@ -91,6 +91,7 @@ final class Problems {
         long shards = configuration.shards().stream()
                 .map(shard -> configuration.membersAmong(Configuration.wholeCopies(shard)).stream()
                         .filter(node -> isAnswering(Configuration.name(node))
+                                && !shard.getExcused().equals(Configuration.name(node))
                                 && !shard.getLeavingList().contains(Configuration.name(node)))
                         .toList())
                 .filter(copies -> copies.size() > 1 && Spread.count(copies, NodeRecord::getMachine) == 1)

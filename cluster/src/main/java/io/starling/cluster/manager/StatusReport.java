@@ -1,6 +1,7 @@
 package io.starling.cluster.manager;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.HostStatus;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Describes the cluster as its leader sees it. */
 final class StatusReport {
+    private static final long STALLED_NANOS = SECONDS.toNanos(2);
+
     private final Configuration configuration;
     private final Roll roll;
     private final Planner planner;
@@ -64,7 +67,7 @@ final class StatusReport {
                 .of(
                         status,
                         wantedVoters,
-                        Stream.of(planner.fullness.problems(), planner.regions.round.problems(), complaints())
+                        Stream.of(stalledDisks(), planner.fullness.problems(), planner.regions.round.problems(), complaints())
                                 .flatMap(List::stream)
                                 .toList());
         return status.addAllProblems(problems).build();
@@ -75,6 +78,14 @@ final class StatusReport {
                 .filter(contact -> !contact.beat().getVitals().getComplaint().isEmpty())
                 .map(contact -> "Node " + Configuration.name(contact.node()) + " "
                         + contact.beat().getVitals().getComplaint() + ".")
+                .toList();
+    }
+
+    private List<String> stalledDisks() {
+        return roll.answering(nowNanos).stream()
+                .filter(contact -> contact.beat().getLedger().getSyncNanos() > STALLED_NANOS)
+                .map(contact -> "The disk of " + Configuration.name(contact.node())
+                        + " takes seconds for a sync, or has stopped.")
                 .toList();
     }
 

@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /**
  * Which of a shard's copies make something durable: two that do not fail together. Those are copies in two zones if the
- * shard has three, else on two machines if it has two, else any two. Nodes that have fallen silent do not count as had.
+ * shard has three, else on two machines if it has two, else any two. Nodes that have fallen silent or are excused do not count as had.
  * Nor do new copies that are still empty, while two others are whole: they could store nothing for a long time.
  *
  * <p>A cluster that began as one node has a first copy of each shard, which pairs with itself until a second is whole.
@@ -51,6 +51,7 @@ final class Quorums {
     private static Function<NodeRecord, String> domainOf(Shard shard, List<NodeRecord> copies) {
         List<NodeRecord> answering = copies.stream()
                 .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
+                .filter(node -> !shard.getExcused().equals(Configuration.name(node)))
                 .toList();
         List<NodeRecord> whole = answering.stream()
                 .filter(node -> !shard.getJoiningList().contains(Configuration.name(node)))

@@ -42,7 +42,11 @@ public final class Feeders {
                     .filter(node -> node.getZone().equals(zone))
                     .map(Configuration::name)
                     .toList();
-            seen.add(withFirst(shard, near).clearFeeders().clearJoining().build());
+            seen.add(withFirst(shard, near)
+                    .clearFeeders()
+                    .clearJoining()
+                    .clearExcused()
+                    .build());
         }
         return seen;
     }

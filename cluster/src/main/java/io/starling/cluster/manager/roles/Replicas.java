@@ -1,6 +1,7 @@
 package io.starling.cluster.manager.roles;
 
 import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
@@ -41,6 +42,7 @@ public final class Replicas {
     private final Roll roll;
     private final LedgerNodes ledgerNodes;
     private final Feeders feeders;
+    private final Excuses excuses;
     private final Map<String, Integer> copiesByNode = new HashMap<>();
     private final Map<String, Double> shareByNode = new HashMap<>();
     /** By shard, a step by which its present leavers had stopped counting. */
@@ -55,6 +57,7 @@ public final class Replicas {
         this.roll = roll;
         ledgerNodes = new LedgerNodes(configuration, roll, nowNanos);
         feeders = new Feeders(configuration, roll, nowNanos);
+        excuses = new Excuses(configuration, roll);
     }
 
     /** The members whose copies of the shard are up to date. */
@@ -64,7 +67,7 @@ public final class Replicas {
                 .toList();
     }
 
-    public void plan(Reconfiguration.Builder change, CutNews news, Situation situation) {
+    public void plan(Reconfiguration.Builder change, CutNews news, Links links, Situation situation) {
         List<NodeRecord> chosen = ledgerNodes.choose(change, situation);
         Stream<NodeRecord> drained = configuration.members().stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL);
@@ -75,7 +78,10 @@ public final class Replicas {
         List<Shard> next = new ArrayList<>();
         for (int number = 0; number < Shards.COUNT; number++) {
             Shard before = configuration.shards().get(number);
-            next.add(withJoining(number, before, step(number, before, able, news)));
+            Shard after = withJoining(number, before, step(number, before, able, news));
+            next.add(after.toBuilder()
+                    .setExcused(excuses.of(number, after, links))
+                    .build());
             count(before, -1);
             count(next.get(number), 1);
         }
